@@ -6,15 +6,16 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from tests.simulator.test_long_prompts import text
 from tools.simulator import Simulation
+from tools.simulator.models import tiny_checkpoint
 
 JOB = Job("tenant", text("prompt", 200), 1, Sampling(1), speculate=False)
 
 
-def cached_tokens(sim: Simulation) -> int:
+def cached_tokens(sim: Simulation, job: Job = JOB) -> int:
     gateway = next(iter(sim.gateways.values()))
 
     async def ask() -> int:
-        with closing(await gateway.start(JOB, ())) as stream:
+        with closing(await gateway.start(job, ())) as stream:
             while not (await stream.read(1)).tokens:
                 pass
             return stream.cached_tokens
@@ -35,3 +36,11 @@ def test_what_a_new_stage_must_compute_does_not_count_as_cached():
     sim.run_until(lambda: sim.plans[0].generation > generation and sim.is_whole)
 
     assert [cached_tokens(sim), cached_tokens(sim)] == [0, 192]
+
+
+def test_a_scored_prompt_counts_all_that_is_cached_though_it_is_sent_in_chunks():
+    sim, prompt = Simulation(checkpoint=tiny_checkpoint(context=4096)), text("prompt", 3000)
+    sim.submit(prompt, 1)
+    sim.finish()
+
+    assert cached_tokens(sim, Job("tenant", prompt, 1, Sampling(1, prompt_logprobs=0))) == 2992

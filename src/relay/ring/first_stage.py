@@ -24,6 +24,7 @@ from relay.ring.scheduler import Scheduler, StepPlan
 from relay.ring.stage_cache import StageCache
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.interface import Drafter
+from relay.speculation.verifier import Scoring
 from relay.speculation.windows import Window
 
 TICK_S = 0.1
@@ -148,9 +149,14 @@ class FirstStage:
         if not self._running:
             return []
         (plan, result), self._running = self._running, None
-        self._load_meter.observe_step(result.ran, began_s, began_s, now_s)
+        self._load_meter.observe_step(result.ran, began_s, began_s, now_s, 0 if plan.is_scored else None)
         states = self._cache.layers.encode_rows(result.ran.outputs)
         return [self._send(plan.windows, states, None if plan.is_long else began_s, now_s)]
+
+    def on_scored(self, scoring: Scoring) -> None:
+        """If this is the last stage too, it scores after `finish`."""
+        self._load_meter.observe_scores(scoring)
+        self._lanes.extend(scoring.seconds)
 
     def _send(
         self, windows: tuple[Window, ...], states: bytes, began_s: float | None, now_s: float

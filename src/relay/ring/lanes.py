@@ -28,6 +28,10 @@ class Lanes:
     def begin_chunk(self) -> None:
         self._chunk_s = 0.0
 
+    def extend(self, seconds: float) -> None:
+        """The step that has just finished took this much more."""
+        self._owed_s += -seconds if self._is_long else seconds
+
     def finish(self, now_s: float) -> float:
         """Returns when the step would have begun, had nothing come between its layers."""
         took_s = now_s - self._began_s

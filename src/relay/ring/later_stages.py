@@ -32,6 +32,11 @@ class LaterStage(ABC):
         self._chunk: MergedBatches | None = None  # The latest to have been begun.
         self._ran: tuple[MergedBatches, StepOutput] | None = None
 
+    @property
+    def _scoring_s(self) -> float | None:
+        """Of the latest step. See `LoadMeter.observe_step`."""
+        return None
+
     def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
         self._batches.put(message, now_s)
         return []
@@ -77,9 +82,8 @@ class LaterStage(ABC):
         if not self._ran:
             return []
         (merged, ran), self._ran = self._ran, None
-        self._load_meter.observe_step(
-            ran, began_s if merged is self._chunk else merged.arrived_s, began_s, now_s
-        )
+        arrived_s = began_s if merged is self._chunk else merged.arrived_s
+        self._load_meter.observe_step(ran, arrived_s, began_s, now_s, self._scoring_s)
         held = (
             self._chunk.serial if self._chunk and self._cache.is_paused else self._batches.first_long_serial
         )
@@ -135,6 +139,11 @@ class LastStage(LaterStage):
         self._verification: Verification | None = None
         self._wall_s = constraints.clocks.wall_s
 
+    @property
+    def _scoring_s(self) -> float | None:
+        assert self._verification
+        return self._verification.scoring.seconds if self._verification.scoring.rows else None
+
     @contextmanager
     def _sampling(self) -> Iterator[None]:
         """No other stage does this work, so it is left out when stages are compared."""
@@ -173,7 +182,9 @@ class LastStage(LaterStage):
         prompt_rows = sum(
             [min(len(w.tokens), max(w.committed_slots - 1 - w.start, 0)) for _, w, _ in merged.admitted]
         )
-        self._load_meter.observe_drafts(merged.rows - prompt_rows, prompt_rows, now_s - began_s)
+        seconds = now_s - began_s - found.scoring.seconds
+        self._load_meter.observe_drafts(merged.rows - prompt_rows, prompt_rows, seconds)
+        self._load_meter.observe_scores(found.scoring)
         loads = (*merged.batches[-1].loads, self._load_meter.load(self._cache, now_s))
         latest = max(merged.batches, key=lambda batch: batch.serial)
         return answer(latest, found, tuple(merged.gaps), loads, cleared, feed_back(self._cache, found.tapped))
@@ -188,7 +199,7 @@ def answer(
     feedback: bytes = b"",
 ) -> Verdicts:
     """The message that answers `batch`, and any earlier batches that were merged with it."""
-    verdicts, tapped, spoiled, too_costly = found
+    verdicts, tapped, spoiled, too_costly, _ = found
     verified = tuple(row for _, row in tapped)
     return Verdicts(
         batch.generation,

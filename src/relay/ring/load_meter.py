@@ -1,15 +1,21 @@
 """Everything that one stage measures of itself, summed up as the `Load` that travels to the first stage."""
 
+from collections import deque
+from statistics import median_low
+
 import numpy as np
 
+from relay.fields import MAX_SECONDS
 from relay.ring.cost_meter import ContextMeter, CostMeter, Rate, RecentRows
 from relay.ring.link_meter import LinkMeter
 from relay.ring.messages import Cost, Load, Work
 from relay.ring.stage_cache import StageCache, StepOutput
 from relay.speculation.row_weight import NEAR_SLOTS
+from relay.speculation.verifier import Scoring
 
 _BUSY_SPAN_S, _LINK_SPAN_S = 1.0, 2.0
 _FAR_SLOTS_A_ROW = 512  # A step with more far slots a row than this measures the cost of context.
+_SCORED_STEPS = 5  # The cost of a score is the median of so many, which a pause does not move.
 
 
 class LoadMeter:
@@ -21,6 +27,7 @@ class LoadMeter:
         self._context, self._drafts = ContextMeter(), CostMeter(Cost(prior.step_s, 0))
         self._busy = Rate(_BUSY_SPAN_S)
         self._held_s, self._work = 0.0, Work()
+        self._scores_s: deque[float] = deque(maxlen=_SCORED_STEPS)
 
     @property
     def cost(self) -> Cost:
@@ -32,16 +39,28 @@ class LoadMeter:
         fit = self._steps.cost
         return Cost(fit.step_s, min(fit.row_s, self._recent.row_s), self._context.far_slot_s)
 
-    def observe_step(self, ran: StepOutput, arrived_s: float, began_s: float, now_s: float) -> None:
-        self._held_s = max(now_s - arrived_s, 0)
-        self._recent.observe(len(ran.outputs), now_s - began_s)
+    def observe_scores(self, scoring: Scoring) -> None:
+        if scoring.rows:
+            self._scores_s.append(min(scoring.seconds / scoring.rows, MAX_SECONDS))
+
+    def observe_step(
+        self, ran: StepOutput, arrived_s: float, began_s: float, now_s: float, scoring_s: float | None = None
+    ) -> None:
+        """`scoring_s` is None unless the step had rows to be scored, and else this stage's time over that.
+
+        Scores have a cost of their own, so they are no part of a row's, nor of the work by which stages are
+        compared. And that their rows were recalled says nothing of the rows to come.
+        """
+        self._held_s, seconds = max(now_s - arrived_s, 0), max(now_s - began_s - (scoring_s or 0), 0)
+        if scoring_s is None or len(ran.computed) == len(ran.outputs):
+            self._recent.observe(len(ran.outputs), seconds)
         if rows := len(ran.computed):
             far_slots = int(np.maximum(ran.rows.slots[ran.computed] - NEAR_SLOTS, 0).sum())
-            self._learn_cost(rows, far_slots, now_s - began_s)
+            self._learn_cost(rows, far_slots, seconds)
             self._busy.add(now_s - began_s, now_s)
             done = self._work
-            seconds, sampling_s = done.seconds + now_s - began_s, done.sampling_s + self.sampling_s
-            self._work = Work(done.steps + 1, done.rows + rows, seconds, sampling_s)
+            sampling_s = done.sampling_s + max(self.sampling_s - (scoring_s or 0), 0)
+            self._work = Work(done.steps + 1, done.rows + rows, done.seconds + seconds, sampling_s)
         self.sampling_s = 0
 
     def observe_drafts(self, rows: int, prompt_rows: int, seconds: float) -> None:
@@ -74,4 +93,5 @@ class LoadMeter:
             work=self._work,
             loading=tuple(cache.loading),
             fell_short=tuple(cache.fell_short.items()),
+            score_s=median_low(self._scores_s or [0]),
         )

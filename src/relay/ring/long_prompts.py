@@ -81,6 +81,7 @@ class LongPrompts:
         if sequence.unsent <= PAGE_SLOTS and not (self._prompts or self._chunks):
             return False
         work = sequence.unsent * self._budget.weight(sequence.slots + sequence.unsent // 2)
+        work += sequence.unsent * self._budget.score_weight * sequence.is_scoring
         shares = (share_a_page(sequence, other, prompt.done_slots) for other, prompt in self._prompts.items())
         if not (
             (sequence.unsent > PAGE_SLOTS and work * self._budget.row_s > LONG_S)
@@ -111,6 +112,8 @@ class LongPrompts:
         on_turn(sequence)
         weight = budget.weight(sequence.slots)
         rows = budget.chunk_rows(sum(prompt.work for prompt in self._prompts.values()), weight)
+        if sequence.is_scoring:
+            rows, weight = min(rows, budget.most_scored_rows), weight + budget.score_weight
         self._chunk_s = rows * weight * budget.row_s
         rows = math.ceil(sequence.unsent / math.ceil(sequence.unsent / rows))  # So that the last is no runt.
         self._clock += rows / len({each.job.tenant for each in waiting})

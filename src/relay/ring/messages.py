@@ -126,6 +126,7 @@ class Load(Struct, frozen=True, array_like=True):
     next_detour_s: Seconds = 0
     previous_detour_s: Seconds = 0
     copies_pages: bool = False  # Its twin or spare is sent its pages, however full the ring is.
+    score_s: Seconds = 0  # What scoring a prompt row costs the last stage. Zero until it has scored one.
 
 
 class Batch(Struct, frozen=True, tag=True):

@@ -60,6 +60,7 @@ from relay.speculation.tree.selection import Terms
 from relay.speculation.windows import MAX_LEAD_IN_ROWS, Verdict, Verified, Window
 
 _FIRST_ANSWER_TOKENS, _BLEND = 256.0, 0.1
+_MAX_SCORE_ROWS = 2**30  # So that a status can carry the count.
 
 
 class StepPlan(NamedTuple):
@@ -72,6 +73,7 @@ class StepPlan(NamedTuple):
     is_long: bool = False
     reading_budget: float = math.inf  # See `Hints`.
     draft_rows: float = 0  # By their weight.
+    is_scored: bool = False  # Whether some of its rows are to be scored.
 
 
 class Scheduler:
@@ -126,7 +128,9 @@ class Scheduler:
 
     @property
     def waiting_rows(self) -> int:
-        return self.queue.rows + self.long.rows
+        """Their scores count as the rows that would take as long."""
+        scored = sum([each.unsent for each in self._sequences.values() if each.is_scoring])
+        return self.queue.rows + self.long.rows + min(int(scored * self.budget.score_weight), _MAX_SCORE_ROWS)
 
     @property
     def _is_counting(self) -> bool:
@@ -277,7 +281,10 @@ class Scheduler:
             room, self.retry_s = 0, min(self.retry_s, now_s + lacking * budget.row_s)
         elif self.queue.rows > self.step_rows and not budget.links_are_slowest:
             room = self.step_rows  # Throughput is what counts, and half steps would pay twice the fixed cost.
-        committed, left = self.queue.take(room, self._share(now_s), budget.far_share, self._may_begin, now_s)
+        committed, left = self.queue.take(
+            room, self._share(now_s), budget.far_share, self._may_begin, now_s, budget.score_weight
+        )
+        scored = sum([count for sequence, count in committed.items() if sequence.is_scoring])
         rows = {sequence.number: count for sequence, count in committed.items()}
         # A sequence whose last waiting row leaves now can have drafts after it: that row is its tree's root.
         roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
@@ -292,8 +299,10 @@ class Scheduler:
         windows, noted = self._cut_windows(rows, drafting, now_s)
         if not windows:
             return None
-        self._charge(windows, now_s)
-        budget.needed_rows.add(sum(rows.values()) * budget.last_row_weight, now_s)
+        self._charge(windows, scored, now_s)
+        budget.needed_rows.add(
+            sum(rows.values()) * budget.last_row_weight + scored * budget.score_weight, now_s
+        )
         if self._is_counting:
             needed, sent = sum(rows.values()), sum([len(window.tokens) for window in windows])
             is_queried, taps_s = drafting.queries is not None, self.ledger.taps_s(windows)
@@ -301,12 +310,18 @@ class Scheduler:
             self._floor.delay.on_step(carried, now_s)
             budget.on_batch(sent, taps_s, now_s)
         if not self.policy or self.ledger.is_resting:
-            return StepPlan(windows, noted, None)
+            return StepPlan(windows, noted, None, is_scored=scored > 0)
         draft_rows = sum([len(own.tokens) * budget.weight(own.start) for own in drafting.drafts.values()])
         get_paths = partial(self._paths_of, drafting.queries)
         reading = self.ledger.reading_budget
         return StepPlan(
-            windows, noted, drafting.queries, get_paths, reading_budget=reading, draft_rows=draft_rows
+            windows,
+            noted,
+            drafting.queries,
+            get_paths,
+            reading_budget=reading,
+            draft_rows=draft_rows,
+            is_scored=scored > 0,
         )
 
     def _share(self, now_s: float) -> int:
@@ -331,7 +346,8 @@ class Scheduler:
         drafting = DraftPlan(
             noting=bool(self.policy and self.policy.always_notes and not self.ledger.is_resting)
         )
-        return StepPlan(*self._cut_windows({sequence.number: rows}, drafting, now_s), None, is_long=True)
+        windows, noted = self._cut_windows({sequence.number: rows}, drafting, now_s)
+        return StepPlan(windows, noted, None, is_long=True, is_scored=sequence.is_scoring)
 
     def _may_begin(self, sequence: Sequence, in_this_step: Iterable[Sequence] = ()) -> bool:
         """As a prompt's turn comes, those before it may have put more of it in the prefix cache.
@@ -348,12 +364,12 @@ class Scheduler:
         pages = self._cache.layers.reachable(keys, set(leader.keys()).__contains__) if leader else 0
         return pages * PAGE_SLOTS <= held
 
-    def _charge(self, windows: tuple[Window, ...], now_s: float) -> None:
+    def _charge(self, windows: tuple[Window, ...], scored_rows: int, now_s: float) -> None:
         budget, rows = self.budget, sum([len(window.tokens) for window in windows])
         far = [window for window in windows if window.start > NEAR_SLOTS]
         weighed_rows = rows + sum([len(w.tokens) * (row_weight(w.start, budget.far_share) - 1) for w in far])
         budget.last_row_weight = weighed_rows / rows
-        budget.on_step(weighed_rows, now_s)
+        budget.on_step(weighed_rows + scored_rows * budget.score_weight, now_s)
 
     def _paths_of(self, queries: Queries | None) -> list[Path]:
         assert queries

@@ -72,6 +72,11 @@ class Sequence:
         return len(self.text) > len(self.job.prompt)
 
     @property
+    def is_scoring(self) -> bool:
+        """Whether each of its waiting rows, cached or not, will cost the last stage the LM head."""
+        return self.job.sampling.prompt_logprobs is not None and not self.has_output
+
+    @property
     def has_advanced(self) -> bool:
         """Whether it has gained a token since it was given pages."""
         return len(self.text) > self._first_length
@@ -144,7 +149,7 @@ class Sequence:
     def rebuild(self, held: int) -> None:
         """Open an epoch that resends the text, assuming only that the stages hold its first `held` rows."""
         self.cached_tokens = held if self.is_new else self.cached_tokens
-        if self.job.sampling.prompt_logprobs is not None and len(self.text) == len(self.job.prompt):
+        if self.is_scoring:
             held = 0  # The last stage must see every row to score it. Stages still recall what they hold.
         self._open_epoch(min(held, len(self.text) - 1), moved=())
         self._header_due = True
@@ -202,7 +207,7 @@ class Sequence:
             root=(start + committed if committed else self.reach) - 1,
         )
         self._tally.cached_rows += self.cached_tokens if self.is_new else 0
-        if not self.is_new:  # A later stage may have lacked what the first had cached.
+        if not (self.is_new or self.is_scoring):  # A later stage may have lacked what the first had cached.
             self.cached_tokens = min(self.cached_tokens, start)
         self._tally.windows += count > 0
         self._tally.drafts += count

@@ -52,4 +52,6 @@ class SingleStage:
             sources += [first + offset for offset in self._verifier.select(window)]
             first += len(window.tokens)
         outputs = self._cache.layers.decode_rows(batch.states)
-        return answer(batch, self._verifier.verify(outputs[sources]), (), batch.loads, batch.cleared)
+        found = self._verifier.verify(outputs[sources])
+        self._first.on_scored(found.scoring)
+        return answer(batch, found, (), batch.loads, batch.cleared)

@@ -57,6 +57,7 @@ _TAKEOVER_STREAMS, _TAKEOVER_SPAN_S, _TAKEOVER_PRICE = 12, 0.15, 4.0
 _BLEND = 0.1  # The weight of a new sample in a moving mean.
 _RATE_SPAN_S = 1.0
 _CLEARLY_SLOWER = 1.5  # A later stage or link counts as the bottleneck only if it is this much slower.
+_FIRST_SCORE_RATIO = 2  # Until a score has been timed, it is taken to cost this many rows through all layers.
 _MIN_ROW_S = 1e-6  # Avoids dividing by zero.
 _MAX_UNANSWERED = 4096  # Batches whose times of sending are remembered.
 
@@ -82,6 +83,7 @@ class TokenBudget:
         self.step_s = median_low(cost.step_s for cost in costs)  # A typical stage's fixed cost.
         self._most_step_s = 2 * self.step_s  # As yet it is what a whole step of one row took.
         self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # The bottleneck's.
+        self.score_s = _FIRST_SCORE_RATIO * sum(cost.row_s for cost in costs)  # See `Load.score_s`.
         self.far_share = 0.0  # See `row_weight`. All counts of rows in this class are weighted by it.
         self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)  # Serials, and when they left.
         self._answered_s = now_s
@@ -141,6 +143,17 @@ class TokenBudget:
 
     def weight(self, slot: int) -> float:
         return row_weight(slot, self.far_share)
+
+    @property
+    def score_weight(self) -> float:
+        """What scoring a row adds to its weight."""
+        return self.score_s / self.row_s
+
+    @property
+    def most_scored_rows(self) -> int:
+        """In a chunk. They are scored all at once, so no step can go between them as between its layers."""
+        rows = max(_MAX_LAYER_S, self._longest_rows_s) / max(self.score_s, _MIN_ROW_S)
+        return max(int(rows), _MIN_STEP_ROWS)
 
     @property
     def _excess_queue_s(self) -> float:
@@ -318,6 +331,7 @@ class TokenBudget:
         self.row_s = max(_MIN_ROW_S, *(max(load.cost.row_s, load.link_row_s) for load in loads))
         # While one stage recomputes, the others recall. They last measured single rows, which cost far more.
         self.far_share = max(loads, key=lambda load: load.busy_share).cost.far_slot_s / self.row_s
+        self.score_s = loads[-1].score_s or self.score_s
         self.first_is_bottleneck = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
         held_s = sum(load.held_s + load.link_queue_s for load in loads)
         self._held_share += _BLEND * (min(held_s / self.trip_s, 1) - self._held_share)

@@ -106,10 +106,12 @@ class WaitingQueue:
         far_share: float,
         may_begin: Callable[[Sequence, Iterable[Sequence]], bool] = lambda *_: True,
         now_s: float = -math.inf,
+        score_weight: float = 0,
     ) -> Taken:
         """Share out `room` rows, each counted by its `row_weight`. The caller must then send them.
 
         At most `max_tokens` of them are decode rows. `may_begin` is shown a prompt, and those before it.
+        A row that is to be scored counts for `score_weight` more.
         """
         resuming = [sequence for sequence in self._prompts if sequence.has_begun]
         if resuming:
@@ -132,7 +134,7 @@ class WaitingQueue:
             if not may_begin(sequence := tenant.next_prompt(), prompts):
                 break
             prompts.append(sequence)
-            rows[sequence], room = self._take_chunk(sequence, room, far_share)
+            rows[sequence], room = self._take_chunk(sequence, room, far_share, score_weight)
         return Taken(rows, room)
 
     def _take_tokens(self, room: float, max_tokens: int, far_share: float) -> Taken:
@@ -145,9 +147,11 @@ class WaitingQueue:
             del self._tokens[sequence]
         return Taken(rows, room)
 
-    def _take_chunk(self, sequence: Sequence, room: float, far_share: float) -> tuple[int, float]:
+    def _take_chunk(
+        self, sequence: Sequence, room: float, far_share: float, score_weight: float = 0
+    ) -> tuple[int, float]:
         """How many of its rows go, and the room that is left."""
-        weight = row_weight(sequence.slots, far_share)
+        weight = row_weight(sequence.slots, far_share) + score_weight * sequence.is_scoring
         count = min(sequence.unsent, math.ceil(room / weight))
         if count == sequence.unsent:
             self._remove(sequence)

@@ -46,6 +46,13 @@ class _Row(NamedTuple):
     is_scored: bool = False  # A prompt row, sampled only for `prompt_logprobs`.
 
 
+class Scoring(NamedTuple):
+    """The prompt rows that a step has scored, and the time that the LM head took over them."""
+
+    rows: int = 0
+    seconds: float = 0
+
+
 class Verification(NamedTuple):
     """The result of one step. `relay.ring.messages.Verdicts` describes the fields."""
 
@@ -53,6 +60,7 @@ class Verification(NamedTuple):
     tapped: list[tuple[Window, Verified]]  # The accepted rows whose taps go back to the drafter.
     spoiled: tuple[int, ...]
     too_costly: tuple[int, ...]
+    scoring: Scoring
 
 
 class Verifier:
@@ -179,6 +187,8 @@ class Verifier:
         """Sample at every selected row in one batch, then keep the samples that lie on the accepted path."""
         assert len(outputs) == self._count, (len(outputs), self._count)
         spoiled: set[int] = set()
+        scored, drawn = sum([row.is_scored for row in self._rows]), len(self._rows)
+        began_s = self._constraints.clocks.wall_s() if scored else 0
         while True:
             states = outputs[[row.output for row in self._rows]]
             try:
@@ -187,6 +197,7 @@ class Verifier:
             except NonFiniteError as error:
                 spoiled |= {self._rows[number].window.sequence for number in error.rows}
                 self._drop(spoiled)
+        scoring_s = (self._constraints.clocks.wall_s() - began_s) * scored / drawn if scored else 0
         for row, report in zip(self._rows, logprobs, strict=True):
             if row.is_scored and report:
                 row.progress.prompt_logprobs[row.slot :] = [report]
@@ -194,7 +205,7 @@ class Verifier:
         verdicts = tuple(self._verdict(group, tokens, logprobs) for group in groups)
         tapped, too_costly = self._tapped, tuple(self._too_costly)
         self._begin_step()
-        return Verification(verdicts, tapped, tuple(spoiled), too_costly)
+        return Verification(verdicts, tapped, tuple(spoiled), too_costly, Scoring(scored, scoring_s))
 
     def _sample(self, states: Floats) -> tuple[list[int], list[Logprobs | None]]:
         return self._nan_guard.sample(self._layers, states, self._draws) if self._rows else ([], [])
