@@ -59,8 +59,8 @@ On seed 48, the predicted streams pay for this. They gained about five times, an
 
 ## How far to trust it
 
-Seeds 7000 to 7119 were first drawn when the code was final, and none of the 120 misses: `python -m tests.simulator.floor 7000:7120`. The lowest are 0.950,
-0.954 and 0.962, so there is no slack, and one or two draws in a hundred could still miss. Misses were rare before, too: two in seeds 100 to 259.
+Nothing was tuned on seeds 7000 to 7119, and none of the 120 misses: `python -m tests.simulator.floor 7000:7120`. The lowest are 0.950,
+0.953 and 0.962, so there is no slack, and one or two draws in a hundred could still miss. Misses were rare before, too: two in seeds 100 to 259.
 
 On real processes, on `saturated` and a busy machine, an answer of 16 tokens that asked for no drafts ran at 0.94, 0.90 and 1.18 of off beside twelve that drafted.
 That is at the floor or under it, and wants measuring on a quiet machine.
