@@ -143,6 +143,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T14](t14-second-rewrite.md) | A hybrid's second rewrite in a row was computed from nothing | mended |  |
 | [T15](t15-samples-pass-their-share.md) | `relay distill` passed its share of the disk, filled it, and lost the run | mended |  |
 | [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | **partly mended** |  |
+| [T16](t16-twins-left-together.md) | With no spare, twins did not take turns under SIGTERM | mended |  |
+| [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -6,7 +6,9 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from relay.backend.interface import Sampling
 from relay.placement.placer import Placer
+from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import CITIES, DEFAULT_PROFILE, load_profile
@@ -244,6 +246,38 @@ def test_restarting_every_worker_in_turn_costs_a_stream_little_more_than_a_trip(
     assert not any(stream.ended() for stream in sim.streams)
     assert_unnoticed(sim, longest_gap_s=2 * TRIP_S)
     assert not gateway(sim).recoveries
+
+
+@pytest.mark.parametrize("stages", [(1, 1), (0, 0), (3, 1)])
+@pytest.mark.parametrize("has_spare", [False, True])
+def test_twins_take_turns_when_a_worker_of_each_is_told_to_stop(stages, has_spare):
+    sim = Simulation(standby=True, spares=0, speculation=SpeculationConfig("off"))
+    if has_spare:
+        sim.start_worker("spare", "melbourne")
+    sim.run_for(6)
+    for second in range(30):
+        sim.submit_job(Job("tenant", (1, 2, 3), 4, Sampling(second)), after_s=second)
+    leaving = {sim.stage(stage, ring) for ring, stage in enumerate(stages)}
+    for name in sorted(leaving):
+        sim.drain(name)
+    while leaving:
+        sim.run_until(lambda: not all(sim.workers[name].process.alive for name in leaving))
+        leaving.remove(gone := min(name for name in leaving if not sim.workers[name].process.alive))
+        sim.run_for(8)
+        sim.restart(gone)
+
+    assert not sim.streams[-1].ended()
+    assert_unnoticed(sim, longest_gap_s=1)
+    assert max(stream.arrivals_s[0] - stream.sent_s for stream in sim.streams) < 1
+
+
+def test_a_worker_waits_only_so_long_for_its_twin_to_be_whole_again():
+    sim = Simulation(standby=True, spares=0)
+    leaving = [sim.workers[sim.stage(1, ring)].process for ring in (0, 1)]
+    for process in leaving:
+        sim.drain(process.name)
+
+    sim.run_until(lambda: not any(each.alive for each in leaving), limit_s=gateway(sim).timing.drain_s + 10)
 
 
 def test_a_mended_ring_takes_its_share_back_from_pages_that_it_was_sent():

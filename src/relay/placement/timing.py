@@ -33,7 +33,7 @@ class Timing:
     trial_s: float = 20.0  # Replacing a straggler has helped, once its ring has worked this long with none.
     regrow_s: float = 25.0  # A stream that no KV cache now holds waits this long for a larger, at most.
     memory_s: float = 60.0  # Blame counts against a worker for this long, when a spare is chosen.
-    drain_s: float = 60.0  # Streams have this long to leave a draining ring.
+    drain_s: float = 60.0  # Streams have this long to leave a draining ring, and a twin to get a worker back.
 
     def __post_init__(self) -> None:
         # An idle ring's answers are reported as much as two heartbeats apart.

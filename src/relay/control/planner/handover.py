@@ -5,8 +5,11 @@ successor, which makes it load them. Unless the stage's own worker is leaving, t
 place of a straggler, at least has room for more than the ring's KV cache.
 
 A new generation ends every sequence on its ring. So a ring with a twin is first marked as draining,
-which has the gateways move its streams across, and the two twins take turns.
+which has the gateways move its streams across, and the two twins take turns. A turn lasts until the ring is
+whole again, so a worker that is leaving serves on while the twin waits for one of its own.
 """
+
+from collections.abc import Container
 
 from msgspec.structs import replace
 
@@ -19,11 +22,23 @@ from relay.placement.stragglers import SLOW_RATIO, TYPICAL_STEP_ROWS
 ABOUT_AS_LARGE = 0.9  # Of a KV cache. Like machines differ a little in the memory that they offer.
 
 
-def hand_over(decision: Decision, ring: int, draining_for_s: float) -> bool:
-    """Do what can be done now. Returns whether the ring should be draining."""
+def lacks_a_worker(decision: Decision, plan: Plan) -> bool:
+    """One that has left counts at once, though the ring is not yet seen to be broken."""
+    has_all = all(decision.liveness.member(spec.worker) for spec in plan.stages)
+    return not has_all or is_broken(decision, plan.ring)
+
+
+def hand_over(decision: Decision, ring: int, draining_for_s: float, awaited: Container[int]) -> bool:
+    """Do what can be done now. Returns whether the ring should be draining.
+
+    The `awaited` rings lack a worker, which may soon be back.
+    """
     heirs = _heirs(decision, decision.plans[ring], may_go_home=True)
     _name_successors(decision, ring, heirs)
     plan, seen = decision.plans[ring], decision.liveness.seen
+    is_leaving = any(decision.liveness.is_draining(spec.worker) for spec in plan.stages)
+    if is_leaving and plan.twin in awaited and not lacks_a_worker(decision, plan):
+        return False
     is_idle = plan.generation in seen.idle
     wanted = _with_largest_cache(decision, _reassigned(decision, plan, heirs))
     # Going home is never worth a gap in the streams, so only an idle ring does it.

@@ -6,7 +6,7 @@ from relay.control.plan import Plan, View
 from relay.control.plan_checks import PlanAudit
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
-from relay.control.planner.handover import hand_over
+from relay.control.planner.handover import hand_over, lacks_a_worker
 from relay.control.planner.liveness import Liveness
 from relay.control.planner.repair import is_broken, is_restarting, merge, repair, reshape
 from relay.control.planner.settings import Settings
@@ -20,9 +20,10 @@ class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self._audit, self._liveness = PlanAudit(settings.layers, settings.purpose), Liveness(settings.timing)
-        self._beyond_repair = Stopwatch[int]()  # This and the next two are keyed by generation.
+        self._beyond_repair = Stopwatch[int]()  # This and the next three are keyed by generation.
         self._restarting = Stopwatch[int]()
         self._draining = Stopwatch[int]()
+        self._lacking = Stopwatch[int]()
 
     def decide(self, view: View, seen: Observation, now_s: float) -> list[Plan]:
         """The plans that should change, to be committed together. Call on every view, and as time passes."""
@@ -75,14 +76,17 @@ class Planner:
 
     def _drain(self, decision: Decision, now_s: float) -> None:
         wanted = set(self._wanted(decision))
-        plans = (decision.plans[ring] for ring in decision.rings)
+        plans = [decision.plans[ring] for ring in decision.rings]
+        self._lacking.observe((plan.generation for plan in plans if lacks_a_worker(decision, plan)), now_s)
+        lacking_s, limit_s = self._lacking.seconds, self.settings.timing.drain_s
+        awaited = {plan.ring for plan in plans if lacking_s.get(plan.generation, limit_s) < limit_s}
         self._draining.observe((p.generation for p in plans if p.draining or p.ring not in wanted), now_s)
         for ring in decision.rings:
             if decision.is_full or not decision.plans[ring].stages:  # Its twin may just have dissolved it.
                 continue
             draining_for_s = self._draining.seconds.get(decision.plans[ring].generation, 0)
             if ring in wanted:
-                draining = hand_over(decision, ring, draining_for_s)
+                draining = hand_over(decision, ring, draining_for_s, awaited)
                 decision.put(replace(decision.plans[ring], draining=draining))
             elif draining_for_s >= self.settings.timing.drain_s or is_broken(decision, ring):
                 decision.dissolve(ring)
