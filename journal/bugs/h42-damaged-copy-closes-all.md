@@ -12,7 +12,7 @@ A gateway checked and fetched its files before its agent ran, and the others giv
 
 ## Fix
 
-A gateway that has run before starts its agent first. Only its nodes wait for the files (`ModelFiles.begin`).
+A gateway that has run before starts its agent first. Only its nodes wait for the files (`ModelFiles.checked`).
 
 ## Test
 
@@ -21,3 +21,8 @@ A gateway that has run before starts its agent first. Only its nodes wait for th
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester of the fix found that such a gateway now asked itself first. It took its own holes for corruption, and ended, and it never heard of a later spec.
+The first fetch now runs in the same loop as any other, which tries again and follows the news. A hole counts as no answer.

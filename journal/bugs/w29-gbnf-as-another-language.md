@@ -1,6 +1,6 @@
 # W29: A grammar in GBNF was enforced as another language
 
-State: mended
+State: partly mended. In a grammar that recurs, two words that may be parted by a space must be.
 
 ## How it showed
 
@@ -23,5 +23,16 @@ every mask within a JSON string takes a step of the parser for each token of the
 
 ## Cost
 
-Replies under such grammars may have other tokens than before. With SmolLM2, masks under grammars of JSON and of C take 0.1 to 0.4 ms, as they did. A choice of 1,000 words in a grammar that recurs takes 1.3 s
-to read, where it took 0.01, and a much larger one gets `too_costly`. A grammar that is written in Lark has llguidance's lexer, as its author would expect.
+Replies under such grammars may have other tokens than before. With SmolLM2, masks under grammars of JSON and of C take 0.1 to 0.4 ms, as they did. A choice of 1,500 names in a grammar that recurs takes about 1 s
+to read, where it took 0.1, and several thousand get `too_costly`. So may free text that has to be split, as the stream goes, under a large vocabulary. A grammar that is written in Lark has llguidance's lexer, as its author would expect.
+
+## Attempts to break it
+
+A tester of the fix found three regressions, which are mended. Counts that a converter spells as nested options were too deep for llguidance, so deep parts now get names. Comparing
+a choice of names with itself was quadratic, so leaves that read the same are now walked together. And exact splitting made grammars of SQL, Lisp, XML and Markdown
+end with `grammar_too_costly`, since each has words that may touch.
+
+## What is left
+
+For that last, a word or a run of free text now stays one lexeme where only more of the same follows it, or where a space could part it from what follows. So `SELECT aFROM b` cannot be
+written, as it could not before. Nothing outside the grammar is ever allowed. It is expected to fail, in `tests/known_issues/test_gbnf.py`.

@@ -29,7 +29,7 @@ LIMIT_S = 120  # A piece that nobody has is asked for for longer.
 class FickleGateway(Gateway):
     def __init__(self) -> None:
         super().__init__()
-        self.withholds, self.has_withheld = False, False
+        self.withholds, self.has_withheld, self.holes = False, False, 0
 
     def ask(self, *_: object) -> ClusterSpec:
         return self.replica.spec
@@ -40,7 +40,8 @@ class FickleGateway(Gateway):
         if self.withholds or route.removeprefix("files/") not in self.replica.paths:
             self.has_withheld = True
             raise NoAnswerError("the cluster has no such file")
-        return super().send(address, route, headers)
+        content, self.holes = super().send(address, route, headers), self.holes - 1
+        return bytes(len(content)) if self.holes >= 0 else content
 
     def serve_next(self, folder: Path, name: str) -> ClusterSpec:
         return self.serve(write_random_checkpoint(folder / name, layers=len(name)))
@@ -102,6 +103,34 @@ def test_so_does_that_of_a_machine_that_is_joining(
     right = gateway.serve_next(tmp_path, "next")
 
     assert asyncio.run(copy_latest(folder, wrong, None, Terminal())).spec == right
+
+
+def test_and_that_of_a_gateway_that_has_returned_without_its_files(
+    gateway: FickleGateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    last = join(folder, gateway.serve_next(tmp_path, "mistake")).replica
+    shutil.rmtree(folder.files)
+    files = ModelFiles(folder, last, is_origin=False, is_checked=False)
+    gateway.withholds = True
+
+    async def story(until: Until) -> None:
+        await until(lambda: gateway.has_withheld)
+        assert not files.checked.is_set()
+        right = gateway.serve_next(tmp_path, "next")
+        gateway.withholds = False
+        await until(lambda: files.replica.spec == right and files.checked.is_set())
+
+    follow(gateway, folder, files, story)
+
+
+def test_a_gateway_that_is_fetching_too_is_not_taken_for_a_corrupted_one(
+    gateway: FickleGateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    spec, gateway.holes = gateway.serve_next(tmp_path, "next"), 6
+
+    join(folder, spec)
+
+    assert contents(folder.files) == contents(tmp_path / "next")
 
 
 def test_a_worker_goes_back_to_the_last_spec_once_no_gateway_has_the_next(

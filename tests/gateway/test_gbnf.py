@@ -1,6 +1,7 @@
 """A grammar in GBNF allows exactly the texts that it describes, though llguidance has a greedy lexer."""
 
 import random
+import re
 from functools import cache
 from itertools import product
 
@@ -12,6 +13,7 @@ from relay.gateway.errors import ApiError
 from tests.gateway.test_conversations import CHECKPOINT, allows, parse
 
 LETTERS, LONGEST = "abéè", 4
+SQL = 'root ::= "SELECT" ws (id | "(" root ")") ws "FROM" ws id\nid ::= [a-zA-Z_]+\nws ::= " "*'
 JSON = r"""
 root   ::= object
 value  ::= object | array | string | number | ("true" | "false" | "null") ws
@@ -46,6 +48,9 @@ def grammar_of(gbnf: str) -> str:
         (r"root ::= [\u0020-\u007e]+", "a ~", "é"),
         ("root ::= [a&&b~~/[-]+", "a&b~/[-", "c"),
         ('root ::= start-B start_b\nstart-B ::= "a"{2}\nstart_b ::= "b"{1,} "c"{0}', "aabb", "aabc"),
+        ("root ::= " + "([0-9] " * 60 + ")?" * 60, "7" * 60, "7" * 61),
+        (r'root ::= "\ud83d\ude00"', "😀", "?"),
+        ('root ::= start\nstart ::= "a"', "a", "b"),
         (JSON, '{"a": [1, -2.5e3, "é\\n", {}],\n  "b": null}', '{"a": [01]}'),
     ],
 )
@@ -77,6 +82,21 @@ def test_a_json_string_stays_one_lexeme():
     (free_text,) = (line for line in to_lark(JSON).splitlines() if "[^" in line)
 
     assert free_text.count(r"/\x{22}/") == 2
+
+
+@pytest.mark.parametrize(
+    ("gbnf", "text"),
+    [
+        (SQL, "SELECT (SELECT a FROM b) FROM c"),
+        ('root ::= "(" ws ((atom | root) ws)* ")"\natom ::= [a-z0-9*+-]+\nws ::= " "*', "(sq x(* x x))"),
+        ('root ::= "<p>" ([^<]+ | "<b>" [^<]+ "</b>" | root)* "</p>"', "<p>a <b>b</b> c</p>"),
+        ('root ::= inline+ "."\ninline ::= text | "*" inline+ "*"\ntext ::= [^*.]+', "a *b* c."),
+    ],
+    ids=["sql", "lisp", "xml", "markdown"],
+)
+def test_so_do_words_and_free_text_that_may_touch(gbnf, text):
+    assert allows(model(), grammar := grammar_of(gbnf), text)
+    assert not re.search(r"^LEXEME_\d+: /\[(\^|a-z)[^/]*/$", grammar, re.MULTILINE)
 
 
 def joined(firsts: set[str], seconds: set[str]) -> set[str]:

@@ -299,3 +299,17 @@ def test_what_a_grammar_cannot_enforce_costs_a_forced_call_no_other_guidance(
 
     assert is_allowed(unit="c", days=7, other=value)
     assert not (is_allowed(unit="k") or is_allowed(days=1) or is_allowed(unit="c", days=8))
+
+
+def test_of_many_forced_tools_that_are_not_strict_as_many_are_guided_as_compile_in_time(gateway_for):
+    form, long = CallFormat.TAGGED_JSON, {f"parameter_{number}": NUMBER for number in range(20)}
+    tools = [tool("huge", properties={"s": {"const": "é" * 3_000}})]
+    tools += [tool(f"f{number}", properties={"n": NUMBER, **long}) for number in range(30)]
+
+    def takes_a_string(name: str) -> bool:
+        call = written(form, [(name, {"n": "a"})])
+        return may_write(
+            gateway_for(form).model, call, tools=tools, tool_choice="required", truncate_prompt_tokens=9
+        )
+
+    assert [*map(takes_a_string, ("f0", "f29"))] == [False, True]

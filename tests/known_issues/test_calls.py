@@ -50,7 +50,7 @@ def test_a_valid_tool_that_is_not_strict_can_be_forced_even_if_it_compiles_slowl
 
 @known_issue("H21")
 def test_a_forced_call_is_guided_even_if_its_tools_are_too_long_for_one_grammar(gateway_for):
-    tools = [tool(properties={"n": NUMBER}), tool("g", properties={"s": {"const": "é" * 25_000}})]
+    tools = [tool(properties={"n": NUMBER, "s": {"const": "é" * 25_000}})]
     fields = {"tools": tools, "tool_choice": "required", "truncate_prompt_tokens": 9}
 
     assert not may_write(gateway_for(TAGGED).model, written(TAGGED, [("f", {"n": "a"})]), **fields)

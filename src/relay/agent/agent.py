@@ -134,7 +134,7 @@ class Agent:
 
     async def _keep_nodes(self) -> None:
         machine, printer = self.machine, self._printer
-        await self._model_files.has_begun.wait()
+        await self._model_files.checked.wait()
         while True:
             self._model_files.changed.clear()
             replica = self._model_files.replica

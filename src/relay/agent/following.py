@@ -37,7 +37,7 @@ class Follower:
         self._printer, self._is_gateway = printer, is_gateway
         self._wanted, self._source = model_files.replica.spec.stamp, ""
         self._unheard_since_s = math.inf  # Since when no news has named the wanted spec.
-        self._doubts_files = False
+        self._doubts_files = not model_files.checked.is_set()
 
     def on_news(self, news: News) -> None:
         now_s = time.monotonic()
@@ -51,8 +51,6 @@ class Follower:
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""
-        with self._printer.aside():
-            await self._files.begin(self._terminal)
         with closing(Registrars(self._credentials)) as registrars:
             while True:
                 try:

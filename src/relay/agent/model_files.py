@@ -36,24 +36,18 @@ class ModelFiles:
         *,
         is_origin: bool,
         own_copy: Path | Replica | None = None,
-        awaited: ClusterSpec | None = None,
+        is_checked: bool = True,
     ) -> None:
         """The origin is the machine of `relay serve`, whose replica is the operator's own files.
 
-        With an `awaited` spec, `replica` is only the last record, and no node may use it before `begin`.
+        Unless it `is_checked`, the replica is only the last record, and nodes must wait for an `adopt`.
         """
         self._folder, self._is_origin, self._own_copy = folder, is_origin, own_copy
         self._drafter_written_ns: int | None = 0
         self.changed = asyncio.Event()  # Set when the worker and the gateway must be restarted.
-        self.replica, self._awaited, self.has_begun = replica, awaited, asyncio.Event()
-        if not awaited:
+        self.replica, self.checked = replica, asyncio.Event()
+        if is_checked:
             self._use(replica)
-
-    async def begin(self, terminal: Terminal) -> None:
-        """Raises UserError."""
-        if self._awaited and not self.has_begun.is_set():
-            self._use(await copy_to_start(self._folder, self._awaited, self._own_copy, terminal))
-        self.has_begun.set()
 
     @property
     def are_fetched(self) -> bool:
@@ -62,7 +56,8 @@ class ModelFiles:
     async def adopt(self, spec: ClusterSpec, terminal: Terminal) -> None:
         """Raises UserError, and then the last cluster spec still holds."""
         before = self.replica
-        self._use(await copy_files(self._folder, spec, self._own_copy, terminal))
+        copy = copy_files if self.checked.is_set() else copy_to_start
+        self._use(await copy(self._folder, spec, self._own_copy, terminal))
         self._is_origin = False
         if before.spec.needs_restart_for(spec) or before.paths != self.replica.paths:
             terminal.say("The cluster's model or settings have changed")
@@ -78,6 +73,7 @@ class ModelFiles:
     def _use(self, replica: Replica) -> None:
         _record(self._folder, replica)
         self.replica = replica
+        self.checked.set()
         remove_digests(self._folder.files, but_holding=map(Path, replica.paths.values()))
 
 

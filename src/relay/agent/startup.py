@@ -142,7 +142,7 @@ def _files_to_start_with(
         and not isinstance(own_copy, Replica)
         and (last := last_replica(folder))
     ):
-        return ModelFiles(folder, last, is_origin=False, own_copy=own_copy, awaited=spec)
+        return ModelFiles(folder, last, is_origin=False, own_copy=own_copy, is_checked=False)
     replica = asyncio.run(copy_to_start(folder, spec, own_copy, terminal))
     return ModelFiles(folder, replica, is_origin=False, own_copy=own_copy)
 

@@ -135,6 +135,8 @@ class Fetcher:
             address = gateways[turn % len(gateways)]
             try:
                 content = self._registrars.send(address, f"files/{quote(name)}", headers=wanted)
+                if content and content.count(0) == len(content) and not piece.matches(content):
+                    raise NoAnswerError(f"{address} is still fetching it too")
             except NoAnswerError as error:
                 if time.monotonic() > deadline_s:
                     raise UserError(f"no gateway has sent {name} for {GIVE_UP_S:g} s ({error})") from None

@@ -5,11 +5,11 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import pydantic_core
-from llguidance.gbnf_to_lark import is_lark_syntax
 
 from relay.backend.grammar import choice_grammar, json_grammar, regex_grammar
 from relay.gateway.api.bodies import GenerationBody, JsonObject, StructuredOutputs
 from relay.gateway.api.gbnf.lark import to_lark
+from relay.gateway.api.gbnf.syntax import is_gbnf
 from relay.gateway.api.tools.checks import flaw_in_schema
 from relay.gateway.errors import bad_field
 
@@ -87,6 +87,6 @@ def _schema(given: JsonObject | str, field: str) -> JsonObject:
 
 def _lark(grammar: str, field: str) -> str:
     try:
-        return grammar if is_lark_syntax(grammar) else to_lark(grammar)
-    except (ValueError, RecursionError) as error:
+        return to_lark(grammar) if is_gbnf(grammar) else grammar
+    except (ValueError, OverflowError, RecursionError) as error:
         raise bad_field(field, f"this is neither Lark nor GBNF: {error}") from None

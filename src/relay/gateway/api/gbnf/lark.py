@@ -3,6 +3,8 @@
 from relay.gateway.api.gbnf.lexemes import Lexemes, body_of
 from relay.gateway.api.gbnf.syntax import Kind, Node, read
 
+MAX_DEPTH = 8  # Of brackets. llguidance refuses about 30, and converters spell a count as nested options.
+
 
 def to_lark(gbnf: str) -> str:
     """Raises ValueError, or RecursionError if it is nested too deeply."""
@@ -21,14 +23,16 @@ class _Writer:
         self.names: dict[tuple[Node, bool], str] = {}  # A rule's body may be both a lexeme and a rule.
         self.unwritten: list[tuple[Node, bool]] = []
 
-    def written(self, node: Node, *, in_lexeme: bool) -> str:
+    def written(self, node: Node, *, in_lexeme: bool, depth: int = 0) -> str:
         if not in_lexeme and node in self._lexemes:
             return self._name(body_of(node), is_lexeme=True)
         if node.kind is Kind.USE:
             return self._name(node.parts[0], is_lexeme=in_lexeme)
         if in_lexeme and (regex := _plain_regex(node)):
             return f"/{regex}/"
-        parts = [self.written(part, in_lexeme=in_lexeme) for part in node.parts]
+        if depth == MAX_DEPTH:
+            return self._name(node, is_lexeme=in_lexeme)
+        parts = [self.written(part, in_lexeme=in_lexeme, depth=depth + 1) for part in node.parts]
         if node.kind is Kind.REPEAT:
             least, most = node.times
             return f"({parts[0]}{{{least},{most or ''}}})"

@@ -3,6 +3,9 @@
 GBNF has no lexer. llguidance's reads on for as long as any lexeme could, and never backs up. So a lexeme must
 not be able to run past a place where it, or a rival, could end and be followed by that very character.
 One that can is split into its parts, down to single characters if need be, which are exact but slow.
+
+Over a word or free text they are too slow for a large vocabulary. So such a run may take in what follows it
+in two cases, which lose next to nothing: where more of the same follows, or a space could part the two.
 """
 
 from collections import defaultdict
@@ -10,10 +13,14 @@ from collections.abc import Callable, Iterator
 from functools import cache, reduce
 from itertools import pairwise, product
 from operator import or_
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 from relay.gateway.api.gbnf.syntax import Kind, Node
 
+WIDE = 20  # A class of so many characters makes a word, or with the space among them, free text.
+_SPACE = 1 << ord(" ")
+
+Leaf = TypeVar("Leaf")
 _Place = tuple[Node, bool]  # Before a node, or with True after it.
 
 
@@ -22,11 +29,18 @@ class _Next(NamedTuple):
     may_end: bool
 
 
-class _Paths:
+class _Paths(Generic[Leaf]):
     """Which leaf can follow which. It allows too much: a rule may return to any use, and counts are lost."""
 
-    def __init__(self, root: Node, is_leaf: Callable[[Node], bool], may_skip: Callable[[Node], bool]) -> None:
-        self._end, self._is_leaf = (root, True), is_leaf
+    def __init__(
+        self,
+        root: Node,
+        is_leaf: Callable[[Node], bool],
+        may_skip: Callable[[Node], bool],
+        kind_of: Callable[[Node], Leaf],
+    ) -> None:
+        """Leaves of one kind read the same texts."""
+        self._end, self._is_leaf, self._kind_of = (root, True), is_leaf, kind_of
         self._steps = defaultdict[_Place, list[_Place]](list)
         unseen, seen = [root], {root}
         while unseen:
@@ -37,11 +51,17 @@ class _Paths:
                 seen.update(node.parts)
             elif may_skip(node):
                 self._steps[node, False].append((node, True))
-        self.first = self._from((root, False))
-        self.after: Callable[[Node], _Next] = cache(lambda leaf: self._from((leaf, True)))
+        self.first = self._from([(root, False)])
+        self.moves = cache(self._moves)
 
-    def _from(self, start: _Place) -> _Next:
-        unseen, seen = [start], {start}
+    def _moves(self, here: _Next) -> dict[Leaf, _Next]:
+        ends = defaultdict[Leaf, list[_Place]](list)
+        for leaf in here.leaves:
+            ends[self._kind_of(leaf)].append((leaf, True))
+        return {kind: self._from(places) for kind, places in ends.items()}
+
+    def _from(self, starts: list[_Place]) -> _Next:
+        unseen, seen = list(starts), set(starts)
         while unseen:
             onward = set(self._steps[unseen.pop()]) - seen
             unseen += onward
@@ -62,14 +82,16 @@ def _steps_within(node: Node) -> Iterator[tuple[_Place, _Place]]:
 
 
 def _side_by_side(
-    ours: _Paths, theirs: _Paths, may_match: Callable[[Node, Node], bool]
+    ours: _Paths[Leaf], theirs: _Paths[Leaf], may_match: Callable[[Leaf, Leaf, _Next], bool]
 ) -> set[tuple[_Next, _Next]]:
-    """Where each can be once both have read the same text, of at least one leaf."""
+    """Where each can be once both have read the same text. `may_match` is also told where ours would be."""
     unseen, seen = [(ours.first, theirs.first)], set[tuple[_Next, _Next]]()
     while unseen:
         here, there = unseen.pop()
-        pairs = product(here.leaves, there.leaves)
-        onward = {(ours.after(a), theirs.after(b)) for a, b in pairs if may_match(a, b)} - seen
+        pairs = product(ours.moves(here).items(), theirs.moves(there).items())
+        onward = {
+            (after_a, after_b) for (a, after_a), (b, after_b) in pairs if may_match(a, b, after_a)
+        } - seen
         unseen += onward
         seen |= onward
     return seen
@@ -88,13 +110,13 @@ def body_of(node: Node) -> Node:
 
 class _Rivalry(NamedTuple):
     may_match: bool  # The two have a text in common.
-    onward_bits: int  # What the second may read after a whole text of the first.
+    onward: frozenset[int]  # The classes that the second may read after a whole text of the first.
 
 
 class Lexemes:
     def __init__(self, root: Node) -> None:
         self._split: set[Node] = set()
-        self._paths: dict[Node, _Paths] = {}
+        self._paths: dict[Node, _Paths[int]] = {}
         self._rivalries: dict[tuple[Node, Node], _Rivalry] = {}
         while not root.is_regular and (greedy := self._greedy_in(root)):
             self._split |= greedy
@@ -103,32 +125,42 @@ class Lexemes:
         return node.is_regular and body_of(node) not in self._split
 
     def _greedy_in(self, root: Node) -> set[Node]:
-        paths = _Paths(root, self.__contains__, lambda lexeme: self._within(lexeme).first.may_end)
+        paths = _Paths(root, self.__contains__, lambda lexeme: self._within(lexeme).first.may_end, body_of)
         greedy = set()
 
         @cache
-        def next_bits(place: _Next) -> int:
-            return reduce(or_, (_bits(self._within(each).first) for each in place.leaves), 0)
-
-        @cache
-        def compare(lexeme: Node, rival: Node) -> bool:
-            rivalry = self._rivalry(body_of(lexeme), body_of(rival))
-            if rivalry.onward_bits and rivalry.onward_bits & next_bits(paths.after(lexeme)):
-                greedy.add(body_of(rival))
+        def compare(lexeme: Node, rival: Node, after: _Next) -> bool:
+            rivalry = self._rivalry(lexeme, rival)
+            if rivalry.onward and self._overruns(rival, lexeme, list(paths.moves(after))):
+                greedy.add(rival)
             return rivalry.may_match
 
         _side_by_side(paths, paths, compare)
         return greedy
 
-    def _within(self, lexeme: Node) -> _Paths:
+    def _overruns(self, rival: Node, lexeme: Node, followers: list[Node]) -> bool:
+        firsts = {each: _bits(self._within(each).first) for each in followers}
+        may_be_spaced = any(
+            bits & _SPACE for bits in (*firsts.values(), *self._rivalry(lexeme, lexeme).onward)
+        )
+
+        def is_harmless(bits: int, follower: Node) -> bool:
+            return bits.bit_count() >= WIDE and (follower is rival or (may_be_spaced and not bits & _SPACE))
+
+        pairs = product(self._rivalry(lexeme, rival).onward, followers)
+        return any(bits & firsts[follower] and not is_harmless(bits, follower) for bits, follower in pairs)
+
+    def _within(self, lexeme: Node) -> _Paths[int]:
         if (body := body_of(lexeme)) not in self._paths:
-            self._paths[body] = _Paths(body, lambda node: node.kind is Kind.CHARACTER, lambda _: False)
+            self._paths[body] = _Paths(
+                body, lambda node: node.kind is Kind.CHARACTER, lambda _: False, lambda node: node.bits
+            )
         return self._paths[body]
 
     def _rivalry(self, lexeme: Node, rival: Node) -> _Rivalry:
         if (lexeme, rival) not in self._rivalries:
-            pairs = _side_by_side(self._within(lexeme), self._within(rival), lambda a, b: a.bits & b.bits > 0)
+            pairs = _side_by_side(self._within(lexeme), self._within(rival), lambda a, b, _: a & b > 0)
             places = [theirs for ours, theirs in pairs if ours.may_end]
-            may_match = any(place.may_end for place in places)
-            self._rivalries[lexeme, rival] = _Rivalry(may_match, reduce(or_, map(_bits, places), 0))
+            onward = frozenset(leaf.bits for place in places for leaf in place.leaves)
+            self._rivalries[lexeme, rival] = _Rivalry(any(place.may_end for place in places), onward)
         return self._rivalries[lexeme, rival]

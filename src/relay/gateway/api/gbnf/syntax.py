@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import groupby
 
+from llguidance.gbnf_to_lark import is_lark_syntax
+
 BEYOND_ASCII = 128  # The bit that stands for all other characters, since many of those begin with one byte.
 
 _TOKEN = re.compile(
@@ -34,6 +36,10 @@ class Node:
     regex: str = ""  # Of a character.
     bits: int = 0  # One for each ASCII character that it may be, and BEYOND_ASCII.
     is_regular: bool = False  # It leads to no rule that uses itself.
+
+
+def is_gbnf(text: str) -> bool:
+    return not is_lark_syntax(text) or bool(re.search(r"^[ \t]*root\s*::=", text, re.MULTILINE))
 
 
 def read(text: str) -> Node:
@@ -111,7 +117,10 @@ class _Reader:
         if token == ".":
             return _character([], is_negated=True)
         if token[0] == '"' and token[1:]:
-            codes = map(_code, re.findall(_CHARACTER, token[1:-1], re.DOTALL))
+            word = "".join(chr(_code(each)) for each in re.findall(_CHARACTER, token[1:-1], re.DOTALL))
+            codes = map(
+                ord, word.encode("utf-16", "surrogatepass").decode("utf-16")
+            )  # JSON's pairs are joined.
             return _of(Kind.SERIES, [_character([(code, code)]) for code in codes])
         if token[0] == "[" and token[2:]:
             ranges = _RANGE.findall(token[1:-1].removeprefix("^"))

@@ -53,6 +53,8 @@ _OBJECT_KEYWORDS = {"type", "additionalProperties", "unevaluatedProperties", "$d
 _NAMING_KEYWORDS = {"if", "not", "dependencies", "dependentRequired", "dependentSchemas", "minProperties"}
 _NAMING_KEYWORDS |= {"$ref", "$dynamicRef", "allOf", "anyOf", "oneOf"}
 _DEFINITIONS = ("$defs", "definitions")
+# Of the schemas of tools that are not strict. Twice as much may not compile in the time that is allowed.
+MAX_GUIDED_BYTES = 16 * 2**10
 
 
 class _OneOfMany(Function):
@@ -142,22 +144,26 @@ def _call_rules(
     marks, names = MARKS[form], [f"tool_{number}" for number in range(len(tools))]
     heads = (" ".join(map(_literal, _head(tool, form))) for tool in tools)
     rules = [f"call: ({' | '.join(map('{} {}'.format, heads, names))}) {_literal(marks.end_call)}"]
-    guides_all = is_forced and not is_brief
+    room_bytes = MAX_GUIDED_BYTES if is_forced and not is_brief else 0
     for name, tool in zip(names, tools, strict=True):
         # Where no check can follow, the grammar holds a forced call to its schema, or has it refused.
         if tool.strict or (is_forced and flaw_in_schema(tool.parameters)):
             rules += _guided_rules(name, tool, form)
+        elif (
+            room_bytes
+            and (size_bytes := len(json.dumps((bare := _without_notes(tool)).parameters))) < room_bytes
+        ):
+            rules += _rules_if_possible(name, bare, form) or _free_rules(name, tool, form)
+            room_bytes -= size_bytes
         else:
-            rules += (guides_all and _rules_if_possible(name, tool, form)) or _free_rules(name, tool, form)
+            rules += _free_rules(name, tool, form)
         if not isinstance(tool, _OneOfMany) and sum(map(len, rules)) > MAX_GRAMMAR_BYTES // 2:
             many = [_OneOfMany.model_construct(**dict(each)) for each in tools]
             return _call_rules(form, many, is_forced=is_forced, is_brief=is_brief)
     text = "\n".join(rules)
-    if not guides_all or len(text.encode()) <= MAX_GRAMMAR_BYTES:
+    if not room_bytes or len(text.encode()) <= MAX_GRAMMAR_BYTES:
         return text
-    bare = [tool if flaw_in_schema(tool.parameters) else _without_notes(tool) for tool in tools]
-    has_notes = any(each.parameters != tool.parameters for each, tool in zip(bare, tools, strict=True))
-    return _call_rules(form, bare, is_forced=True, is_brief=not has_notes)
+    return _call_rules(form, tools, is_forced=True, is_brief=True)
 
 
 def _without_notes(tool: Function) -> Function:
