@@ -21,3 +21,7 @@ A thread writes. The agent waits a quarter of a second for it, once, and lines b
 ## Cost
 
 Lines that a stalled reader has not taken are lost when the command ends.
+
+## Attempts to break it
+
+A tester of the fix did the same through standard error, where a library logs any stranger's malformed request. That now goes through such a thread too.

@@ -22,3 +22,7 @@ That long after, it cannot tell a late network from a move, and `--advertise` mu
 ## Cost
 
 A gateway that has moved, and has no `--advertise`, starts 30 s later.
+
+## Attempts to break it
+
+A tester of the fix cut the power during a gateway's first fetch, when it has no last address. Such a gateway now finds its address as a worker does. Only that tester's script shows it.

@@ -13,6 +13,7 @@ Found by a tester of the clients. Under a template that asks `tools is not none`
 ## Fix
 
 Both are `None` unless given. A template that cannot take that, since it goes through the tools unguarded, is rendered as before.
+A folder's template also gets every token that its settings name, such as `sep_token`, which used to come out as nothing.
 
 ## Test
 

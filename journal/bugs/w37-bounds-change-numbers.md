@@ -27,5 +27,10 @@ the rules would pass 32 KiB, which is about 35 different ranges, or those of all
 
 ## Cost
 
-Such a grammar is about 1 KiB longer for each range, and is compiled twice more in the gateway: about 4 ms for each tool that has one. A model that begins a number outside the
-range may now be led into an exponent, as from 8 to 8e-1.
+Such a grammar is about 1 KiB longer for each range, and is compiled twice more in the gateway: about 4 ms for each tool that has one.
+
+## Attempts to break it
+
+A tester of the fix found it worse than the bug. Under a range of 0 to 1, SmolLM2 began "45" or "5", could not end, and gave 4.5111111111111111E-10 or 5e-228, in 9 of 19 ordinary prompts.
+Under `minimum: 0`, -42.50 became -0.00. Now an exponent may follow only digits that are within the bounds themselves, and a minus needs a range with numbers below zero.
+So under `maximum: 1`, 5e-05 is forbidden at its first digit again. A grammar cannot tell that 5 from one that has no exponent coming.

@@ -26,3 +26,7 @@ for Llama is `{"name": "`. A grammar cannot look ahead to see which was meant.
 
 Beside a strict tool, a call of a tool that does not exist ends with `invalid_tool_call`, where it used to become a call of another. A call that has its
 arguments before its name is checked, but not guided.
+
+## Attempts to break it
+
+A tester of the fix found that Llama's calls were now guided in only one spelling. A compact one, one with `"arguments"`, and one that opens with `"type": "function"` are guided again.

@@ -22,6 +22,7 @@ from structlog.typing import EventDict, Processor
 _CHATTY_LIBRARIES = ("httpx", "httpcore", "uvicorn", "numba")
 
 WATCHED, PULSE = "RELAY_WATCHED", b"next pulse within "
+STANDARD_ERROR = 2
 MAX_LOG_BYTES = 16 * 2**20  # A longer log is set aside, in place of the one before it.
 MAX_WAITING_WRITES = 256
 WRITE_PATIENCE_S = 0.25
@@ -65,6 +66,13 @@ def lossy(descriptor: int) -> TextIO:
 def impatient(descriptor: int) -> TextIO:
     """Likewise, for a descriptor that may block. It has a thread, so it is not for a process that forks."""
     return io.TextIOWrapper(_Impatient(descriptor), errors="replace", write_through=True)
+
+
+def log_impatiently() -> None:
+    """For an agent. Any stranger can make a library log, and whoever reads that may have stalled."""
+    stream = impatient(STANDARD_ERROR)
+    logging.basicConfig(stream=stream, format="%(message)s")
+    structlog.configure(logger_factory=structlog.WriteLoggerFactory(stream))
 
 
 def pulse(next_within_s: float) -> None:

@@ -163,6 +163,13 @@ def test_an_agent_whose_output_nobody_reads_goes_on() -> None:
         assert process.wait(WAIT_S) == 0
 
 
+def test_so_it_does_when_a_library_logs() -> None:
+    script = "import logging, relay.logs as l; l.log_impatiently()"
+    script += "; [logging.error('x' * 1000) for _ in range(999)]"
+    with subprocess.Popen([sys.executable, "-c", script], stderr=subprocess.PIPE) as process:
+        assert process.wait(WAIT_S) == 0
+
+
 def test_a_gateway_that_cannot_write_its_roster_serves_and_saves_it_later(pair: Cluster) -> None:
     agent, (_, hard) = psutil.Process(pair.first.process.pid), resource.getrlimit(resource.RLIMIT_FSIZE)
     said_bytes = pair.first.log.stat().st_size  # It may write a little more than it has said, but no roster.

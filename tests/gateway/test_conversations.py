@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 import tracemalloc
 
 import jsonschema_rs
@@ -362,3 +363,12 @@ def test_every_reasoning_item_of_a_turn_reaches_the_template(served):
     request = parse_response(ResponsesBody.of({"input": items}), model, None)
 
     assert model.decode(request.prompts[0].job.prompt) == "hiFirst.Second.Hm.hi"
+
+
+def test_a_template_may_name_any_token_that_has_a_role(tmp_path):
+    settings = shutil.copytree(TOY, tmp_path / "toy") / "tokenizer_config.json"
+    more = {"sep_token": "<|endoftext|>", "chat_template": "{{ messages[0].content }}{{ sep_token }}"}
+    settings.write_text(json.dumps(json.loads(settings.read_text()) | more))
+    model = ServedModel(open_checkpoint(settings.parent))
+
+    assert parse(model).prompts[0].job.prompt == tuple(model.encode("hi<|endoftext|>"))

@@ -35,7 +35,7 @@ leaves = st.sampled_from(
     [
         (TEXT, texts),
         (TEXT | {"maxLength": 3}, texts),
-        (RATE, st.sampled_from([5e-05, 0.5, 1, 0, 2, 2e20, -1e-9])),
+        (RATE, st.sampled_from([1e-05, 0.5, 1, 0, 2, 2e20, -1e-9])),
         (RATE | {"type": ["number", "null"]}, st.sampled_from([1e-7, None, 7])),
         ({"$ref": "#/$defs/rate"}, st.sampled_from([1e-7, 3])),
         ({"$ref": "#/$defs/mode"}, st.sampled_from(["on", "off"])),
@@ -112,12 +112,36 @@ def near_bounds() -> list[str]:
 @given(ranges)
 @example({"type": "number", "minimum": 0.5, "exclusiveMaximum": 1})
 @example({"type": "number", "minimum": 0, "maximum": 0.05})
-def test_a_number_is_allowed_just_if_it_is_within_its_bounds(schema):
+def test_a_number_is_allowed_just_if_it_is_within_its_bounds_with_its_exponent_and_without(schema):
     is_valid = jsonschema_rs.validator_for(schema).is_valid
     valid = [each for each in near_bounds() if is_valid(json.loads(each))]
+    valid = [each for each in valid if is_valid(json.loads(each.lower().partition("e")[0]))]
     assume(valid and not any(abs(schema[key]) > 2**53 for key in schema if "exclusive" in key))
 
     assert allowed(schema, near_bounds()) == valid, schema
+
+
+@pytest.mark.parametrize(
+    ("low", "high", "opening"), [(0, 1, "4"), (0, 4, "4.3"), (10, 100, "5."), (0, 9, "-")]
+)
+def test_no_opening_is_allowed_that_only_an_exponent_or_zeros_could_bring_within_bounds(low, high, opening):
+    matcher = MODEL.grammars.matcher(json_grammar({"type": "number", "minimum": low, "maximum": high}))
+
+    assert not matcher.consume_tokens(MODEL.encode(opening))
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        '{"type": "function", "name": "f", "parameters"',
+        '{"name":"f","parameters"',
+        '{"name": "f", "arguments"',
+    ],
+)
+def test_llamas_strict_call_is_guided_however_it_opens(gateway_for, opening):
+    model, tools = gateway_for(CallFormat.BARE_JSON).model, [tool("f", True, properties={"n": RATE})]
+
+    assert [may_write(model, f'{opening}: {{"n": {n}}}}}', tools=tools) for n in (1, 7)] == [True, False]
 
 
 @pytest.mark.parametrize("more", [{"multipleOf": 0.01}, {"allOf": [{"minimum": 0}]}], ids=str)
@@ -154,7 +178,7 @@ VALUES = [
     *(({"description": "Any."}, each) for each in ("hello", 1, [1], None, " 1")),
     *(({"anyOf": [{}, NULL]}, each) for each in ("hello", None)),
     *(({"type": "boolean"}, each) for each in (True, False)),
-    *(({"anyOf": [RATE, NULL]}, each) for each in (None, 5e-05)),
+    *(({"anyOf": [RATE, NULL]}, each) for each in (None, 1e-05)),
     *(({"enum": [True, None, 1, 1.5, {"é": 1}]}, each) for each in (True, None, 1.0, {"é": 1})),
     *((TEXT | {"pattern": "^a|b$"}, each) for each in ("axx", "xxb")),
     (TEXT | {"pattern": r"^a\$"}, "a$b"),

@@ -87,7 +87,12 @@ def test_a_string_may_have_any_escape(limits, text):
 
 @known_issue("W37")
 def test_a_number_with_bounds_may_have_an_exponent_in_any_schema():
-    assert allowed({"type": "array", "prefixItems": [RATE]}, ["[5e-05]"])
+    assert allowed({"type": "array", "prefixItems": [RATE]}, ["[1e-05]"])
+
+
+@known_issue("W37")
+def test_a_number_may_have_an_exponent_that_alone_brings_it_within_its_bounds():
+    assert allowed(RATE, ["5e-05"])
 
 
 @known_issue("W38")

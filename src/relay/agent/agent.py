@@ -21,6 +21,7 @@ from relay.agent.polling import NewsPoller
 from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.errors import UserError, first_of
+from relay.logs import log_impatiently
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
@@ -41,6 +42,7 @@ def run_agent(set_up: Callable[[ProcessGroup], AbstractContextManager["Agent"]])
             asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, agent.stop)
         await agent.run()
 
+    log_impatiently()
     try:
         with closing(ProcessGroup()) as group, set_up(group) as agent:
             return_freed_memory()

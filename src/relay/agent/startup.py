@@ -112,8 +112,10 @@ def join(
         identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, gateway=gateway)
         folder.save_port(node.node_port, worker_port)
         spec = _latest_spec(folder, identity, terminal)
-        if not (node.advertise or identity.is_gateway):
+        if not (node.advertise or identity.name in folder.roster.gateways):
             listeners.offer(find_host())  # A gateway has answered, so the network is up.
+            if identity.is_gateway:
+                _renew_as_gateway(folder, identity.name, listeners.advertise)
         _introduce(identity, listeners, folder, terminal)
         files = _files_to_start_with(folder, spec, own_copy, terminal)
         own_api = None

@@ -39,7 +39,8 @@ def of_range(schema: Mapping[str, Any]) -> str:
     if not lows and not highs:
         return ""
     mirrored = ([each.times(Decimal(-1)) for each in side] for side in (highs, lows))
-    return " | ".join([*_unsigned(lows, highs), *(f'"-" {each}' for each in _unsigned(*mirrored))])
+    negative = _unsigned(*mirrored) if all(each.value < 0 for each in lows) else ""
+    return " | ".join(filter(None, [_unsigned(lows, highs), negative and f'"-" {negative}']))
 
 
 def _bounds(schema: Mapping[str, Any], inclusive: str, exclusive: str) -> list[_Bound]:
@@ -49,11 +50,19 @@ def _bounds(schema: Mapping[str, Any], inclusive: str, exclusive: str) -> list[_
     return [each for each in bounds if each.value.is_finite()]
 
 
-def _unsigned(lows: list[_Bound], highs: list[_Bound]) -> Iterator[str]:
-    """The numbers of the range that are not negative."""
+def _unsigned(lows: list[_Bound], highs: list[_Bound]) -> str:
+    """The numbers of the range that are not negative.
+
+    An exponent may follow only digits that are in the range too. Or a model that begins 45 under a bound of 1
+    could not end, and would be driven to 4.5e-200.
+    """
     if any(value < 0 or (not value and is_excluded) for value, is_excluded in highs):
-        return
-    yield _within(_PLAIN, [each for each in lows if each.value >= 0], highs)
+        return ""
+    plain = _within(_PLAIN, [each for each in lows if each.value >= 0], highs)
+    return f"(({plain} /([eE].*)?/) & ({' | '.join([_PLAIN, *_with_exponents(lows, highs)])}))"
+
+
+def _with_exponents(lows: list[_Bound], highs: list[_Bound]) -> Iterator[str]:
     if not all(each.value for each in highs):
         return
     lows = [each for each in lows if each.value > 0]

@@ -17,7 +17,6 @@ TOKENIZER, TIKTOKEN = "tokenizer.json", "tiktoken.model"
 SETTINGS, OLD_NAMES, OLD_ADDED = "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"
 TEMPLATE = "chat_template.jinja"
 TOKENIZER_FILES = TOKENIZER, SETTINGS, OLD_NAMES, OLD_ADDED, TEMPLATE, TIKTOKEN
-SPECIAL_TOKENS = ("bos_token", "eos_token", "pad_token", "unk_token")
 TOKEN_OPTIONS = ("single_word", "lstrip", "rstrip", "normalized", "special")
 # `tokenizer.json` says all of how a text is split. Only these settings would overrule it.
 OVERRULING_SETTINGS = ("split_special_tokens", "do_lower_case", "remove_space")
@@ -49,7 +48,9 @@ class FolderTokenizer:
 
     @property
     def special_tokens(self) -> dict[str, str]:
-        return {name: _text(self._settings[name]) for name in SPECIAL_TOKENS if self._settings.get(name)}
+        """Every token that the settings give a role, since a template may name any."""
+        given = ((name, value) for name, value in self._settings.items() if name.endswith("_token"))
+        return {name: _text(value) for name, value in given if isinstance(value, str | dict) and value}
 
     @property
     def chat_template(self) -> str | None:

@@ -36,6 +36,7 @@ from relay.gateway.errors import ApiError, bad_field
 
 _ANY = "/(?s:.*)/"
 _SPACES = r"/[ \t\r\n]*/"
+_NAME, _ARGUMENTS = json.dumps('"name"'), ' /"(parameters|arguments)"/'
 _REGEX_PART = re.compile(r"\\.|\[(?:\\.|[^\]\\])*+\]|.", re.DOTALL)
 _WORDS = {None: "null", True: "boolean", False: "boolean"}
 _BARE_TYPES = {
@@ -80,15 +81,18 @@ def optional_calls(form: CallFormat, tools: Sequence[Function], *, bars_others: 
     marks, before = MARKS[form], _before_name(form)
     whole = _spaced(*(marks.call or marks.begin).replace("\n", "\0\n\0").split("\0"), *before)
     opening = _spaced(*(marks.call.split()[-1:] or [*marks.begin.rpartition("]")]), *before, "")
+    if is_whole_reply := form is CallFormat.BARE_JSON:
+        typed = _spaced('"type"', ":", '"function"', ",", "")
+        whole, opening = (each.replace(_NAME, f"({typed})? {_NAME}") for each in (whole, opening))
     leads: dict[str, list[str]] = {}
     names = ["".join(_head(tool, form)).removeprefix("".join(before)) for tool in tools]
     for number, name in enumerate(names):
         first = min((each for each in names if name.startswith(each)), key=len)  # A lead ends at once.
         rest = f"tool_{number} {_literal(marks.end_call)}"
-        leads.setdefault(f"{opening} {_literal(first)}", []).append(f"{_literal(name[len(first) :])} {rest}")
+        named = _spaced(f'{tools[number].name}"', ",", "") + _ARGUMENTS if is_whole_reply else _literal(first)
+        leads.setdefault(f"{opening} {named}", []).append(f"{_literal(name[len(first) :])} {rest}")
         if bars_others:
             leads.setdefault(whole, []).append(f"{_literal(name)} {rest}")
-    is_whole_reply = form is CallFormat.BARE_JSON
     text = f"{_literal(PYTHON_TAG)}? {_SPACES}" if is_whole_reply else _ANY
     lazy = "".join(f"lead_{number}[lazy]: {text} {lead}\n" for number, lead in enumerate(leads))
     call = " | ".join(f"lead_{number} ({' | '.join(rests)})" for number, rests in enumerate(leads.values()))
