@@ -13,7 +13,7 @@ restart could write that plan back into the bundled one too.
 
 ## Fix
 
-A plan carries a digest of the fingerprint, the stages, the sites, `--standby` and the kind of speculation. A planner takes one with another digest for a dissolved ring.
+A plan carries a digest of the fingerprint, the stages, the sites, `--standby` and the kind of speculation. It also carries its spec's stamp. A planner takes one with another digest and an earlier stamp for a dissolved ring.
 
 ## Test
 
@@ -21,4 +21,9 @@ A plan carries a digest of the fingerprint, the stages, the sites, `--standby` a
 
 ## Cost
 
-`Plan` has a new field, `purpose`. Gateways that are started by hand with different such flags form the ring anew whenever another of them is elected.
+`Plan` has a new field, `asked`. Gateways that are started by hand have no stamp, and keep any ring as they did.
+
+## Attempts to break it
+
+At first there was no stamp. A tester of the fix filled one gateway's disk, so that it kept the old settings. Once elected, it dissolved the sound ring.
+The test is `test_only_later_and_other_settings_form_a_ring_anew`, in `tests/control/test_planner.py`.

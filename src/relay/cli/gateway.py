@@ -36,7 +36,7 @@ def gateway(
 
     from relay import logs
     from relay.control.host import RealHost
-    from relay.control.joining.replica import open_replica
+    from relay.control.joining.replica import Replica, open_replica
     from relay.gateway.access import AgentsWord
     from relay.gateway.api.served_model import ServedModel
     from relay.gateway.keys import ApiKeys
@@ -50,7 +50,8 @@ def gateway(
     word = AgentsWord(agent, credentials) if agent else None
     keys = ApiKeys(word.tenants if word else api.api_keys, port) if api.api_keys else None
     address, order = advertise or api.url(port, socket.gethostname()), tuple(options.listed(sites))
-    settings = GatewaySettings(name, site, address, stages, rings, order, serving, emulated)
+    stamp = Replica.load(replica).spec.stamp if replica else 0
+    settings = GatewaySettings(name, site, address, stages, rings, order, serving, emulated, stamp)
     with open_listener(
         api.host, port, beyond_loopback=keys is not None or api.allow_unauthenticated
     ) as listener:

@@ -81,6 +81,16 @@ class StageSpec(Struct, frozen=True):
         return range(self.first_layer, self.stop_layer)
 
 
+class Asked(Struct, frozen=True, order=True):
+    """Stands for the operator's settings. A ring that was formed for earlier ones is formed anew."""
+
+    stamp: Id = 0  # The cluster spec's. Relay 0.3 gave none, and nor does a gateway that is started by hand.
+    digest: Id = 0
+
+    def replaces(self, other: "Asked") -> bool:
+        return 0 < other.stamp < self.stamp and other.digest != self.digest
+
+
 class Plan(Struct, frozen=True, tag=True):
     """One ring. With no stages, it has been dissolved."""
 
@@ -91,7 +101,7 @@ class Plan(Struct, frozen=True, tag=True):
     capacity_pages: Count  # Every stage's KV cache has this many.
     draining: bool = False  # It takes no new streams, and those that it has move to other rings.
     earlier_pages: Count = 0  # The largest capacity of its earlier generations.
-    purpose: Count = 0  # See `Settings`. Relay 0.3 wrote none.
+    asked: Asked = Asked()
 
     @property
     def most_pages(self) -> int:

@@ -18,7 +18,7 @@ from relay.control.fingerprint import workers_share
 from relay.control.host import Host
 from relay.control.links import Links
 from relay.control.membership import Membership
-from relay.control.plan import LEAST_HORIZON, Member, Peer, View
+from relay.control.plan import LEAST_HORIZON, Asked, Member, Peer, View
 from relay.control.plan_checks import flaw
 from relay.control.planner.footprint import footprint_of
 from relay.control.planner.planner import Planner
@@ -56,6 +56,7 @@ class GatewaySettings:
     sites: tuple[str, ...]
     serving: ServingOptions
     emulated: str | None = None
+    spec_stamp: int = 0  # Under an agent, that of the cluster spec which these settings are from.
 
 
 class Stream:
@@ -309,7 +310,7 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
     return Settings(
         layers=config.layers,
         fingerprint=fingerprint,
-        purpose=zlib.crc32(repr(asked).encode()) >> 1,
+        asked=Asked(settings.spec_stamp, zlib.crc32(repr(asked).encode())),
         stages=settings.stages,
         rings=settings.rings,
         standby=serving.standby,

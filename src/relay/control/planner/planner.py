@@ -19,7 +19,7 @@ from relay.placement.monitor import Observation
 class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
-        self._audit, self._liveness = PlanAudit(settings.layers, settings.purpose), Liveness(settings.timing)
+        self._audit, self._liveness = PlanAudit(settings.layers, settings.asked), Liveness(settings.timing)
         self._beyond_repair = Stopwatch[int]()  # This and the next three are keyed by generation.
         self._restarting = Stopwatch[int]()
         self._draining = Stopwatch[int]()

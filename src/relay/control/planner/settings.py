@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from relay.control.plan import LEAST_HORIZON
+from relay.control.plan import LEAST_HORIZON, Asked
 from relay.control.planner.footprint import LEAST_PAGES, Footprint
 from relay.placement.timing import Timing
 
@@ -11,7 +11,7 @@ from relay.placement.timing import Timing
 class Settings:
     layers: int
     fingerprint: str  # Only workers that have it are assigned.
-    purpose: int = 0  # Stands for the operator's settings. A ring that was formed for others is formed anew.
+    asked: Asked = field(default_factory=Asked)
     stages: int = 4
     rings: int | None = None  # None means as many as possible, while each city keeps a spare.
     # Off as `ServingOptions.standby` is, which says why. See journal/twins.md.
