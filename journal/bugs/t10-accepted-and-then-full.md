@@ -70,3 +70,8 @@ Under a bound of less than 30 s, a burst that stops is refused more than it need
 A lasting flood was served as before through one gateway, and 8% less through three.
 
 Those that keep their places add to what a ring holds as a flood begins: 64 streams for 59 in the audit's flood, in virtual time. If a spare is lost in a flood, those already queued still start.
+
+## Attempts to break it
+
+A tester of the kept places set `--max-queue-s 28`. Every request that came before the wait was half of that kept a place, so a ring with a limit of 59 held 94, and a lost stage stalled
+them for 14.9 s. The forecast now begins at a wait of 5 s, whatever the bound, so such a burst is refused sooner.

@@ -30,3 +30,4 @@ arguments before its name is checked, but not guided.
 ## Attempts to break it
 
 A tester of the fix found that Llama's calls were now guided in only one spelling. A compact one, one with `"arguments"`, and one that opens with `"type": "function"` are guided again.
+With tagged JSON, SmolLM2 then got `invalid_tool_call` for four of eight plain requests, where it used to be guided to a tool. There a tag and a brace now commit to a call, as no prose has both by chance.

@@ -28,3 +28,7 @@ After a thought, only the white space up to the last newline is dropped, or a si
 
 An array or object that shares a parameter with a string is checked, but not guided. Under `str | None`, a null with stray spaces around it is now a string.
 Where a template writes two values alike, such as 12 and `"12"` for a parameter with no type, no parser can tell them apart.
+
+## Attempts to break it
+
+A tester of the fix found that an array with a line to itself arrived as a string, if it might be one. An array or an object may be padded again where the schema names that type. With no type it stays a string, since a file's text ends with a line break.

@@ -274,3 +274,18 @@ def test_an_answer_in_harmony_may_quote_the_end_of_a_message():
     found = blocks_of(parse(model_of(GPT_OSS)).syntax, f"<|channel|>final<|message|>{answer}<|end|>")
 
     assert found == [("text", answer)]
+
+
+def test_a_tag_and_a_brace_begin_a_call_of_a_tool_that_exists(gateway_for):
+    model, tools = gateway_for(CallFormat.TAGGED_JSON).model, [tool("get", True)]
+    texts = written(CallFormat.TAGGED_JSON, [("open", {})]), '<tool_call>\n{"type": "function"}'
+
+    assert not any(may_write(model, each, tools=tools) for each in texts)
+
+
+def test_an_array_in_tags_may_have_a_line_to_itself(gateway_for):
+    form, tools = CallFormat.MINIMAX, [tool(properties={"p": {"type": ["string", "array"]}})]
+
+    found = arguments_in(gateway_for(form).model, call_with(form, '\n["a"]\n', False), tools=tools)
+
+    assert found == ['{"p": ["a"]}']

@@ -38,8 +38,8 @@ def test_requests_that_are_accepted_just_before_the_limit_comes_are_served():
     assert_few_end_late(sim, 0)
 
 
-def audits_flood(seed: int, for_s: float, **settings) -> Simulation:
-    """As the audit's `flood-cold`. Returns when every request has begun or ended."""
+def audits_flood(seed: int, for_s: float, *, until_begun: bool = True, **settings) -> Simulation:
+    """As the audit's `flood-cold`. By default it returns when every request has begun or ended."""
     usual = {"max_queue_s": 10, "capacity_pages": 20_000, "spares": 0, "disk_bytes": 0, "poison": False}
     sim, rng = cluster(0.0004, seed=seed, **usual | settings), Random(seed)
     at_s = quiet_s = 0.0
@@ -49,7 +49,8 @@ def audits_flood(seed: int, for_s: float, **settings) -> Simulation:
         if at_s >= quiet_s:
             sim.submit_job(job(rng, "quiet", 238, 128), at_s, retries=False)
             quiet_s += 10
-    sim.run_until(lambda: all(each.tokens or each.failures for each in sim.streams))
+    if until_begun:
+        sim.run_until(lambda: all(each.tokens or each.failures for each in sim.streams))
     return sim
 
 
@@ -89,3 +90,12 @@ def test_a_flood_of_long_answers_is_refused_at_once_when_no_place_will_come_free
     sim.run_for(24)
 
     assert_few_end_late(sim, 300)
+
+
+def test_a_longer_bound_lets_no_more_streams_keep_places_beyond_the_limit():
+    sim, most = audits_flood(0, 20, until_begun=False, max_queue_s=28), 0
+    for _ in range(20):  # The limit goes with the flood.
+        sim.run_for(1)
+        most = max(most, len(under_way(sim)))
+
+    assert most < 70  # The limit is 59.

@@ -27,6 +27,7 @@ from relay.store.outlets import LEAST_WRITTEN_S
 PROMISED_STREAMS = 300
 LEAST_LONG_STREAMS = 8  # However long they are. Chats recover first, and so have a limit of their own.
 COPIED_ROWS = 4 * PAGE_SLOTS  # What a stream recomputes though its pages were kept: the latest had not left.
+_NEAR_S = 5.0  # Those queued before the wait is this long keep their places, on top of what the ring holds.
 _RESERVE = 1 / 8  # Of the limit.
 _OPEN_RESERVE = 2 / 3  # Of that. The rest is kept for tenants that are known to ask seldom.
 # A gateway with less of the rings would keep its backlog only to make room for others that hold nothing back.
@@ -231,7 +232,7 @@ class Overload:
         The first refusal brings the limit on those already queued, so it is allowed for once that is near.
         """
         # A gateway sees only its share of the queue.
-        is_near = max(wait_s, ring.unread_s) > self._timing.due_s * ring.our_share
+        is_near = max(wait_s, ring.unread_s) > min(self._timing.due_s, _NEAR_S) * ring.our_share
         if record.lane == "long" or not (self._limits(ring, "short") or (self._is_overloaded and is_near)):
             return None
         holding, limit_s = self._holding(ring, record.lane, now_s), self._timing.recompute_s * ring.our_share

@@ -84,6 +84,9 @@ def optional_calls(form: CallFormat, tools: Sequence[Function], *, bars_others: 
     if is_whole_reply := form is CallFormat.BARE_JSON:
         typed = _spaced('"type"', ":", '"function"', ",", "")
         whole, opening = (each.replace(_NAME, f"({typed})? {_NAME}") for each in (whole, opening))
+    unwritten = ""
+    if is_tagged := bool(before) and not is_whole_reply:  # A tag and a brace together are no prose.
+        whole, unwritten = whole.partition(f" {_SPACES} {_NAME}")[0], _spaced("", *before[1:])
     leads: dict[str, list[str]] = {}
     names = ["".join(_head(tool, form)).removeprefix("".join(before)) for tool in tools]
     for number, name in enumerate(names):
@@ -91,8 +94,8 @@ def optional_calls(form: CallFormat, tools: Sequence[Function], *, bars_others: 
         rest = f"tool_{number} {_literal(marks.end_call)}"
         named = _spaced(f'{tools[number].name}"', ",", "") + _ARGUMENTS if is_whole_reply else _literal(first)
         leads.setdefault(f"{opening} {named}", []).append(f"{_literal(name[len(first) :])} {rest}")
-        if bars_others:
-            leads.setdefault(whole, []).append(f"{_literal(name)} {rest}")
+        if bars_others or is_tagged:
+            leads.setdefault(whole, []).append(f"{unwritten} {_literal(name)} {rest}")
     text = f"{_literal(PYTHON_TAG)}? {_SPACES}" if is_whole_reply else _ANY
     lazy = "".join(f"lead_{number}[lazy]: {text} {lead}\n" for number, lead in enumerate(leads))
     call = " | ".join(f"lead_{number} ({' | '.join(rests)})" for number, rests in enumerate(leads.values()))

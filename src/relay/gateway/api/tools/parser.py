@@ -468,13 +468,15 @@ def _lines(*marks: str) -> list[str]:
 def _typed(written: str, parameter: Parameter, marks: Marks) -> str:
     """An XML parameter as JSON. It stays a string unless it reads as another type that it may have.
 
-    If it may be a string, it is another type only where the template would have written that just so.
+    If it may be a string, it is another type only where the template would have written that just so,
+    or where it is an array or an object, and its schema names that type.
     """
     types, text = parameter.types, written.strip()
     may_be_string = "string" in types or not types
     if marks.has_python_words or not may_be_string:
         text = PYTHON_WORDS.get(text, text)
-    value = _NOT_JSON if may_be_string and written != written.strip() else _decoded(text)
+    is_padded = written != written.strip() and {"[": "array", "{": "object"}.get(text[:1]) not in types
+    value = _NOT_JSON if may_be_string and is_padded else _decoded(text)
     found = "null" if value is None else _JSON_TYPES.get(type(value))
     fits = "string" not in types or found in types or (found == "integer" and "number" in types)
     is_string = not fits or value is _NOT_JSON or written in parameter.strings
