@@ -42,7 +42,7 @@ class Played:
         return list(keys)
 
     def attached(self, keys):
-        return []
+        return [], []
 
     def reachable(self, keys, is_stored):
         return 0

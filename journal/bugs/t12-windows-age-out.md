@@ -12,7 +12,7 @@ Using a text renewed its pages on the disk, but not the windows and states witho
 
 ## Fix
 
-Those that the cache holds for the text are renewed with it, or written again (`Layers.attached`).
+Those that the cache holds for the text are renewed with it, and those that its longest hit needs are written again if they are gone (`Layers.attached`).
 
 ## Test
 
@@ -21,3 +21,7 @@ Those that the cache holds for the text are renewed with it, or written again (`
 ## Cost
 
 More files are touched as a text ends.
+
+## Attempts to break it
+
+A tester of the fix used a store too small for one text with all its windows. The early windows were renewed last, and pushed out the one that a next turn needs. The order is now the other way.

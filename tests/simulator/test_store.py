@@ -382,6 +382,21 @@ def test_a_text_that_is_in_use_stays_on_a_full_disk_with_its_windows_and_states(
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
 
 
+def test_a_disk_with_no_room_for_all_of_a_texts_windows_keeps_the_last():
+    one_text = max(
+        disk.capacity_bytes - disk.room_bytes() for disk in after_a_turn("windowed").disks.values()
+    )
+    sim = after_a_turn("windowed", disk_bytes=int(1.4 * one_text))
+    for _ in range(2):
+        sim.submit(PROMPT, 5)
+        sim.finish()
+        sim.run_for(10)
+    restart(sim)
+    next_turn(sim)
+    first, second, _, last = rows_computed(sim)  # The third has no window, and no room for its pages.
+    assert max(first, second, last) < 2 * PAGE_SLOTS
+
+
 def test_pages_expire():
     sim = after_a_turn()
     for disk in sim.disks.values():

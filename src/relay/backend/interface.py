@@ -223,8 +223,8 @@ class Layers(Protocol):
         Returns the keys of what it lacks.
         """
 
-    def attached(self, keys: Sequence[bytes]) -> list[bytes]:
-        """The keys of what it holds beside these pages, without some of which they are no hit."""
+    def attached(self, keys: Sequence[bytes]) -> tuple[list[bytes], list[bytes]]:
+        """The keys of what it holds beside these pages: for shorter hits, and for the longest."""
 
     def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
         """How many of these pages `open` would find, if all that is stored elsewhere were imported."""

@@ -163,9 +163,20 @@ class PagedCache:
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         return list(keys[self.pool.refresh(keys) :])
 
-    def attached(self, keys: Sequence[bytes]) -> list[bytes]:
-        held = self.attachments
-        return [piece for key in keys if key in held for piece in held.piece_keys(key)] if held else []
+    def attached(self, keys: Sequence[bytes]) -> tuple[list[bytes], list[bytes]]:
+        if not (held := self.attachments):
+            return [], []
+        looked_at: set[bytes] = set()
+
+        def is_attached(key: bytes) -> bool:
+            looked_at.add(key)
+            return key in held
+
+        self._last_hit(keys, is_attached)
+        pieces = [(key in looked_at, piece) for key in keys if key in held for piece in held.piece_keys(key)]
+        return [piece for is_last, piece in pieces if not is_last], [
+            piece for is_last, piece in pieces if is_last
+        ]
 
     def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
         def is_attached(key: bytes) -> bool:

@@ -199,7 +199,7 @@ class LayerRange:
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         return self.cache.refresh(keys)
 
-    def attached(self, keys: Sequence[bytes]) -> list[bytes]:
+    def attached(self, keys: Sequence[bytes]) -> tuple[list[bytes], list[bytes]]:
         return self.cache.attached(keys)
 
     def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:

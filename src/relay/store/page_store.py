@@ -80,7 +80,7 @@ class PageStore:
 
     def _on_used(self, keys: Sequence[bytes]) -> None:
         if self._keeps(len(keys)):
-            self._used.append([*keys, *self._layers.attached(keys)])
+            self._used.append(keys)
 
     def on_ended(self, keys: Sequence[bytes]) -> None:
         self._on_used(keys)
@@ -143,11 +143,15 @@ class PageStore:
             kept, self._ticked_s = math.exp((self._ticked_s - now_s) / SPARE_MEMORY_S), now_s
             self._usual_spare = kept * self._usual_spare + (1 - kept) * self.spare
             while self._used:
-                # A text is useless without its first pages, so those become the last to be deleted.
-                self._files.touch(self._stored.names(reversed(keys := self._used.pop())), now_s)
-                self._unwritten.add(filterfalse(self._stored.has, keys), can_wait=True)
+                self._renew(self._used.pop(), now_s)
             effects += [] if self._files.is_busy else self._write(idle_per_s, now_s)
         return effects
+
+    def _renew(self, keys: Sequence[bytes], now_s: float) -> None:
+        """A text is useless without its first pages and its last attachments, so those are deleted last."""
+        earlier, needed = self._layers.attached(keys)
+        self._files.touch(self._stored.names([*earlier, *needed, *reversed(keys)]), now_s)
+        self._unwritten.add(filterfalse(self._stored.has, [*keys, *needed]), can_wait=True)
 
     def _write(self, idle_per_s: float, now_s: float) -> list[Update]:
         size = self._layers.page_bytes
