@@ -43,6 +43,8 @@ def grammar_of(gbnf: str) -> str:
         ('root ::= word "ing."\nword ::= [a-z]+', "chasing.", "ing."),
         ('root ::= ("cat" | "cats") "s!"', "cats!", "cat!"),
         ('root ::= "(" root ")" | [a-z)]+', "((a)b))", "((a)"),
+        ('root ::= [a-z.]+ ("." | " and " root)', "dogs and cats.", "dogs"),
+        ('root ::= [a-z0-9._]+ (".py" | " " root)', "a b.c.py", "a b"),
         ("root ::= .* [!]", "a\nb!", "a\nb"),
         (r'root ::= "\u0041123" "\U000000e9"', "A123é", "䄒3é"),
         (r"root ::= [\u0020-\u007e]+", "a ~", "é"),

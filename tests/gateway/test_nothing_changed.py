@@ -313,3 +313,11 @@ def test_of_many_forced_tools_that_are_not_strict_as_many_are_guided_as_compile_
         )
 
     assert [*map(takes_a_string, ("f0", "f29"))] == [False, True]
+
+
+def test_a_forced_tool_that_is_not_strict_is_held_to_a_long_list_of_labels(gateway_for):
+    form, labels = CallFormat.TAGGED_JSON, [f"one_of_many_labels_{number}" for number in range(900)]
+    tools = [tool(properties={"label": {"enum": labels}}), tool("g")]
+    fields = {"tools": tools, "tool_choice": "required", "truncate_prompt_tokens": 9}
+
+    assert not may_write(gateway_for(form).model, written(form, [("f", {"label": "other"})]), **fields)

@@ -9,7 +9,7 @@ in two cases, which lose next to nothing: where more of the same follows, or a s
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import cache, reduce
 from itertools import pairwise, product
 from operator import or_
@@ -131,24 +131,32 @@ class Lexemes:
         @cache
         def compare(lexeme: Node, rival: Node, after: _Next) -> bool:
             rivalry = self._rivalry(lexeme, rival)
-            if rivalry.onward and self._overruns(rival, lexeme, list(paths.moves(after))):
+            if rivalry.onward and self._overruns(rival, lexeme, paths.moves(after)):
                 greedy.add(rival)
             return rivalry.may_match
 
         _side_by_side(paths, paths, compare)
         return greedy
 
-    def _overruns(self, rival: Node, lexeme: Node, followers: list[Node]) -> bool:
-        firsts = {each: _bits(self._within(each).first) for each in followers}
-        may_be_spaced = any(
-            bits & _SPACE for bits in (*firsts.values(), *self._rivalry(lexeme, lexeme).onward)
+    def _overruns(self, rival: Node, lexeme: Node, followers: Mapping[Node, _Next]) -> bool:
+        may_end_in_space = any(bits & _SPACE for bits in self._rivalry(lexeme, lexeme).onward)
+        spaces = (after for each, after in followers.items() if self._after_a_space(each).may_end)
+        parted = (
+            followers.keys() if may_end_in_space else {body_of(x) for each in spaces for x in each.leaves}
         )
+        for bits, follower in product(self._rivalry(lexeme, rival).onward, followers):
+            taken = bits & _bits(self._within(follower).first)
+            may_be_parted = follower in parted or not taken & ~_bits(self._after_a_space(follower))
+            is_harmless = follower is rival or (may_be_parted and not bits & _SPACE)
+            if taken and not (bits.bit_count() >= WIDE and is_harmless):
+                return True
+        return False
 
-        def is_harmless(bits: int, follower: Node) -> bool:
-            return bits.bit_count() >= WIDE and (follower is rival or (may_be_spaced and not bits & _SPACE))
-
-        pairs = product(self._rivalry(lexeme, rival).onward, followers)
-        return any(bits & firsts[follower] and not is_harmless(bits, follower) for bits, follower in pairs)
+    def _after_a_space(self, lexeme: Node) -> _Next:
+        within = self._within(lexeme)
+        places = [place for bits, place in within.moves(within.first).items() if bits & _SPACE]
+        leaves = frozenset(leaf for place in places for leaf in place.leaves)
+        return _Next(leaves, any(place.may_end for place in places))
 
     def _within(self, lexeme: Node) -> _Paths[int]:
         if (body := body_of(lexeme)) not in self._paths:

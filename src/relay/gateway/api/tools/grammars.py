@@ -1,6 +1,7 @@
 """Grammars, in llguidance's Lark, that make a model call tools in its own format with valid arguments."""
 
 import json
+import math
 import re
 from collections.abc import Sequence
 from contextlib import suppress
@@ -9,6 +10,7 @@ from typing import Any
 from llguidance import LLMatcher, regex_to_lark
 
 from relay.backend.grammar import MAX_GRAMMAR_BYTES, json_rule
+from relay.backend.schema_numbers import subschemas
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools import lenient
 from relay.gateway.api.tools.checks import flaw_in_schema
@@ -54,8 +56,8 @@ _OBJECT_KEYWORDS = {"type", "additionalProperties", "unevaluatedProperties", "$d
 _NAMING_KEYWORDS = {"if", "not", "dependencies", "dependentRequired", "dependentSchemas", "minProperties"}
 _NAMING_KEYWORDS |= {"$ref", "$dynamicRef", "allOf", "anyOf", "oneOf"}
 _DEFINITIONS = ("$defs", "definitions")
-# Of the schemas of tools that are not strict. Twice as much may not compile in the time that is allowed.
-MAX_GUIDED_BYTES = 16 * 2**10
+# Subschemas, in several tools that are not strict. Twice as many may not compile in the time allowed.
+MAX_GUIDED = 400
 
 
 class _OneOfMany(Function):
@@ -151,24 +153,22 @@ def _call_rules(
     marks, names = MARKS[form], [f"tool_{number}" for number in range(len(tools))]
     heads = (" ".join(map(_literal, _head(tool, form))) for tool in tools)
     rules = [f"call: ({' | '.join(map('{} {}'.format, heads, names))}) {_literal(marks.end_call)}"]
-    room_bytes = MAX_GUIDED_BYTES if is_forced and not is_brief else 0
+    guides = is_forced and not is_brief
+    room = MAX_GUIDED if len(tools) > 1 else math.inf
     for name, tool in zip(names, tools, strict=True):
         # Where no check can follow, the grammar holds a forced call to its schema, or has it refused.
         if tool.strict or (is_forced and flaw_in_schema(tool.parameters)):
             rules += _guided_rules(name, tool, form)
-        elif (
-            room_bytes
-            and (size_bytes := len(json.dumps((bare := _without_notes(tool)).parameters))) < room_bytes
-        ):
-            rules += _rules_if_possible(name, bare, form) or _free_rules(name, tool, form)
-            room_bytes -= size_bytes
+        elif guides and (size := sum(1 for _ in subschemas(tool.parameters))) <= room:
+            rules += _rules_if_possible(name, _without_notes(tool), form) or _free_rules(name, tool, form)
+            room -= size
         else:
             rules += _free_rules(name, tool, form)
         if not isinstance(tool, _OneOfMany) and sum(map(len, rules)) > MAX_GRAMMAR_BYTES // 2:
             many = [_OneOfMany.model_construct(**dict(each)) for each in tools]
             return _call_rules(form, many, is_forced=is_forced, is_brief=is_brief)
     text = "\n".join(rules)
-    if not room_bytes or len(text.encode()) <= MAX_GRAMMAR_BYTES:
+    if not guides or len(text.encode()) <= MAX_GRAMMAR_BYTES:
         return text
     return _call_rules(form, tools, is_forced=True, is_brief=True)
 
