@@ -1,6 +1,6 @@
 # H21: A valid tool that was not strict got a 400 once a call was forced
 
-State: partly mended. Its grammar leaves out only what it cannot enforce. One that compiles too slowly is still refused, and several tools are guided only as far as 400 subschemas and 128 KiB.
+State: partly mended. Its grammar leaves out only what it cannot enforce. One that compiles too slowly is still refused, and several tools are guided only as far as 300 subschemas and 128 KiB.
 
 ## How it showed
 
@@ -50,6 +50,6 @@ Both are expected to fail, in `tests/known_issues/test_calls.py`.
 A grammar that compiles, but takes over 0.25 s to, is refused. A fallback that went by the clock would give two gateways different grammars for one stream, and a `resume` would
 join two answers. Nor does size tell the time: 30 integers with a large `multipleOf` are refused, and an `enum` of 5,000 values is not.
 
-Once several tools pass 400 subschemas, those that no longer fit have only their names guided, as all do beyond 128 KiB without descriptions. A bound of 16 KiB was tried, and cost one tool
+Once several tools pass 300 subschemas, those that no longer fit have only their names guided, as all do beyond 128 KiB without descriptions. A bound of 16 KiB was tried, and cost one tool
 with 700 labels its guidance. With no such bound, a tester found
 that 128 plain tools then took too long to compile, and got a 400 that they had not had before. Each finished call is still checked.

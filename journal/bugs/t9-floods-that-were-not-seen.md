@@ -37,3 +37,7 @@ in `tests/simulator/test_slack.py`.
 
 [T4](t4-stage-lost-in-a-flood.md)'s cost now falls on these floods too. In that run, 229 of the first 1,000 requests were accepted and then ended with `full`, since no place came free.
 Many clients that retry one prompt keep the limit on until they have been served.
+
+## Attempts to break it
+
+A tester stopped a stage's spare 8 s into a cold flood, and the stage at 20 s. Streams stalled for 17.9 s, where `7a6cb0d` gave 20.5. With three gateways, and the stage stopped at 12 s, it was 12.9 s against 14.8.

@@ -70,9 +70,10 @@ def impatient(descriptor: int) -> TextIO:
 
 def log_impatiently() -> None:
     """For an agent. Any stranger can make a library log, and whoever reads that may have stalled."""
-    stream = impatient(STANDARD_ERROR)
-    logging.basicConfig(stream=stream, format="%(message)s")
-    structlog.configure(logger_factory=structlog.WriteLoggerFactory(stream))
+    if sys.stderr:  # Unless it was closed.
+        stream = impatient(STANDARD_ERROR)
+        logging.basicConfig(stream=stream, format="%(message)s")
+        structlog.configure(logger_factory=structlog.WriteLoggerFactory(stream))
 
 
 def pulse(next_within_s: float) -> None:

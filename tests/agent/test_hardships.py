@@ -170,6 +170,12 @@ def test_so_it_does_when_a_library_logs() -> None:
         assert process.wait(WAIT_S) == 0
 
 
+def test_an_agent_needs_no_standard_error() -> None:
+    script = "import relay.logs as l; l.log_impatiently()"
+
+    assert subprocess.call(["sh", "-c", 'exec "$@" 2>&-', "sh", sys.executable, "-c", script]) == 0
+
+
 def test_a_gateway_that_cannot_write_its_roster_serves_and_saves_it_later(pair: Cluster) -> None:
     agent, (_, hard) = psutil.Process(pair.first.process.pid), resource.getrlimit(resource.RLIMIT_FSIZE)
     said_bytes = pair.first.log.stat().st_size  # It may write a little more than it has said, but no roster.

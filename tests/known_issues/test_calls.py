@@ -50,7 +50,7 @@ def test_a_valid_tool_that_is_not_strict_can_be_forced_even_if_it_compiles_slowl
 
 @known_issue("H21")
 def test_a_forced_call_is_guided_even_if_its_tools_are_too_long_for_one_grammar(gateway_for):
-    tools = [tool(properties={"n": NUMBER, "s": {"const": "é" * 25_000}})]
+    tools = [tool(properties={"n": NUMBER}), tool("g", properties={"s": {"const": "é" * 25_000}})]
     fields = {"tools": tools, "tool_choice": "required", "truncate_prompt_tokens": 9}
 
     assert not may_write(gateway_for(TAGGED).model, written(TAGGED, [("f", {"n": "a"})]), **fields)
@@ -91,8 +91,11 @@ def test_a_number_with_bounds_may_have_an_exponent_in_any_schema():
 
 
 @known_issue("W37")
-def test_a_number_may_have_an_exponent_that_alone_brings_it_within_its_bounds():
-    assert allowed(RATE, ["5e-05"])
+@pytest.mark.parametrize(
+    ("schema", "number"), [(RATE, "5e-05"), ({"type": "number", "minimum": 1000}, "1e6")]
+)
+def test_a_number_may_have_an_exponent_that_alone_brings_it_within_its_bounds(schema, number):
+    assert allowed(schema, [number])
 
 
 @known_issue("W38")

@@ -50,7 +50,8 @@ def test_twins_keep_every_gap_of_300_streams_within_a_second_on_slower_machines(
 def test_requests_that_three_gateways_accept_for_the_places_that_come_free_are_served():
     profile = Profile(hops_ms=(10, 25, 30, 15), layer_step_ms=1.5, layer_row_us=400)
 
-    assert_few_end_late(audits_flood(5, 26, gateway_count=3, profile=profile), 0)
+    for seed in 5, 0, 6:  # Any change of scheduling may spare one of them.
+        assert_few_end_late(audits_flood(seed, 26, gateway_count=3, profile=profile), 0)
 
 
 @known_issue("T11")

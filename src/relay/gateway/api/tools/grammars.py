@@ -57,7 +57,7 @@ _NAMING_KEYWORDS = {"if", "not", "dependencies", "dependentRequired", "dependent
 _NAMING_KEYWORDS |= {"$ref", "$dynamicRef", "allOf", "anyOf", "oneOf"}
 _DEFINITIONS = ("$defs", "definitions")
 # Subschemas, in several tools that are not strict. Twice as many may not compile in the time allowed.
-MAX_GUIDED = 400
+MAX_GUIDED = 300
 
 
 class _OneOfMany(Function):
