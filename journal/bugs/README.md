@@ -44,19 +44,19 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W25](w25-agent-kills-gateway.md) | The agent ended its gateway by SIGKILL, so streams were cut without a word | mended | yes |
 | [W26](w26-no-drain-when-not-serving.md) | SIGTERM skipped the drain whenever the last news said "not serving" | mended | yes |
 | [W27](w27-stop-across-min-tokens.md) | A stop string that began within `min_tokens` was missed | mended |  |
+| [W28](w28-resumed-call-marked-finished.md) | Resuming every token of a call that broke its schema marked it finished | mended | yes |
 | [W29](w29-gbnf-as-another-language.md) | A grammar in GBNF was enforced as another language | **partly mended** | yes |
-| [W30](w30-tools-are-not-none.md) | With no tools, some templates told the model that it had some | mended |  |
-| [W31](w31-results-out-of-order.md) | Results of parallel calls that came back in another order were given to the wrong calls | mended |  |
-| [W32](w32-deepseek-never-thinks.md) | DeepSeek V3.1 never thought, whatever the request said | mended |  |
-| [W35](w35-reworded-out-of-its-format.md) | Once a conversation was reworded, the model's calls came back as text | mended |  |
-| [W33](w33-suffix-runs-on.md) | A completion with `suffix` wrote on into the next file | mended |  |
-| [W34](w34-stop-token-and-thoughts-dropped.md) | A stop token that was to be included, and a turn's earlier reasoning items, were dropped | mended |  |
-| [W28](w28-resumed-call-marked-finished.md) | Resuming every token of a call that broke its schema marked it finished | mended |  |
-| [W40](w40-resumed-under-another-limit.md) | A stream that was resumed after a change of `--max-model-len` was of another prompt | mended |  |
-| [W36](w36-escapes-bent.md) | Under a JSON grammar, `\u00e9` was bent into a control character | **partly mended** |  |
-| [W37](w37-bounds-change-numbers.md) | A bound in a schema changed a valid number | **partly mended** |  |
-| [W38](w38-answer-turned-into-call.md) | A strict tool turned an answer into a call | **partly mended** |  |
-| [W39](w39-values-in-tags.md) | A parameter in tags could not be null, a string arrived as null, and an answer lost characters | mended |  |
+| [W30](w30-tools-are-not-none.md) | With no tools, some templates told the model that it had some | mended | yes |
+| [W31](w31-results-out-of-order.md) | Results of parallel calls that came back in another order were given to the wrong calls | mended | yes |
+| [W32](w32-deepseek-never-thinks.md) | DeepSeek V3.1 never thought, whatever the request said | mended | yes |
+| [W33](w33-suffix-runs-on.md) | A completion with `suffix` wrote on into the next file | mended | yes |
+| [W34](w34-stop-token-and-thoughts-dropped.md) | A stop token that was to be included, and a turn's earlier reasoning items, were dropped | mended | yes |
+| [W35](w35-reworded-out-of-its-format.md) | Once a conversation was reworded, the model's calls came back as text | mended | yes |
+| [W36](w36-escapes-bent.md) | Under a JSON grammar, `\u00e9` was bent into a control character | **partly mended** | yes |
+| [W37](w37-bounds-change-numbers.md) | A bound in a schema changed a valid number | **partly mended** | yes |
+| [W38](w38-answer-turned-into-call.md) | A strict tool turned an answer into a call | **partly mended** | yes |
+| [W39](w39-values-in-tags.md) | A parameter in tags could not be null, a string arrived as null, and an answer lost characters | mended | yes |
+| [W40](w40-resumed-under-another-limit.md) | A stream that was resumed after a change of `--max-model-len` was of another prompt | mended | yes |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -95,18 +95,18 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H29](h29-refused-job-keeps-its-case.md) | A job that was refused for its tenant's bar could keep every suspect waiting | mended |  |
 | [H30](h30-spare-without-grammars.md) | A failover could give a ring's end to a machine with no memory for grammars | mended |  |
 | [H31](h31-schemas-overfill-a-helper.md) | Ordinary JSON streams overfilled a small worker's grammar helper, again and again | **partly mended** | yes |
-| [H32](h32-two-clusters-one-etcd.md) | A second cluster on the same `--etcd` took the serving one down | mended |  |
-| [H33](h33-leaderless-member.md) | A gateway never left a member of the operator's etcd that had no leader | mended |  |
-| [H34](h34-plans-outlive-settings.md) | With `--etcd`, a change of `--stages` was ignored | mended |  |
-| [H35](h35-watches-on-a-dead-member.md) | Losing one member of the operator's etcd left every node blind for two minutes | mended |  |
-| [H36](h36-fetch-of-a-withdrawn-model.md) | Correcting a change of model took the cluster down for ten minutes | mended |  |
-| [H37](h37-workers-ahead-of-gateways.md) | If `serve`'s machine was lost while the other gateways fetched a new model, neither model was served again | mended |  |
-| [H38](h38-deleted-files-not-fetched.md) | Fetched files that were deleted under a joiner were never fetched again | mended |  |
-| [H39](h39-stalled-output.md) | A stalled reader of `relay serve`'s output stopped all repairs | mended |  |
-| [H40](h40-network-later-than-machine.md) | A machine whose network came up late kept the address 127.0.0.1 | mended |  |
-| [H41](h41-drafter-on-a-full-disk.md) | A new drafter kept a machine with a full disk from restarting | mended |  |
-| [H42](h42-damaged-copy-closes-all.md) | After a power cut, one gateway's damaged copy of the model kept every gateway closed | mended |  |
-| [H43](h43-scores-were-not-priced.md) | Scored prompts stopped a ring of one stage for everyone | mended |  |
+| [H32](h32-two-clusters-one-etcd.md) | A second cluster on the same `--etcd` took the serving one down | mended | yes |
+| [H33](h33-leaderless-member.md) | A gateway never left a member of the operator's etcd that had no leader | mended | yes |
+| [H34](h34-plans-outlive-settings.md) | With `--etcd`, a change of `--stages` was ignored | mended | yes |
+| [H35](h35-watches-on-a-dead-member.md) | Losing one member of the operator's etcd left every node blind for two minutes | mended | yes |
+| [H36](h36-fetch-of-a-withdrawn-model.md) | Correcting a change of model took the cluster down for ten minutes | mended | yes |
+| [H37](h37-workers-ahead-of-gateways.md) | If `serve`'s machine was lost while the other gateways fetched a new model, neither model was served again | mended | yes |
+| [H38](h38-deleted-files-not-fetched.md) | Fetched files that were deleted under a joiner were never fetched again | mended | yes |
+| [H39](h39-stalled-output.md) | A stalled reader of `relay serve`'s output stopped all repairs | mended | yes |
+| [H40](h40-network-later-than-machine.md) | A machine whose network came up late kept the address 127.0.0.1 | mended | yes |
+| [H41](h41-drafter-on-a-full-disk.md) | A new drafter kept a machine with a full disk from restarting | mended | yes |
+| [H42](h42-damaged-copy-closes-all.md) | After a power cut, one gateway's damaged copy of the model kept every gateway closed | mended | yes |
+| [H43](h43-scores-were-not-priced.md) | Scored prompts stopped a ring of one stage for everyone | mended | yes |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -116,7 +116,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S6](s6-secrets-in-logs.md) | Tokens and API keys reached logs, and a stranger could fill them | mended | yes |
 | [S7](s7-roster-outgrows-revocation.md) | A worker's token could enrol until nothing could be revoked or removed | mended | yes |
 | [S8](s8-tenants-through-the-drafter.md) | One tenant could learn another's rare tokens, and find its vectors in stored pages | mended | yes |
-| [S9](s9-removal-on-a-full-disk.md) | A machine with a full disk went on taking links from a removed one | mended |  |
+| [S9](s9-removal-on-a-full-disk.md) | A machine with a full disk went on taking links from a removed one | mended | yes |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -135,17 +135,16 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | mended | yes |
 | [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended | yes |
 | [T8](t8-own-prompt-counted.md) | An idle cluster refused `n` > 1 for ever if the prompt was slow to read | mended |  |
-| [T9](t9-floods-that-were-not-seen.md) | Some floods were never seen as overload, so a lost stage stalled their streams for 21 s | **partly mended** |  |
-| [T10](t10-accepted-and-then-full.md) | In a flood, requests got a 200, waited 12 s and ended with `full` | **partly mended** |  |
-| [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | **open** |  |
-| [T13](t13-chunks-taken-for-lost.md) | Under a modelled cost, a long prompt's end was computed twice | mended |  |
-| [T12](t12-windows-age-out.md) | With a windowed or hybrid model, the most used conversations were lost from a full store | mended |  |
-| [T14](t14-second-rewrite.md) | A hybrid's second rewrite in a row was computed from nothing | mended |  |
-| [T15](t15-samples-pass-their-share.md) | `relay distill` passed its share of the disk, filled it, and lost the run | mended |  |
-| [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | **partly mended** |  |
-| [T16](t16-twins-left-together.md) | With no spare, twins did not take turns under SIGTERM | mended |  |
+| [T9](t9-floods-that-were-not-seen.md) | Some floods were never seen as overload, so a lost stage stalled their streams for 21 s | **partly mended** | yes |
+| [T10](t10-accepted-and-then-full.md) | In a flood, requests got a 200, waited 12 s and ended with `full` | **partly mended** | yes |
+| [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | **partly mended** | yes |
+| [T12](t12-windows-age-out.md) | With a windowed or hybrid model, the most used conversations were lost from a full store | mended | yes |
+| [T13](t13-chunks-taken-for-lost.md) | Under a modelled cost, a long prompt's end was computed twice | mended | yes |
+| [T14](t14-second-rewrite.md) | A hybrid's second rewrite in a row was computed from nothing | mended | yes |
+| [T15](t15-samples-pass-their-share.md) | `relay distill` passed its share of the disk, filled it, and lost the run | mended | yes |
+| [T16](t16-twins-left-together.md) | With no spare, twins did not take turns under SIGTERM | mended | yes |
 | [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
-| [D5](d5-three-small-faults.md) | An empty `--revoke` made a token, SIGHUP cut `relay up`'s streams, and old credentials for etcd stayed | mended |  |
+| [D5](d5-three-small-faults.md) | An empty `--revoke` made a token, SIGHUP cut `relay up`'s streams, and old credentials for etcd stayed | mended | yes |
