@@ -107,6 +107,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H41](h41-drafter-on-a-full-disk.md) | A new drafter kept a machine with a full disk from restarting | mended | yes |
 | [H42](h42-damaged-copy-closes-all.md) | After a power cut, one gateway's damaged copy of the model kept every gateway closed | mended | yes |
 | [H43](h43-scores-were-not-priced.md) | Scored prompts stopped a ring of one stage for everyone | mended | yes |
+| [H44](h44-naming-a-crowd.md) | A gateway that heard of a large roster answered nobody while it printed the names | mended |  |
+| [H45](h45-abandoned-fetch-goes-on.md) | A returning gateway's abandoned fetch went on beside the next | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

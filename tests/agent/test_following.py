@@ -16,6 +16,7 @@ from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
 from relay.control.joining.client import NoAnswerError
 from relay.control.joining.messages import ClusterSpec, News
+from relay.processes import wait_until
 from relay.terminal import Terminal
 from tests.agent.test_gateways import power_off
 from tests.agent.test_model_files import Gateway, contents, join
@@ -103,6 +104,21 @@ def test_so_does_that_of_a_machine_that_is_joining(
     right = gateway.serve_next(tmp_path, "next")
 
     assert asyncio.run(copy_latest(folder, wrong, None, Terminal())).spec == right
+
+
+def test_a_fetch_that_is_given_up_does_not_go_on_among_the_next_files(
+    gateway: FickleGateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    spec, gateway.withholds = gateway.serve_next(tmp_path, "mistake"), True
+
+    async def left_running() -> int:
+        copying = asyncio.create_task(copy_latest(folder, spec, None, Terminal()))
+        await asyncio.to_thread(wait_until, lambda: gateway.has_withheld, LIMIT_S)
+        copying.cancel()
+        await asyncio.wait([copying])
+        return len(asyncio.all_tasks() - {asyncio.current_task()})
+
+    assert asyncio.run(left_running()) == 0
 
 
 def test_and_that_of_a_gateway_that_has_returned_without_its_files(

@@ -222,6 +222,21 @@ def test_no_roster_is_too_large_for_a_revocation(machines: Machines) -> None:
     assert first.operate("token", f"--revoke={token}").returncode == 0
 
 
+def test_a_gateway_that_hears_of_a_crowd_does_not_stop_to_name_them_all(machines: Machines) -> None:
+    first = machines.serve("toy", "--no-worker")
+    second = machines.join("second", first.token("--gateway"), "--gateway", "--no-worker")
+    machines.wait_until(lambda: len(first.folder.roster.gateways) == 2)
+    power_off(machines, first)
+    names = [f"crowd-{number:05x}" for number in range(1000)]
+    crowd = Roster(machines=dict.fromkeys(names, "0" * 64), removed=frozenset(names))
+    first.folder.save_roster(first.folder.roster.merge(crowd))
+
+    machines.reboot(first)
+
+    machines.wait_until(lambda: second.has_said("been removed"))
+    assert not second.has_said("crowd-")
+
+
 def test_gateways_that_change_places_wait_for_each_other_and_meet(machines: Machines) -> None:
     first = machines.serve("toy", *OPEN)
     second = machines.join("second", first.token("--gateway"), "--gateway", *OPEN)

@@ -37,6 +37,7 @@ KEYS_MAY_BE_OLD = "The API stays closed until this gateway has caught up, since 
 LEVEL_LOOK_S = 0.05
 REFUSALS_TOLD_A_MINUTE = 20
 MAX_REASON_CHARS = 400
+MAX_MACHINES_NAMED = 50
 
 
 class GatewayServices:
@@ -190,13 +191,19 @@ class GatewayServices:
         addresses = [self._own_address(), *others]
         for credentials in self._machine.nodes_credentials:
             note_gateways(credentials, addresses)
-        for name in sorted(roster.machines.keys() - before.machines.keys()):
-            self._terminal.say(f"{name} has joined")
-        for name in sorted(roster.removed - before.removed):
-            self._terminal.say(f"{name} has been removed")
+        self._tell_of(sorted(roster.machines.keys() - before.machines.keys()), "joined")
+        self._tell_of(sorted(roster.removed - before.removed), "been removed")
         if len(roster.current_gateways) == 2 != len(before.current_gateways):
             self._terminal.say(TWO_GATEWAYS)
         is_alone = not roster.current_gateways.keys() - {self._name}
         if roster.removed != before.removed and is_alone and not self.gossiper.is_level:
             # This disk is an old copy, so the only copy of etcd's still has those machines in their rings.
             self.gossiper.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time())))
+
+    def _tell_of(self, machines: list[str], fate: str) -> None:
+        """Printing holds up the registrar, and one exchange may bring the whole of a large roster."""
+        if len(machines) > MAX_MACHINES_NAMED:
+            self._terminal.say(f"{len(machines):,} machines have {fate}")
+        else:
+            for name in machines:
+                self._terminal.say(f"{name} has {fate}")

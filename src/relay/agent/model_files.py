@@ -131,18 +131,29 @@ async def copy_latest(
 ) -> Replica:
     """As a machine starts. If the spec is replaced meanwhile, no gateway may have the rest of its files."""
     with closing(Registrars(folder.worker)) as registrars:
-        copying = asyncio.create_task(copy_files(folder, spec, own_copy, terminal))
-        while not (await asyncio.wait([copying], timeout=ASK_AGAIN_S))[0]:
-            with suppress(NoAnswerError):
-                latest = await asyncio.to_thread(
-                    registrars.ask_any, folder.worker.gateways(), "spec", ClusterSpec
-                )
-                if latest.stamp > spec.stamp and latest.files != spec.files:
-                    copying.cancel()
-                    await asyncio.gather(copying, return_exceptions=True)
-                    spec = latest
-                    copying = asyncio.create_task(copy_files(folder, spec, own_copy, terminal))
-        return copying.result()
+        while True:
+            copying = asyncio.create_task(copy_files(folder, spec, own_copy, terminal))
+            try:
+                later = await _later_spec(registrars, folder, spec, while_running=copying)
+            finally:
+                copying.cancel()
+                await asyncio.gather(copying, return_exceptions=True)
+            if later is None:
+                return copying.result()
+            spec = later
+
+
+async def _later_spec(
+    registrars: Registrars, folder: StateFolder, spec: ClusterSpec, while_running: asyncio.Task[Replica]
+) -> ClusterSpec | None:
+    while not (await asyncio.wait([while_running], timeout=ASK_AGAIN_S))[0]:
+        with suppress(NoAnswerError):
+            latest = await asyncio.to_thread(
+                registrars.ask_any, folder.worker.gateways(), "spec", ClusterSpec
+            )
+            if latest.stamp > spec.stamp and latest.files != spec.files:
+                return latest
+    return None
 
 
 def _check_options(spec: ClusterSpec) -> None:
