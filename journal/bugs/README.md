@@ -55,7 +55,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W36](w36-escapes-bent.md) | Under a JSON grammar, `\u00e9` was bent into a control character | **partly mended** | yes |
 | [W37](w37-bounds-change-numbers.md) | A bound in a schema changed a valid number | **partly mended** | yes |
 | [W38](w38-answer-turned-into-call.md) | A strict tool turned an answer into a call | **partly mended** | yes |
-| [W39](w39-values-in-tags.md) | A parameter in tags could not be null, a string arrived as null, and an answer lost characters | mended | yes |
+| [W39](w39-values-in-tags.md) | A parameter in tags could not be null, a string arrived as null, and an answer lost characters | **partly mended** | yes |
 | [W40](w40-resumed-under-another-limit.md) | A stream that was resumed after a change of `--max-model-len` was of another prompt | mended | yes |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |

@@ -1,6 +1,6 @@
 # W39: A parameter in tags could not be null, a string arrived as null, and an answer lost characters
 
-State: mended
+State: **partly mended**. Under a schema that says nothing of its type, an array or object with white space around it arrives as a string.
 
 ## How it showed
 
@@ -32,3 +32,10 @@ Where a template writes two values alike, such as 12 and `"12"` for a parameter 
 ## Attempts to break it
 
 A tester of the fix found that an array with a line to itself arrived as a string, if it might be one. An array or an object may be padded again where the schema names that type. With no type it stays a string, since a file's text ends with a line break.
+
+A schema that has only the keywords of an array or an object, such as `items`, now counts as naming that type.
+
+## What is left
+
+Under a schema that allows anything, `\n["a"]\n` is letter for letter how the template writes that string. Reading it as an array, as 0.3.0 did, breaks the round trip of the string in
+`test_a_parameter_in_tags_arrives_as_it_was_written`. No reader can get both right, so the one that follows the template is kept. It is expected to fail, in `tests/known_issues/test_calls.py`.

@@ -184,6 +184,9 @@ VALUES = [
     (TEXT | {"pattern": r"^a\$"}, "a$b"),
     (TEXT | {"pattern": r"^a$|^(b|[|(])$"}, "|"),
     ({"type": "array", "items": TEXT}, ["José"]),
+    *(({"items": TEXT}, each) for each in (["a"], 1)),
+    # Its twin is an array that has a line to itself.
+    *(({"description": "Any."}, each) for each in ('["a"]\n', '\n["a"]\n')),
 ]
 
 
@@ -261,6 +264,39 @@ def test_a_call_is_guided_to_the_tools_that_are_allowed(gateway_for, form):
     assert may_write(model, '{"city": "<function=name>"}', **ONLY_F)
 
 
+@pytest.mark.parametrize(
+    "answer",
+    [
+        '{"name": "Bob"}',
+        '{"name": "g", "age": 3}',
+        '{\n  "name": "f",\n  "why": "parameters"\n}',
+        '{"id": 1, "parameters": {}}; {"name": "f", "parameters": {}}',
+    ],
+)
+def test_llamas_answer_may_begin_as_a_call_does_even_if_some_tools_are_barred(gateway_for, answer):
+    model = gateway_for(CallFormat.BARE_JSON).model
+
+    assert may_write(model, answer, **ONLY_F)
+    assert blocks_of(parse(model, **ONLY_F).syntax, answer) == [("text", answer)]
+
+
+@pytest.mark.parametrize(
+    "barred",
+    [
+        '{"name": "g", "parameters"',
+        '<|python_tag|> {"name":"ff","arguments"',
+        '{"type": "function", "name": " f", "parameters"',
+    ],
+)
+def test_llama_starts_over_after_a_call_of_a_barred_tool(gateway_for, barred):
+    model = gateway_for(CallFormat.BARE_JSON).model
+    first = barred + ': {"b": "}; "}}'
+    good, bad = (f'{first}; {{"name": "{name}", "parameters": {{"a": 1}}}}' for name in "fg")
+
+    assert may_write(model, good, **ONLY_F) and arguments_in(model, good, **ONLY_F) == ['{"a": 1}']
+    assert not may_write(model, bad, **ONLY_F) and not may_write(model, first, **ONLY_F)
+
+
 @pytest.mark.parametrize(("spaces", "kept"), [("\n\n    ", "    "), ("\t", "\t"), (" \n", ""), (" ", "")])
 def test_an_answer_after_a_thought_keeps_its_indentation(spaces, kept):
     syntax = parse(model_of("MiniMax-M2")).syntax
@@ -283,9 +319,13 @@ def test_a_tag_and_a_brace_begin_a_call_of_a_tool_that_exists(gateway_for):
     assert not any(may_write(model, each, tools=tools) for each in texts)
 
 
-def test_an_array_in_tags_may_have_a_line_to_itself(gateway_for):
-    form, tools = CallFormat.MINIMAX, [tool(properties={"p": {"type": ["string", "array"]}})]
+@pytest.mark.parametrize(
+    ("schema", "text"),
+    [({"type": ["string", "array"]}, '["a"]'), ({"items": TEXT}, '["a"]'), ({"properties": {}}, '{"a": 1}')],
+)
+def test_an_array_or_object_in_tags_may_have_a_line_to_itself(gateway_for, schema, text):
+    form, tools = CallFormat.MINIMAX, [tool(properties={"p": schema})]
 
-    found = arguments_in(gateway_for(form).model, call_with(form, '\n["a"]\n', False), tools=tools)
+    found = arguments_in(gateway_for(form).model, call_with(form, f"\n{text}\n", False), tools=tools)
 
-    assert found == ['{"p": ["a"]}']
+    assert found == [f'{{"p": {text}}}']

@@ -13,7 +13,7 @@ from tests.gateway.test_conversations import HELLO, parse
 from tests.gateway.test_endings import CALLS, TAGGED, finished, written
 from tests.gateway.test_endings import gateway_for as gateway_for
 from tests.gateway.test_nothing_changed import NUMBER, may_write, tool
-from tests.gateway.test_round_trips import ONLY_F, RATE, allowed
+from tests.gateway.test_round_trips import ONLY_F, RATE, allowed, arguments_in, call_with
 from tests.known_issues.marks import known_issue
 from tests.ring.test_grammar_pool import Mortal, reached, rows
 from tests.ring.test_grammar_turns import Stream
@@ -99,7 +99,21 @@ def test_a_number_may_have_an_exponent_that_alone_brings_it_within_its_bounds(sc
 
 
 @known_issue("W38")
-def test_an_answer_may_begin_as_a_call_does_even_if_some_tools_are_barred(gateway_for):
-    model = gateway_for(CallFormat.BARE_JSON).model
+@pytest.mark.parametrize(
+    ("form", "answer"),
+    [
+        (CallFormat.BARE_JSON, '{"name": "Bob", "parameters": [1]}'),
+        (CallFormat.XML, "Write `<tool_call>\n<function=name>` first."),
+    ],
+)
+def test_an_answer_may_have_a_calls_whole_opening_even_if_some_tools_are_barred(gateway_for, form, answer):
+    assert may_write(gateway_for(form).model, answer, **ONLY_F)
 
-    assert may_write(model, '{"name": "Bob"}', **ONLY_F)
+
+@known_issue("W39")
+def test_an_array_in_tags_may_have_a_line_to_itself_even_if_its_parameter_has_no_type(gateway_for):
+    form, tools = CallFormat.MINIMAX, [tool(properties={"p": {"description": "Any."}})]
+
+    found = arguments_in(gateway_for(form).model, call_with(form, '\n["a"]\n', False), tools=tools)
+
+    assert found == ['{"p": ["a"]}']

@@ -152,6 +152,7 @@ def _syntax(
         form,
         types,
         only_known_tools=must_call or _is_restricted(body, tools),
+        may_start_over=_bars_some(body, tools) and not (must_call or is_answer_forced),
         must_call=must_call,
         calls_or_answer=bool(constraint and constraint.is_json),  # A client's own grammar may write calls.
         answer_is_any_object=bool(constraint and constraint.is_any_object),

@@ -3,7 +3,7 @@
 import json
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -25,9 +25,13 @@ from relay.gateway.api.tools.schemas import (
     variants,
 )
 from relay.gateway.api.tools.syntax import (
+    AFTER_BARE_NAME,
+    BARE_NAME,
+    BEFORE_BARE_NAME,
     MARKS,
     PYTHON_TAG,
     PYTHON_WORDS,
+    START_OVER,
     THOUGHTS,
     CallFormat,
     Marks,
@@ -38,7 +42,6 @@ from relay.gateway.errors import ApiError, bad_field
 
 _ANY = "/(?s:.*)/"
 _SPACES = r"/[ \t\r\n]*/"
-_NAME, _ARGUMENTS = json.dumps('"name"'), ' /"(parameters|arguments)"/'
 _REGEX_PART = re.compile(r"\\.|\[(?:\\.|[^\]\\])*+\]|.", re.DOTALL)
 _WORDS = {None: "null", True: "boolean", False: "boolean"}
 _BARE_TYPES = {
@@ -74,36 +77,58 @@ def forced_calls(
 
 
 def optional_calls(form: CallFormat, tools: Sequence[Function], *, bars_others: bool = False) -> str:
-    """Any text, but a call, once it has named its tool, is valid. Until then it may be prose, or an answer.
+    """Any text, but a call is valid from its *lead* on: the text that shows it to be no prose or answer.
 
-    If the model sees tools that it may not call, a call begins with its whole opening, so that the name is
-    guided too. Only a strict tool's arguments are guided. A grammar takes parameters in one order, so it
-    would cost any other tool those that the model wrote late.
+    Only a strict tool's arguments are guided. A grammar takes parameters in one order, so it would cost any
+    other tool those that the model wrote late. It `bars_others` if the model sees tools that it may not call.
+    """
+    marks, is_whole_reply = MARKS[form], form is CallFormat.BARE_JSON
+    leads = _bare_leads(tools, bars_others) if is_whole_reply else _marked_leads(form, tools, bars_others)
+    rests: dict[str, list[str]] = {}
+    for lead, rest in leads:
+        rests.setdefault(lead, []).append(rest)
+    lazy = "".join(f"lead_{number}[lazy]: {lead}\n" for number, lead in enumerate(rests))
+    call = " | ".join(f"lead_{number} ({' | '.join(each)})" for number, each in enumerate(rests.values()))
+    others = "" if marks.call else f"{_more(marks)} {_literal(marks.end)}"
+    start = f"{call} | {_ANY}" if is_whole_reply else f"(({call}) {others})* {_ANY}"
+    return f"start: {start}\n{lazy}{_call_rules(form, tools, is_forced=False)}"
+
+
+def _bare_leads(tools: Sequence[Function], bars_others: bool) -> Iterator[tuple[str, str]]:
+    """Each with what must follow it. An answer may have a name too, so only `"parameters"` shows a call.
+
+    By then it is too late to guide the name. So after a barred call the model starts over.
+    """
+
+    def lead(name: str) -> str:
+        return f"{_literal(PYTHON_TAG)}? /{BEFORE_BARE_NAME}/ {name} /{AFTER_BARE_NAME}/"
+
+    names = [_literal(tool.name) for tool in tools]
+    yield from ((lead(name), f"tool_{number}") for number, name in enumerate(names))
+    if bars_others:
+        rest = f'": " {json_rule({"type": "object"})} {_literal(START_OVER)} call'
+        yield lead(f"(/{BARE_NAME}/ & ~({' | '.join(names)}))"), rest
+
+
+def _marked_leads(
+    form: CallFormat, tools: Sequence[Function], bars_others: bool
+) -> Iterator[tuple[str, str]]:
+    """Each with what must follow it. The last mark of a call's opening is a lead once a tool's name follows.
+
+    The whole opening is one by itself, so that the name is guided too, where some tools are barred. In JSON
+    it always is, from its brace on: no prose has a tag and a brace together by chance.
     """
     marks, before = MARKS[form], _before_name(form)
-    whole = _spaced(*(marks.call or marks.begin).replace("\n", "\0\n\0").split("\0"), *before)
-    opening = _spaced(*(marks.call.split()[-1:] or [*marks.begin.rpartition("]")]), *before, "")
-    if is_whole_reply := form is CallFormat.BARE_JSON:
-        typed = _spaced('"type"', ":", '"function"', ",", "")
-        whole, opening = (each.replace(_NAME, f"({typed})? {_NAME}") for each in (whole, opening))
-    unwritten = ""
-    if is_tagged := bool(before) and not is_whole_reply:  # A tag and a brace together are no prose.
-        whole, unwritten = whole.partition(f" {_SPACES} {_NAME}")[0], _spaced("", *before[1:])
-    leads: dict[str, list[str]] = {}
+    whole = _spaced(*(marks.call or marks.begin).replace("\n", "\0\n\0").split("\0"), *before[:1])
+    last = _spaced(*(marks.call.split()[-1:] or [*marks.begin.rpartition("]")]), *before, "")
+    unwritten = _spaced("", *before[1:]) if before else ""
     names = ["".join(_head(tool, form)).removeprefix("".join(before)) for tool in tools]
     for number, name in enumerate(names):
         first = min((each for each in names if name.startswith(each)), key=len)  # A lead ends at once.
         rest = f"tool_{number} {_literal(marks.end_call)}"
-        named = _spaced(f'{tools[number].name}"', ",", "") + _ARGUMENTS if is_whole_reply else _literal(first)
-        leads.setdefault(f"{opening} {named}", []).append(f"{_literal(name[len(first) :])} {rest}")
-        if bars_others or is_tagged:
-            leads.setdefault(whole, []).append(f"{unwritten} {_literal(name)} {rest}")
-    text = f"{_literal(PYTHON_TAG)}? {_SPACES}" if is_whole_reply else _ANY
-    lazy = "".join(f"lead_{number}[lazy]: {text} {lead}\n" for number, lead in enumerate(leads))
-    call = " | ".join(f"lead_{number} ({' | '.join(rests)})" for number, rests in enumerate(leads.values()))
-    others = "" if marks.call else f"{_more(marks)} {_literal(marks.end)}"
-    start = f"{call} | {_ANY}" if is_whole_reply else f"(({call}) {others})* {_ANY}"
-    return f"start: {start}\n{lazy}{_call_rules(form, tools, is_forced=False)}"
+        yield f"{_ANY} {last} {_literal(first)}", f"{_literal(name[len(first) :])} {rest}"
+        if bars_others or before:
+            yield f"{_ANY} {whole}", f"{unwritten} {_literal(name)} {rest}"
 
 
 def _spaced(*pieces: str) -> str:
@@ -146,31 +171,43 @@ def _more(marks: Marks) -> str:
     return "" if marks.between is None else f"({_literal(marks.between + marks.call)} call)*"
 
 
-def _call_rules(
-    form: CallFormat, tools: Sequence[Function], *, is_forced: bool, is_brief: bool = False
-) -> str:
-    """Defines `call`: all of one call after its opening. `tool_0` and so on are what follows each `_head`."""
-    marks, names = MARKS[form], [f"tool_{number}" for number in range(len(tools))]
+def _call_rules(form: CallFormat, tools: Sequence[Function], *, is_forced: bool) -> str:
+    """Defines `call`: all of one call after its opening. `tool_0` and so on are what follows each `_head`.
+
+    If that is long, numbers lose their rarer spellings. If it is too long, it guides only what it must.
+    """
+    many = [_OneOfMany.model_construct(**dict(each)) for each in tools]
+    rules = _rules_within(MAX_GRAMMAR_BYTES // 2, _each_rule(form, tools, is_forced, guides_all=is_forced))
+    if not rules and is_forced:
+        rules = _rules_within(MAX_GRAMMAR_BYTES, _each_rule(form, many, is_forced, guides_all=True))
+    return rules or "\n".join(_each_rule(form, many, is_forced, guides_all=False))
+
+
+def _rules_within(most_bytes: int, rules: Iterable[str]) -> str | None:
+    taken: list[str] = []
+    for rule in rules:
+        taken.append(rule)
+        if (most_bytes := most_bytes - len(rule.encode()) - 1) < 0:
+            return None
+    return "\n".join(taken)
+
+
+def _each_rule(
+    form: CallFormat, tools: Sequence[Function], is_forced: bool, *, guides_all: bool
+) -> Iterator[str]:
+    names = [f"tool_{number}" for number in range(len(tools))]
     heads = (" ".join(map(_literal, _head(tool, form))) for tool in tools)
-    rules = [f"call: ({' | '.join(map('{} {}'.format, heads, names))}) {_literal(marks.end_call)}"]
-    guides = is_forced and not is_brief
+    yield f"call: ({' | '.join(map('{} {}'.format, heads, names))}) {_literal(MARKS[form].end_call)}"
     room = MAX_GUIDED if len(tools) > 1 else math.inf
     for name, tool in zip(names, tools, strict=True):
         # Where no check can follow, the grammar holds a forced call to its schema, or has it refused.
         if tool.strict or (is_forced and flaw_in_schema(tool.parameters)):
-            rules += _guided_rules(name, tool, form)
-        elif guides and (size := sum(1 for _ in subschemas(tool.parameters))) <= room:
-            rules += _rules_if_possible(name, _without_notes(tool), form) or _free_rules(name, tool, form)
+            yield from _guided_rules(name, tool, form)
+        elif guides_all and (size := sum(1 for _ in subschemas(tool.parameters))) <= room:
+            yield from _rules_if_possible(name, _without_notes(tool), form) or _free_rules(name, tool, form)
             room -= size
         else:
-            rules += _free_rules(name, tool, form)
-        if not isinstance(tool, _OneOfMany) and sum(map(len, rules)) > MAX_GRAMMAR_BYTES // 2:
-            many = [_OneOfMany.model_construct(**dict(each)) for each in tools]
-            return _call_rules(form, many, is_forced=is_forced, is_brief=is_brief)
-    text = "\n".join(rules)
-    if not guides or len(text.encode()) <= MAX_GRAMMAR_BYTES:
-        return text
-    return _call_rules(form, tools, is_forced=True, is_brief=True)
+            yield from _free_rules(name, tool, form)
 
 
 def _without_notes(tool: Function) -> Function:

@@ -19,11 +19,15 @@ import msgspec
 from relay.gateway.api.tools.scanner import Scanner, Step, Trimmed
 from relay.gateway.api.tools.schemas import Parameter, parameter_named
 from relay.gateway.api.tools.syntax import (
+    AFTER_BARE_NAME,
+    BARE_NAME,
+    BEFORE_BARE_NAME,
     END_MESSAGE,
     MARKS,
     MESSAGE,
     PYTHON_TAG,
     PYTHON_WORDS,
+    START_OVER,
     THOUGHTS,
     CallFormat,
     Marks,
@@ -38,6 +42,7 @@ _NOT_JSON = object()
 _RECIPIENT = re.compile(r"to=functions\.([^\s<]+)")
 _TOOL_NAME = re.compile(r"[\w.:/-]+")
 _CALL_NUMBER = re.compile(r":\d*$")  # A tool's name may have colons of its own.
+_BARE_CALL = re.compile(BEFORE_BARE_NAME + BARE_NAME + AFTER_BARE_NAME)
 _ESCAPE = re.compile(r"\\.")
 _END_OF_STRING = re.compile(r'"\s*[,:}\]]')
 _MEMBERS = {"name", "arguments", "id", "type"}  # Of a call in JSON. Any other may be a misplaced argument.
@@ -219,10 +224,15 @@ class OutputParser:
         else:
             return
         separator = (marks.between or ";").strip()
-        while (unused := (yield from self._json_call())) is None:
+        unused = yield from self._json_call()
+        is_barred = self._syntax.may_start_over and not opening and _BARE_CALL.match(unused or "")
+        if is_barred and (yield from scanner.accept(START_OVER)):
+            unused = yield from self._json_call()
+        while unused is None:
             yield from self._end_json_call("{", *_lines(marks.end), separator=separator)
             yield from self._pass_over(separator, marks.end)
             yield from self._scanner.spaces()
+            unused = yield from self._json_call()
         self._emit("text", unused if self.calls else opening + unused)
         yield from self._plain_text()
 

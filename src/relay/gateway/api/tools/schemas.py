@@ -28,7 +28,12 @@ _TYPE_OF = {
     type(None): "null",
     list: "array",
 }
-_OF_STRINGS = frozenset({"minLength", "maxLength", "pattern"})
+# A schema with only the keywords of one type forbids no other type, but is not meant for one.
+_KEYWORDS_OF = {
+    "string": {"minLength", "maxLength", "pattern"},
+    "array": {"items", "prefixItems", "minItems", "maxItems", "uniqueItems"},
+    "object": {"properties", "required", "additionalProperties", "patternProperties"},
+}
 _COMBINING = ("allOf", "anyOf", "oneOf")
 _PARAMETER_BYTES, _STRING_BYTES = 512, 96
 
@@ -148,8 +153,9 @@ def types_of(schema: Schema, root: Schema, depth: int = 0) -> frozenset[str]:
         return frozenset(map(str, declared if isinstance(declared, list) else [declared]))
     if values := constants(schema):
         return frozenset(_TYPE_OF.get(type(value), "object") for value in values)
-    if not depth and schema.keys() & _OF_STRINGS and schema.keys() <= _OF_STRINGS | NOTES:
-        return frozenset({"string"})  # It forbids no other type, but is not meant for one.
+    said = schema.keys() - NOTES
+    if not depth and said and (meant := [kind for kind, own in _KEYWORDS_OF.items() if said <= own]):
+        return frozenset(meant)
     options = schema.get("anyOf") or schema.get("oneOf") or schema.get("allOf")
     if not isinstance(options, list) or depth == MAX_DEPTH or takes_anything(schema, root):
         return frozenset()

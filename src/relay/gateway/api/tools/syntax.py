@@ -12,6 +12,12 @@ CALL, END_CALL = "<tool_call>", "</tool_call>"
 MESSAGE, END_MESSAGE = "<|message|>", "<|end|>"  # Harmony's. Each message has a header before it.
 PYTHON_TAG = "<|python_tag|>"  # Llama 3 may write it before a call.
 PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}
+# Regexes for Llama's call as far as its arguments, with any white space that JSON allows.
+BEFORE_BARE_NAME, BARE_NAME, AFTER_BARE_NAME = (
+    each.replace(" ", r"[ \t\r\n]*")
+    for each in (r' \{ ("type" : "function" , )?"name" : "', r'[^"\\]*', '" , "(parameters|arguments)"')
+)
+START_OVER = "}; "  # After the arguments of a tool that is barred, a grammar forces this and another call.
 
 
 class CallFormat(StrEnum):
@@ -164,6 +170,7 @@ class Syntax(Struct, frozen=True):
     calls: CallFormat | None = None  # None if no tool may be called.
     tools: dict[str, dict[str, Parameter]] = {}  # Those that may be called.
     only_known_tools: bool = False  # A call of any other is an error, and not left to the client.
+    may_start_over: bool = False  # Some tools are barred, so the grammar may force `START_OVER`.
     must_call: bool = False
     calls_or_answer: bool = False  # A grammar allows calls alone, or a JSON answer alone.
     answer_is_any_object: bool = False  # That answer has no schema.
