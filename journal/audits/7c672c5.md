@@ -34,7 +34,7 @@ So a narrow miss is uncertain, but it stands until a quiet run says otherwise.
 
 **It failed, with 30 of 31 lies caught as expected.** "Wrong text in Responses" was planted in a tool call's arguments, since this seed's first such stream was a call.
 The judge did see it, and called P2, P6 and P14 broken, but the test expects P1. Planted in the text of a reply of `stages`, it broke P1.
-So the fault is in where the test plants that lie. The test was not changed.
+So the fault is in where the test plants that lie. The test has since been mended, to plant one lie in a text and another in a call.
 
 ## Not checked
 

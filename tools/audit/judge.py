@@ -200,19 +200,27 @@ class Judge:
             self.check(promise, is_excused, f"{name} lost a gateway that was not harmed: {attempt.get('why')}")
         else:
             self.check("P3", reading.end != "silent", f"{name} ended without a word")
-        if reading.is_stream and not is_excused:  # Clients are told that a live gateway is never silent for longer.
-            times = [
-                attempt["sent"],
-                attempt.get("answered", attempt["sent"]),
-                *(at for at, _ in attempt["data"]),
-                attempt["ended"],
-            ]
-            silence_s = max(b - a for a, b in itertools.pairwise(times))
-            self.check(
-                "P28",
-                silence_s <= KEEP_ALIVE_S,
-                f"{name} heard nothing for {silence_s:.1f} s; its status was {attempt['status']}",
-            )
+        if not is_excused:
+            self.keep_alive(name, reading)
+
+    def keep_alive(self, name: str, reading: Reading) -> None:
+        """Clients are told how long a live gateway may be silent. Only a whole reply's status may take longer."""
+        attempt = reading.attempt
+        times = [
+            attempt["sent"],
+            attempt.get("answered", attempt["sent"] if reading.is_stream else attempt["ended"]),
+            *attempt.get("heard", ()),
+            *(at for at, _ in attempt["data"]),
+            attempt["ended"],
+        ]
+        first_s, *later_s = (b - a for a, b in itertools.pairwise(times))
+        grace_s = 0 if reading.is_stream else 1.5 * self.settings.get("stall_s", 60)
+        self.check(
+            "P28",
+            max(first_s - grace_s, *later_s) <= KEEP_ALIVE_S,
+            f"{name}, {'streamed' if reading.is_stream else 'not streamed'}, heard nothing for "
+            f"{max(first_s, *later_s):.1f} s; its status was {attempt['status']}",
+        )
 
     def error(self, name: str, request: dict, reading: Reading, true: Reading | None) -> None:
         error, attempt, body = reading.error, reading.attempt, request["body"]

@@ -14,7 +14,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 from judge import Judge, Verdicts  # noqa: E402
-from replies import CHAT, COMPLETIONS, LLAMA, MESSAGES, RESPONSES, readings  # noqa: E402
+from replies import CHAT, COMPLETIONS, LLAMA, MESSAGES, readings  # noqa: E402
 
 
 def is_plain(request: dict, _attempt: dict) -> bool:
@@ -56,6 +56,32 @@ def committed(change):
 
 def of(path: str, field: str = "seed"):
     return lambda request, _: request["path"] == path and field in request["body"]
+
+
+def delta(kind: str):
+    """Changes a Responses stream's first event of that kind. Its text and its calls both come as `delta`."""
+    marker = f'"response.{kind}.delta"'
+
+    def has_one(_request: dict, attempt: dict) -> bool:
+        return any(marker in data for _, data in attempt["data"])
+
+    return lambda lines: edit(
+        find(lines, where=has_one), marker, lambda event: event.update(delta="x" + event["delta"])
+    )
+
+
+def whole_reply_late(seconds: float, *fields: str):
+    """Delays the body of a reply that is not streamed, and those of its other times."""
+
+    def plant(lines: list[dict]) -> None:
+        requests = (each for each in lines if each["kind"] == "request" and not each["body"]["stream"])
+        attempt = next(each.attempt for request in requests for each in readings(request) if each.end == "complete")
+        attempt["data"][0][0] += seconds
+        attempt["heard"] = [attempt["data"][0][0]]
+        for name in ("ended", *fields):
+            attempt[name] += seconds
+
+    return plant
 
 
 def cut_short(attempt: dict, keep_done: bool = False, cut: str | None = None) -> None:
@@ -130,9 +156,12 @@ LIES = {
     "a refusal without Retry-After": ("P30", lambda lines: find(lines, "refused").update(retry_after=None)),
     "one late stream": ("P42", lambda lines: delay(lines, 12, everyone=False)),
     "a silence with no keep-alive": ("P28", lambda lines: delay(lines, 7, everyone=False)),
+    "a whole reply with no early 200": ("P28", whole_reply_late(97, "answered")),
+    "an early 200 with no blank lines": ("P28", whole_reply_late(7)),
     "every stream a little late": ("P41", lambda lines: delay(lines, 2.5, everyone=True)),
     "wrong text for the right tokens": ("P13", swap('"text":"', '"text":"x')),
-    "wrong text in Responses": ("P1", swap('"delta":"', '"delta":"x', where=of(RESPONSES))),
+    "wrong text in Responses": ("P1", delta("output_text")),
+    "wrong arguments in Responses": ("P14", delta("function_call_arguments")),
     "wrong text in Messages": ("P1", swap('a","text":"', 'a","text":"x', where=of(MESSAGES, "stop_sequences"))),
     "a wrong token from /completion": ("P1", swap('"tokens":[', '"tokens":[7,', where=of(LLAMA))),
     "a wrong log-probability": ("P13", swap('_logprobs":[-', '_logprobs":[', where=of(COMPLETIONS, "logprobs"))),
