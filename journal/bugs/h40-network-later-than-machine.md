@@ -17,7 +17,8 @@ That long after, it cannot tell a late network from a move, and `--advertise` mu
 
 ## Test
 
-`tests/agent/test_late_networks.py`. The tester's script, with network namespaces, shows it for a worker and for `serve`.
+`tests/agent/test_late_networks.py` has the wait. `tests/agent/test_late_addresses.py` restarts real machines before their networks: `serve`, a worker, a joined gateway,
+and one whose first fetch never ended. It needs root for its network namespaces, and is skipped without.
 
 ## Cost
 
@@ -25,4 +26,4 @@ A gateway that has moved, and has no `--advertise`, starts 30 s later.
 
 ## Attempts to break it
 
-A tester of the fix cut the power during a gateway's first fetch, when it has no last address. Such a gateway now finds its address as a worker does. Only that tester's script shows it.
+A tester of the fix cut the power during a gateway's first fetch, when it has no last address. Such a gateway now finds its address as a worker does.

@@ -20,6 +20,7 @@ A twin that has its workers and is still loading was already waited for.
 ## Test
 
 `test_twins_take_turns_when_a_worker_of_each_is_told_to_stop` and `test_a_worker_waits_only_so_long_for_its_twin_to_be_whole_again`, in `tests/simulator/test_twins.py`.
+With one spare it is `test_twins_take_turns_with_one_spare_for_two_workers_that_never_return`: without the fix, a request waits over 3 s.
 
 ## Cost
 

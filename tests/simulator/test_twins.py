@@ -271,6 +271,24 @@ def test_twins_take_turns_when_a_worker_of_each_is_told_to_stop(stages, has_spar
     assert max(stream.arrivals_s[0] - stream.sent_s for stream in sim.streams) < 1
 
 
+@pytest.mark.parametrize(
+    ("stages", "city"), [((1, 2), "melbourne"), ((2, 2), "melbourne"), ((3, 1), "perth")]
+)
+def test_twins_take_turns_with_one_spare_for_two_workers_that_never_return(stages, city):
+    sim = Simulation(standby=True, spares=0, speculation=SpeculationConfig("off"))
+    sim.start_worker("spare", city)
+    sim.run_for(6)
+    for seed in range(60):
+        sim.submit_job(Job("tenant", (1, 2, 3), 4, Sampling(seed)), after_s=seed / 2)
+
+    for name in sorted(sim.stage(stage, ring) for ring, stage in enumerate(stages)):
+        sim.drain(name)
+    sim.run_for(35)
+
+    assert max(stream.arrivals_s[0] - stream.sent_s for stream in sim.streams) < 1
+    assert all(len(stream.tokens) == 4 for stream in sim.streams)
+
+
 def test_a_worker_waits_only_so_long_for_its_twin_to_be_whole_again():
     sim = Simulation(standby=True, spares=0)
     leaving = [sim.workers[sim.stage(1, ring)].process for ring in (0, 1)]
