@@ -22,6 +22,7 @@ loses the committed prefix. Interim responses keep the status open, but Python's
 ## Cost
 
 Availability: a client or a proxy whose timeout for silence is shorter than the reply now gives up, visibly. Raise that timeout, or stream.
+That breaks P28, and is open as [T18](t18-whole-replies-are-silent.md).
 
 ## Attempts to break it
 

@@ -91,12 +91,30 @@ def test_the_journal_lists_every_entry():
     assert [entry.name for entry in ENTRIES if f"]({entry.name})" not in index] == ["README.md"]
 
 
+def state_of(bug: Path) -> str | None:
+    found = re.search(r"^State: \**(open|partly mended|mended)", bug.read_text(), re.MULTILINE)
+    return found and found[1]
+
+
 def test_every_bug_is_in_the_index_and_each_open_one_in_the_readme():
     index, readme = (ROOT / "journal/bugs/README.md").read_text(), (ROOT / "README.md").read_text()
-    unmended = [bug for bug in BUGS if re.search("^State: (open|partly)", bug.read_text(), re.MULTILINE)]
+    unmended = [bug for bug in BUGS if state_of(bug) not in ("mended", None)]
 
     assert [bug.name for bug in BUGS if f"]({bug.name})" not in index] == ["README.md"]
     assert [bug.name for bug in unmended if f"](journal/bugs/{bug.name})" not in readme] == []
+
+
+def test_the_index_has_each_bugs_own_state_and_just_the_open_ones_are_expected_to_fail():
+    index = (ROOT / "journal/bugs/README.md").read_text()
+    rows = re.findall(r"^\| \[(\w+)\]\((.+?)\) \|.*\| \**(.+?)\** \|[^|]*\|$", index, re.MULTILINE)
+    tests = "".join(path.read_text() for path in ROOT.glob("tests/*/test_*.py"))
+
+    assert {file: state for _, file, state in rows} == {
+        bug.name: state_of(bug) for bug in BUGS if bug.name != "README.md"
+    }
+    assert {name for name, _, state in rows if state != "mended"} == set(
+        re.findall(r'known_issue\(\s*"([A-Z]\d+)', tests)
+    )
 
 
 def test_stale_names_are_noticed():
