@@ -16,6 +16,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L8](l8-deletion-during-upgrade.md) | A key that was deleted during the upgrade stayed valid on other gateways | mended | yes |
 | [L9](l9-deletion-on-a-full-disk.md) | A key that was deleted on a gateway with a full disk stayed valid on the others | mended | yes |
 | [L10](l10-restless-keys-file.md) | No edit of the keys took effect while a script kept appending to the file | mended | yes |
+| [L11](l11-edit-of-a-flawed-file.md) | After `--api-keys FILE` was restored, lost or torn, its next edit deleted the newer keys | mended |  |
+| [L12](l12-slow-writer-unseen.md) | A slow writer of the keys file went unseen, and its last keys were deleted | mended |  |
+| [L13](l13-upgrade-made-twice.md) | A state folder from before the upgrade deleted other gateways' keys | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | **partly mended** | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -109,6 +112,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H43](h43-scores-were-not-priced.md) | Scored prompts stopped a ring of one stage for everyone | mended | yes |
 | [H44](h44-naming-a-crowd.md) | A gateway that heard of a large roster answered nobody while it printed the names | mended |  |
 | [H45](h45-abandoned-fetch-goes-on.md) | A returning gateway's abandoned fetch went on beside the next | mended |  |
+| [H46](h46-serve-moves-to-loopback.md) | After a change to `--stages 1`, the other machines could not follow `serve` | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -119,6 +123,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S7](s7-roster-outgrows-revocation.md) | A worker's token could enrol until nothing could be revoked or removed | mended | yes |
 | [S8](s8-tenants-through-the-drafter.md) | One tenant could learn another's rare tokens, and find its vectors in stored pages | mended | yes |
 | [S9](s9-removal-on-a-full-disk.md) | A machine with a full disk went on taking links from a removed one | mended | yes |
+| [S10](s10-revoked-during-a-join.md) | A token admitted a machine for up to 4 s after its revocation | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -151,3 +156,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
 | [D5](d5-three-small-faults.md) | An empty `--revoke` made a token, SIGHUP cut `relay up`'s streams, and old credentials for etcd stayed | mended | yes |
+| [D7](d7-token-after-a-move.md) | The advice for when every gateway has moved worked only with `serve`'s token | mended |  |

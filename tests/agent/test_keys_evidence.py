@@ -1,6 +1,9 @@
 """A missing line deletes a key only if the text's author had it, and only a new text brings one back."""
 
+import errno
+import fcntl
 import os
+import sys
 import time
 from pathlib import Path
 from unittest.mock import Mock
@@ -8,12 +11,12 @@ from unittest.mock import Mock
 import pytest
 
 from relay.agent.gossip import Gossiper
-from relay.agent.key_sharing import LACKED_S, WatchedKeys
+from relay.agent.key_sharing import LACKED_S, Contents, WatchedKeys
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import CatchUp
+from relay.control.joining.catching_up import CatchUp, Standing
 from relay.control.joining.keyring import Keyring, parse
 from relay.control.joining.keys_file import NOTE, Flaw, KeysFile, Kind
-from relay.control.joining.roster import Roster
+from relay.control.joining.roster import Gateway, Roster
 from relay.gateway.keys import ensure_keys
 from relay.options import ApiOptions
 from tests.agent.test_keys_file import BOTH, Copy, folder_of_last_version, pair, without
@@ -267,3 +270,96 @@ def test_taking_out_the_note_brings_a_key_back_and_a_tools_usual_text_never_does
         ours.save(without(ours.hear(other), NOTE))
 
         assert not ours.keys.record("second").is_deleted
+
+
+@pytest.mark.parametrize(
+    ("flawed", "then", "keys"),
+    [
+        ("first alice\n", "first alice\nfourth dan\n", {"first", "second", "third", "fourth"}),
+        ("first alice\n", "first alice\n", {"first", "second", "third"}),
+        ("first alice\n", "fourth dan\n", {"second", "third", "fourth"}),
+        ("", "fourth dan\n", {"first", "second", "third", "fourth"}),
+        ("first alice\nsecond b", "first alice\nsecond bob\n", {"first", "second", "third"}),
+        ("first alice\n\0\0", "first alice\nfourth dan\n", {"first", "second", "third", "fourth"}),
+        ("", "first alice\nthird carol\n", {"first", "third"}),
+        ("", "# Nobody.\n", set()),
+        ("", "new alice\nnewer bob\nnewest carol\n", {"new", "newer", "newest"}),
+        ("second bob\n", "second bob\n", {"second"}),  # From a machine whose clock is behind, and touched.
+        ("first alice", "first alice\n", {"first"}),
+    ],
+)
+def test_an_edit_of_a_flawed_file_deletes_only_what_its_author_had(
+    tmp_path: Path, flawed: str, then: str, keys: set[str]
+) -> None:
+    folder, own = StateFolder(tmp_path / "state"), tmp_path / "own"
+    start(folder, write(own, "first alice\n", 1))
+    start(folder, write(own, BOTH + "third carol\n", 3))
+    start(folder, write(own, flawed, 1 if flawed.endswith("\n") else 4))
+
+    assert start(folder, write(own, then, 5))[0] == keys
+    assert start(folder, write(own, then + "# Later.\n", 6))[0] == keys
+
+
+@pytest.mark.parametrize("was_upgraded", [False, True])
+def test_a_disk_from_before_the_upgrade_asks_whether_it_has_been_made(
+    tmp_path: Path, was_upgraded: bool
+) -> None:
+    first, restored, own = StateFolder(tmp_path / "first"), StateFolder(tmp_path / "copy"), tmp_path / "own"
+    other = Gateway(1, "b:1", "https://b:2")
+    for folder in first, restored:
+        folder.save_roster(Roster(gateways={"b": other}, api_keys=Keyring(2000, BOTH)))
+    if was_upgraded:
+        start_among_others(first, write(own, "first alice\n", 1), first.roster)
+    write(own, "first alice\nthird carol\n", 3)
+    start(restored, own)  # It is killed before it has caught up.
+
+    keys = start_among_others(restored, own, first.roster)
+
+    assert keys == {"first", "third"} | ({"second"} if was_upgraded else set())
+
+
+def start_among_others(folder: StateFolder, own: Path, theirs: Roster) -> set[str]:
+    keys = WatchedKeys(own, Kind.SERVE, folder, gossiper := gossiper_of(folder), print)
+    keys.begin()
+    gossiper.hear(Mock(roster=theirs, standing=Standing("b", has_listened=True)))
+    keys.look(time.monotonic())
+    return set(gossiper.roster.api_keys.shared)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells of writers")
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_a_slow_writer_of_another_users_file_deletes_only_what_it_leaves_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_made_anew: bool
+) -> None:
+    monkeypatch.setattr(fcntl, "fcntl", Mock(side_effect=PermissionError(errno.EACCES, "not the owner")))
+    gossiper = gossiper_of(folder := StateFolder(tmp_path / "state"))
+    own = write(tmp_path / "own", BOTH + "third carol\n", 1)
+    keys = WatchedKeys(own, Kind.SERVE, folder, gossiper, print)
+    keys.begin()
+    if is_made_anew:
+        own.unlink()
+
+    with own.open("w") as file:
+        for now_s, line in enumerate(BOTH.splitlines(), 1):
+            print(line, file=file, flush=True)
+            for look_s in now_s, now_s + 0.9:
+                keys.look(look_s)
+            assert len(gossiper.roster.api_keys.shared) == 3
+    keys.look(10)
+
+    assert gossiper.roster.api_keys.shared == parse(BOTH)
+
+
+def test_a_writer_who_finishes_just_after_a_look_loses_no_key(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    gossiper = gossiper_of(folder := StateFolder(tmp_path / "state"))
+    keys = WatchedKeys(own := write(tmp_path / "own", BOTH, 1), Kind.SERVE, folder, gossiper, print)
+    keys.begin()
+    half = Contents.of(write(own, "first alice\n", 2))
+    keys.look(1)
+    monkeypatch.setattr(Contents, "of", Mock(side_effect=[half, Contents.of(write(own, BOTH, 3))]))
+
+    keys.look(2)
+
+    assert gossiper.roster.api_keys.shared == parse(BOTH)

@@ -7,8 +7,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from relay.agent.key_sharing import is_remote
 from relay.agent.state_folder import StateFolder
+from relay.agent.writers import is_remote
 from relay.control.joining.arrivals import VERSION
 from relay.control.joining.keyring import Keyring, parse
 from relay.control.joining.keys_file import Flaw, KeysFile, Kind

@@ -1,8 +1,23 @@
 """A machine that starts before its network does not keep the address that it finds meanwhile."""
 
+from contextlib import closing
+from pathlib import Path
+from unittest.mock import Mock
+
 import pytest
 
+from relay.agent import startup
+from relay.agent.enrolment import found_cluster
 from relay.agent.network import host_once_up
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.messages import Layout
+from relay.control.joining.roster import Roster
+from relay.model.checkpoint import open_checkpoint
+from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
+from relay.processes import Ports
+from relay.terminal import Terminal
+from tools.machines import PORT_BLOCKS
+from tools.random_model import write_random_checkpoint
 
 OURS, BRIDGE, LOOPBACK = "10.0.0.7", "172.17.0.1", "127.0.0.1"
 
@@ -17,3 +32,21 @@ def test_a_gateway_waits_for_its_last_address(meanwhile: str) -> None:
 
 def test_one_that_was_alone_takes_any() -> None:
     assert host_once_up(LOOPBACK, lambda: OURS, pytest.fail) == OURS
+
+
+@pytest.mark.parametrize(("others", "host"), [({"other": ""}, OURS), ({}, LOOPBACK)])
+def test_a_serve_that_needs_no_other_machine_stays_where_those_that_it_has_can_call_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, others: dict[str, str], host: str
+) -> None:
+    name = found_cluster(folder := StateFolder(tmp_path), "here").name
+    roster = folder.roster.merge(Roster(machines=others))
+    folder.save_roster(roster.merge(roster.announcement(name, f"{OURS}:1", f"https://{OURS}:2", 1)))
+    monkeypatch.setattr(startup, "own_host", lambda: OURS)
+    monkeypatch.setattr(startup, "Agent", agent := Mock())
+    model, layout = open_checkpoint(write_random_checkpoint(tmp_path / "model")), Layout(1, None, (), 0, ())
+
+    with closing(Ports()) as ports:
+        node = NodeOptions(state_dir=tmp_path, node_port=ports.reserve(PORT_BLOCKS) + 1)
+        options = ServingOptions(), ApiOptions(), node, ComputeOptions()
+        with startup.serve(model, layout, *options, None, Terminal(), Mock()):
+            assert agent.call_args.args[0].listeners.advertise == host

@@ -59,20 +59,10 @@ class JoinHandler:
         key = certificates.key_in_request(join_request.request)
         digest = certificates.key_digest(key)
         await self._gossiper.hear_say(self._proof_in(join_request, key))
-        if not (await self._gossiper.catch_up() or self._must_renew(join_request, key)):
-            raise NotYetError(
-                self._gossiper.problem
-                or "too few gateways are up to know who has been shut out; "
-                "start the others, or `relay remove` those that are gone for good"
-            )
+        await self._check(join_request, key)
         if join_request.token is not None:
-            self._check_token(join_request.token, gateway=join_request.gateway)
-            if silent := self._gossiper.awaited_workers:
-                raise NotYetError(
-                    "no worker has told this gateway what its disk may lack; "
-                    f"start one, such as {silent[0]}, or `relay remove` those that are gone for good"
-                )
             await _call_back(join_request.address)
+            await self._check(join_request, key)  # The caller chooses how long that takes.
         roster = self._gossiper.roster
         if (name := roster.name_of(digest)) is None:
             if join_request.token is None:
@@ -86,6 +76,22 @@ class JoinHandler:
         certificate = self._authority.sign(key, name, "worker", certificate_life())
         response = JoinResponse(name, certificate, self._authority.pem, roster.addresses_for(name))
         return self._with_secrets(response) if join_request.gateway and join_request.token else response
+
+    async def _check(self, join_request: JoinRequest, key: certificates.PublicKey) -> None:
+        """Against every revocation that is confirmed by now."""
+        if not (await self._gossiper.catch_up() or self._must_renew(join_request, key)):
+            raise NotYetError(
+                self._gossiper.problem
+                or "too few gateways are up to know who has been shut out; "
+                "start the others, or `relay remove` those that are gone for good"
+            )
+        if join_request.token is not None:
+            self._check_token(join_request.token, gateway=join_request.gateway)
+            if silent := self._gossiper.awaited_workers:
+                raise NotYetError(
+                    "no worker has told this gateway what its disk may lack; "
+                    f"start one, such as {silent[0]}, or `relay remove` those that are gone for good"
+                )
 
     def _must_renew(self, join_request: JoinRequest, key: certificates.PublicKey) -> bool:
         """Whether a machine that this gateway serves anyway is on its way to losing its certificate.

@@ -5,10 +5,7 @@ does not wait for room on the disk: the API and the other gateways are told of i
 """
 
 import asyncio
-import fcntl
 import os
-import signal
-import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -19,7 +16,8 @@ from msgspec.structs import replace
 
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.keyring import Keyring, by_digest, parse
+from relay.agent.writers import Writers
+from relay.control.joining.keyring import Keyring, by_digest, digest_of, parse
 from relay.control.joining.keys_file import Edit, Flaw, Kind
 from relay.control.joining.roster import Roster
 from relay.disk import write_whole
@@ -30,7 +28,6 @@ LACKED_S = (
     5.0  # One that never rests is not being built again, if none of its keys has come back for so long.
 )
 RECENT_NS = 60 * 10**9  # A file of this age is no backup, even if the clock has since been set back.
-REMOTE_KINDS = ("nfs", "cifs", "smb")  # Of file system.
 
 
 class Contents(NamedTuple):
@@ -54,6 +51,7 @@ class WatchedKeys:
     ) -> None:
         self._path, self._kind, self._folder, self._gossiper, self._say = path, kind, folder, gossiper, say
         self._taken = self._saved = folder.keys_file(kind, path)
+        self._writers = Writers(path)
         self._seen, self._seen_s = Contents("", 0), 0.0
         self._restless_s = 0.0  # Since when it has not rested.
         self._lacked_s: dict[str, float] = {}  # Since when it has lacked each key, in that time.
@@ -92,7 +90,8 @@ class WatchedKeys:
             self._seen = Contents.of(self._path)
         is_first = not self._taken.versions
         self.look(time.monotonic())
-        others = self._gossiper.roster.api_keys.shared.keys() - self._taken.listed.keys()
+        lacked = self._gossiper.roster.api_keys.shared.keys() - self._taken.listed.keys()
+        others = [key for key in lacked if digest_of(key) not in self._taken.withheld]
         if others and is_first and self._kind == Kind.SERVE:
             self._say(
                 f"{self._path} was not read here before, so it deletes no key, and other gateways still "
@@ -116,6 +115,7 @@ class WatchedKeys:
             self._failure = ""
 
     def _look(self, now_s: float) -> None:
+        self._writers.keep_up()
         if (contents := Contents.of(self._path)) != self._seen:
             self._on_change(contents, now_s)
         awaited = None
@@ -123,7 +123,7 @@ class WatchedKeys:
             if now_s < self._restless_s + SETTLE_S:
                 return
             awaited = {key for key, since_s in self._lacked_s.items() if now_s < since_s + LACKED_S}
-        is_finished = self._edit and self._edit.flaw == Flaw.OPEN and not _is_open_for_writing(self._path)
+        is_finished = self._edit and self._edit.flaw == Flaw.OPEN and not self._writers.are_any()
         if (contents, awaited) != (self._settled, self._awaited) or self._edit is None or is_finished:
             self._read(contents, awaited)
         assert self._edit
@@ -132,6 +132,7 @@ class WatchedKeys:
                 _sync(self._path)
                 self._share(self._edit.change)
             self._taken, self._is_unsaved = self._edit.taken, False
+        self._upgrade()
         try:
             if awaited is None:
                 self._write_back(contents, self._edit.flaw)
@@ -140,10 +141,17 @@ class WatchedKeys:
                 self._folder.save_keys_file(self._kind, self._taken, self._path)
                 self._saved = self._taken
 
+    def _upgrade(self) -> None:
+        change = self._taken.upgrade(self._gossiper.roster.api_keys)
+        if change.is_upgraded and self._kind == Kind.SERVE and self._gossiper.is_level:
+            self._share(change)
+
     def _read(self, contents: Contents, awaited: set[str] | None) -> None:
         if self._taken.written_ns > (now_ns := time.time_ns()):  # Or no edit would seem later than that.
             self._taken = replace(self._taken, written_ns=now_ns - RECENT_NS)
-        is_open = contents.text != self._taken.text and _is_open_for_writing(self._path)
+        # A writer who has just finished has left another text than the one that we read.
+        is_open = self._writers.are_any() or Contents.of(self._path) != contents
+        is_open &= contents.text != self._taken.text
         last, self._edit = (
             self._edit,
             self._taken.edit(*contents, self._kind, is_open=is_open, awaited=awaited),
@@ -164,8 +172,7 @@ class WatchedKeys:
         try:
             self._gossiper.record(Roster(api_keys=change))
         except OSError:
-            deletions = {digest: key for digest, key in change.records.items() if key.is_deleted}
-            self._gossiper.merge(Roster(api_keys=Keyring(records=deletions)))
+            self._gossiper.merge(Roster(api_keys=Keyring(records=change.deletions)))
             raise
 
     def _explain(self, edit: Edit) -> None:
@@ -183,6 +190,11 @@ class WatchedKeys:
             self._say(
                 f"{self._path} predates the last edit under Relay 0.3, which may have deleted the key of "
                 f"{tenant or 'no tenant'}; to share that key all the same, add it to {self._folder.api_keys}"
+            )
+        for tenant in edit.forgotten:
+            self._say(
+                f"{self._path} had lost the key of {tenant or 'no tenant'} before this edit, so that is not "
+                "deleted, and other gateways may take it; to delete it, list it again and then take it out"
             )
         for tenant in edit.spared:
             self._say(
@@ -208,43 +220,16 @@ class WatchedKeys:
 
     def _replace(self, contents: Contents, text: str) -> bool:
         """Unless the operator has written meanwhile, which a slow disk leaves time for."""
-        if _is_open_for_writing(target := self._path.resolve()):
+        if self._writers.are_any():
             return False
+        target = self._path.resolve()
         write_whole(draft := target.with_name(f".{target.name}-next"), text.encode())
-        if Contents.of(target) != contents or _is_open_for_writing(target):
+        if Contents.of(target) != contents or self._writers.are_any():
             draft.unlink()
             return False
         draft.replace(target)
         _sync(target)
         return True
-
-
-def _is_open_for_writing(path: Path) -> bool:
-    """As during `slow-command > api-keys`. Linux grants no lease on such a file. Elsewhere we cannot tell."""
-    if sys.platform == "linux":
-        try:
-            with path.open("rb") as file:
-                fcntl.fcntl(
-                    file, fcntl.F_SETSIG, signal.SIGURG
-                )  # A writer who came just now would send SIGIO.
-                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-        except OSError as error:
-            return isinstance(error, BlockingIOError) and _is_local(path)
-    return False
-
-
-def _is_local(path: Path) -> bool:
-    with suppress(OSError):
-        return not is_remote(path.stat().st_dev, Path("/proc/self/mountinfo").read_text(errors="replace"))
-    return True
-
-
-def is_remote(device: int, mountinfo: str) -> bool:
-    """NFS and SMB refuse a lease whenever their server has given none, though nobody is writing."""
-    number = f"{os.major(device)}:{os.minor(device)}"
-    mounts = (line.partition(" - ") for line in mountinfo.splitlines())
-    return any(ids.split()[2:3] == [number] and kind.startswith(REMOTE_KINDS) for ids, _, kind in mounts)
 
 
 def _append(path: Path, text: str) -> str:

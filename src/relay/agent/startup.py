@@ -36,7 +36,7 @@ from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOption
 from relay.processes import LOOPBACK, ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.certificates import time_left
-from relay.transport.tcp import join_address, listen_on, split_address
+from relay.transport.tcp import is_loopback, join_address, listen_on, split_address
 from relay.transport.tls import Credentials
 
 
@@ -63,7 +63,7 @@ def serve(
         if identity and not identity.is_gateway:
             raise UserError(f"{folder.path} is a worker's, from `relay join`; choose another --state-dir")
         _check_site(identity, node.site, folder)
-        if wanted and not node.advertise:
+        if (wanted or _is_known_to_others(folder)) and not node.advertise:
             _await_network(folder, listeners, own_host, terminal)
         last = Replica.load(folder.replica).spec if folder.replica.exists() else None
         replica = write_spec(checkpoint, serving, layout, last.stamp if last else 0, terminal)
@@ -125,6 +125,15 @@ def join(
         is_new, has_lost_roster = identity != before, len(folder.roster.gateways) < 2
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, has_lost_roster)
         yield Agent(machine, files, terminal, group)
+
+
+def _is_known_to_others(folder: StateFolder) -> bool:
+    """Whether other machines call this one over a network, though its rings may need none of them."""
+    identity, roster = folder.identity, folder.roster
+    if not identity or not (entry := roster.gateways.get(identity.name)):
+        return False
+    others = roster.machines.keys() - roster.removed - {identity.name}
+    return bool(others) and not is_loopback(split_address(entry.address)[0])
 
 
 def _await_network(

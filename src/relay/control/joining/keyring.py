@@ -34,15 +34,17 @@ class Keyring(Struct, frozen=True, dict=True):
     old_stamp: int = field(default=0, name="stamp")
     old_text: str = field(default="", name="text")
     records: dict[str, Key] = {}  # By each key's digest.
+    is_upgraded: bool = False  # `serve` has compared its own file with that text, which it does only once.
 
     def merge(self, other: "Keyring") -> "Keyring":
         stamp, text = max((self.old_stamp, self.old_text), (other.old_stamp, other.old_text))
         later = {
             digest: key for digest, key in other.records.items() if key > self.records.get(digest, Key())
         }
-        if not later and (stamp, text) == (self.old_stamp, self.old_text):
+        is_upgraded = self.is_upgraded or other.is_upgraded
+        if not later and (stamp, text, is_upgraded) == (self.old_stamp, self.old_text, self.is_upgraded):
             return self
-        return Keyring(stamp, text, self.records | later)
+        return Keyring(stamp, text, self.records | later, is_upgraded)
 
     def record(self, secret: str) -> Key:
         return self._all.get(digest_of(secret), Key())
@@ -51,6 +53,10 @@ class Keyring(Struct, frozen=True, dict=True):
     def shared(self) -> dict[str, str]:
         """The tenant of each key that is in use."""
         return {key.secret: key.tenant for key in self._all.values() if key.secret}
+
+    @property
+    def deletions(self) -> dict[str, Key]:
+        return {digest: key for digest, key in self.records.items() if key.is_deleted}
 
     @property
     def text(self) -> str:

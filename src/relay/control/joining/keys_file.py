@@ -62,6 +62,7 @@ class Edit(NamedTuple):
     refused: list[str]  # The tenants of deleted keys that it tried to bring back.
     spared: Sequence[str] = ()  # The tenants of keys that it lacks, but may be older than.
     unshared: Sequence[str] = ()  # The tenants of keys that Relay 0.3 may have deleted since it was written.
+    forgotten: Sequence[str] = ()  # The tenants of keys that the file had already lost when it was edited.
 
 
 class KeysFile(Struct, frozen=True):
@@ -75,6 +76,8 @@ class KeysFile(Struct, frozen=True):
     outdated: str = ""  # The digest of the last text that lacked those, since an editor may save it again.
     is_inherited: bool = False  # Relay 0.3 may have shared this file, but kept no record of whether it did.
     held_elsewhere: frozenset[str] = frozenset()  # The `traces` of the operator's files at other paths.
+    lost: frozenset[str] = frozenset()  # Digests of the keys that an operator's file lacks through a flaw.
+    withheld: dict[str, Key] = {}  # What its edit of 0.3's text deletes, unless this disk is an old copy.
 
     @classmethod
     def of_last_version(cls, keys: Keyring, kind: Kind) -> "KeysFile":
@@ -108,8 +111,13 @@ class KeysFile(Struct, frozen=True):
         """If the file keeps changing, `awaited` are the keys that it lacks, but that may yet be appended."""
         if self.is_inherited and self._succeeds_last_version(text, written_ns):
             last = replace(self, text=self.known.old_text, is_inherited=False)
-            return last.edit(text, written_ns, kind, is_open=is_open, awaited=awaited)
+            return last._withholding(last.edit(text, written_ns, kind, is_open=is_open, awaited=awaited))
         flaw, before = Flaw.OPEN if is_open else self._flaw_in(text, written_ns), self.listed
+        if not flaw and (forgotten := self._lost_before(text)):
+            last = replace(self, text=_without(self.text, forgotten.keys()), lost=frozenset())
+            edit = last.edit(text, written_ns, kind, awaited=awaited)
+            return edit._replace(forgotten=sorted(forgotten.values()))
+        lost = self._lost_through(flaw, text) if kind != Kind.STATE else frozenset()
         may_add = kind == Kind.JOIN or not self._predates_last_version(written_ns)
         if flaw:
             added = {key: name for key, name in _listed(_whole_lines(text)).items() if key not in before}
@@ -136,7 +144,7 @@ class KeysFile(Struct, frozen=True):
         taken = self.holding(text, written_ns, self.known.merge(change))
         return Edit(
             change,
-            replace(taken, arrivals=arrivals, outdated=digest if spared else self.outdated),
+            replace(taken, arrivals=arrivals, outdated=digest if spared else self.outdated, lost=lost),
             flaw,
             refused,
             spared,
@@ -150,7 +158,15 @@ class KeysFile(Struct, frozen=True):
         arrival = Arrival.between(self.listed, _listed(text), version)
         arrivals = (*self.arrivals, arrival) if self.text and arrival.lines else self.arrivals
         taken = KeysFile(text, written_ns, known, versions, arrivals[-VERSIONS_REMEMBERED:], self.outdated)
-        return replace(taken, held_elsewhere=self.held_elsewhere)
+        return replace(taken, held_elsewhere=self.held_elsewhere, withheld=self.withheld)
+
+    def upgrade(self, keys: Keyring) -> Keyring:
+        """The change to make to the keys of a gateway that is level, and so knows if it was made before."""
+        if keys.is_upgraded or not keys.old_text:
+            return Keyring()
+        listed = set(map(digest_of, self.listed))
+        records = {digest: key for digest, key in self.withheld.items() if digest not in listed}
+        return Keyring(records=records, is_upgraded=True)
 
     def rewritten(self, keys: Keyring) -> str:
         """The text with exactly these keys. Comments stay, and so does the order."""
@@ -177,6 +193,35 @@ class KeysFile(Struct, frozen=True):
         )
         return _extended(self.text, notes).removeprefix(self.text)
 
+    def _withholding(self, edit: Edit) -> Edit:
+        withheld = edit.change.deletions
+        change = Keyring(records={at: key for at, key in edit.change.records.items() if at not in withheld})
+        taken = replace(edit.taken, known=self.known.merge(change), withheld=withheld)
+        return edit._replace(change=change, taken=taken)
+
+    def _lost_through(self, flaw: Flaw | None, text: str) -> frozenset[str]:
+        """A new text with an early time, or one that only lacks its last line break, may be meant so."""
+        if flaw is None:
+            return frozenset()
+        is_backup = flaw == Flaw.OLDER and short_digest(text) in self.versions
+        is_damaged = flaw == Flaw.TORN and not self.text.startswith((text + "\n", text + "\r\n"))
+        if flaw == Flaw.EMPTY or is_backup or is_damaged:
+            return frozenset(map(short_digest, self.listed.keys() - parse(text).keys()))
+        return self.lost
+
+    def _lost_before(self, text: str) -> dict[str, str]:
+        """The keys that this text lacks only because its author began from a flawed one.
+
+        Whoever lists one of them had the file as it was. And whoever lists no key at all, or gives a tenant
+        a new one, means the old to go.
+        """
+        before, after = self.listed, parse(text)
+        lost = {key: tenant for key, tenant in before.items() if short_digest(key) in self.lost}
+        if not after or lost.keys() & after.keys():
+            return {}
+        renewed = {tenant for key, tenant in after.items() if tenant and key not in before}
+        return {key: tenant for key, tenant in lost.items() if tenant not in renewed}
+
     def _unseen_by(self, text: str) -> tuple[Arrival, ...]:
         """The arrivals that came after this text was begun."""
         before, after, version = self.listed, _listed(text), version_in(text)
@@ -200,7 +245,7 @@ class KeysFile(Struct, frozen=True):
         lacked = dict(brought_by(arrivals, self.listed).items() - after.items())
         if not lacked:
             return text, []
-        text = "".join(line + "\n" for line in text.splitlines() if not parse(line).keys() & lacked.keys())
+        text = _without(text, lacked.keys())
         version = next((each.version for each in reversed(arrivals) if each.version), "")
         return with_version(text, version) + lines_for(lacked), sorted(lacked.values())
 
@@ -290,6 +335,10 @@ def _listed(text: str) -> dict[str, str]:
     return {
         key: name for key, name in parse(text).items() if not cancelled or short_digest(key) not in cancelled
     }
+
+
+def _without(text: str, keys: Set[str]) -> str:
+    return "".join(line + "\n" for line in text.splitlines() if not parse(line).keys() & keys)
 
 
 def _lines(text: str) -> set[str]:

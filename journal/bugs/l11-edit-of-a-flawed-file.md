@@ -1,0 +1,27 @@
+# L11: After `--api-keys FILE` was restored, lost or torn, its next edit deleted the newer keys
+
+State: mended
+
+## How it showed
+
+Found by a tester of the operator's tools. A backup was put back with its own time, as the documents say, and deleted nothing. Later `echo dave >> FILE` deleted
+every key that the backup lacked, on every gateway.
+
+## Cause
+
+Relay repairs `api-keys`, but leaves an operator's file alone. So it compared the next text with one that its author had never had.
+
+## Fix
+
+It remembers which keys the flawed text lacked. If the next sound text lists none of them, they stop being that file's, and are not deleted.
+The terminal says so. Three texts still delete: one that lists some of them, one with no key at all, and, for a tenant, one that gives it a new key.
+A text that was never read before is no backup, and one that only lacks its last line break is not torn, so mending either carries out what it says.
+
+## Test
+
+`test_an_edit_of_a_flawed_file_deletes_only_what_its_author_had` in `tests/agent/test_keys_evidence.py`.
+
+## Cost
+
+Whoever removes the file, and over half a second later writes one with other tenants, no longer deletes the old keys elsewhere. That gateway refuses them.
+The record of a file has a new field.

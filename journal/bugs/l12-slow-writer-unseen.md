@@ -1,0 +1,27 @@
+# L12: A slow writer of the keys file went unseen, and its last keys were deleted
+
+State: mended
+
+## How it showed
+
+Found by a tester of the operator's tools. `(echo alice; sleep 1.5; echo bob) > FILE` deleted bob's key if the file was another user's, as under the systemd unit
+or in Docker. With Relay's own file it did so if the writer ended just after Relay had read.
+
+## Cause
+
+Relay asks for a lease to learn whether anybody is writing. Only the owner may, and a refusal for that reason was taken for "nobody".
+And it asked after reading, so the answer could be about a later text.
+
+## Fix
+
+Where a lease says nothing, inotify tells of each write and close. A text counts as finished only if it is still there after the answer.
+
+## Test
+
+`test_a_slow_writer_of_another_users_file_deletes_only_what_it_leaves_out` and `test_a_writer_who_finishes_just_after_a_look_loses_no_key` in
+`tests/agent/test_keys_evidence.py`.
+
+## Cost
+
+One inotify instance for such a file. It cannot see a writer on another machine, or one that wrote before Relay started, and those are as in [L1](l1-keys-that-merge.md).
+A file that is cut by `truncate(2)` seems open until its next edit, and the terminal says so.

@@ -1,0 +1,39 @@
+"""A machine is admitted only on a token that is good when it is entered."""
+
+import asyncio
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from relay.agent import enrolment, join_handler
+from relay.agent.admin import new_token
+from relay.agent.gossip import Gossiper
+from relay.agent.join_handler import JoinHandler
+from relay.agent.state_folder import StateFolder
+from relay.control.fingerprint import PROTOCOL_VERSION
+from relay.control.joining.catching_up import CatchUp
+from relay.control.joining.roster import Roster
+from relay.errors import UserError
+from relay.transport import certificates
+
+
+def test_a_token_that_is_revoked_during_the_call_back_admits_nobody(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    name = enrolment.found_cluster(folder := StateFolder(tmp_path), "here").name
+    gossiper = Gossiper(folder, name, CatchUp(name, is_new=True, needs_company=False), Mock(), Mock(), Mock())
+    gossiper.merge(gossiper.roster.announcement(name, "here:1", "https://here:2", 1))
+    token = new_token(folder)
+
+    async def revoke(_: str) -> None:
+        gossiper.record(Roster(revoked=frozenset({token.permission.id.hex()})))
+
+    monkeypatch.setattr(join_handler, "_call_back", revoke)
+    monkeypatch.setattr(certificates, "key_in_request", Mock())
+    monkeypatch.setattr(certificates, "key_digest", lambda _: "a thief's")
+    request = Mock(protocol=PROTOCOL_VERSION, token=str(token), gateway=False, site="there")
+
+    with pytest.raises(UserError, match="revoked"):
+        asyncio.run(JoinHandler(folder, gossiper).admit(request, []))
+    assert folder.roster.machines.keys() == {name}
