@@ -29,8 +29,8 @@ of them has room at that moment. Remembering sends it back to the one that has i
 
 ## Limits
 
-- Each gateway remembers only its own placements, and the trace keeps a conversation on one gateway. Behind a load
-  balancer without affinity, expect a figure between the last two rows.
+- Each gateway remembers only its own placements, and the trace keeps a conversation on one gateway. About a long prompt
+  that is new to it, a gateway now [asks the rings](bugs/t17-homes-are-forgotten.md). The trace leaves that out.
 - The bound is passed a little (1.13 against 1.1). Gateways do not see each other's latest placements, and we allow a
   slack of four requests so that nearly idle rings do not give up cache hits for nothing.
 - A ring is also passed over if it is full, or if its queue of prompts would cost a second more than starting afresh

@@ -1,6 +1,6 @@
 # T17: With several rings, a gateway's restart makes long conversations cold
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -10,20 +10,26 @@ It costs only time.
 
 ## Cause
 
-Only the gateway's memory says which ring has a conversation. Without that, the ring is chosen by a hash of the tenant and the first page, which
+Only the gateway's memory said which ring had a conversation. Without that, the ring was chosen by a hash of the tenant and the first page, which
 these conversations share. See [routing](../routing.md).
 
 ## Fix
 
-None was tried. Two ways were weighed, and neither is small:
+If 512 or more of a prompt's tokens are new to a gateway, it sends the pages' keys to every first stage, and each says how many it has in memory or on
+disk (`placement/inquiry.py`). The ring with the most becomes the prompt's home. Load still comes first. This also serves a conversation or a resumed stream
+that comes to another gateway. It happens before admission, which is unchanged. A single ring, or a single pair of twins, is never asked.
 
-- The gateway could keep its table on disk. That is a record of prompts, which would need the stored pages' rules of expiry and deletion, and it would not help another gateway.
-- It could ask each ring how much of a long prompt it has. That needs a new message, and a wait before admission that a silent ring must not prolong.
+Keeping the gateway's table on disk was rejected. That is a record of prompts, which would need rules of expiry and deletion, and it would not help another gateway.
 
 ## Test
 
-`test_conversations_on_two_rings_are_warm_after_the_gateway_restarts`, in `tests/known_issues/test_homes.py`, is expected to fail.
+`tests/simulator/test_homes.py`, and the last of `tests/control/test_router.py`.
 
 ## Cost
 
-None.
+With several rings, such a request waits for the slowest first stage's answer: a round trip, and the rest of a step. So does its refusal. A silent ring is awaited
+for as long as computing the new tokens would take, but at least 0.25 s and at most 1 s. Each first stage is sent about a byte for each token, and so sees the keys of pages that other rings serve.
+`Lookup` and `Cached` are new messages.
+
+The answers are only hints. A ring that answers late, or is still listing its disk, is passed over, and so is any history of less than 512 tokens.
+A gateway asks about two million tokens at a time, and further requests go by the hash.

@@ -5,7 +5,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.placement.router import Candidate, Router
+from relay.placement.router import Candidate, Router, prefixes_of
 from relay.ring.messages import Cost, Job, Load, RingStatus
 
 LOAD = Load(Cost(0.005, 0.00004), 0, 0, 0, 0, 0, 0, 0, 0)
@@ -64,3 +64,12 @@ def test_long_contexts_count_towards_a_rings_load():
     full, empty = (RingStatus(n, 1, 100, capacity_pages=75_000) for n in (home, 1 - home))
     rings = [Candidate(replace(full, reserved_pages=40_000), 0, 0), Candidate(empty, 0, 0)]
     assert Router().choose(job("a"), rings) == 1 - home
+
+
+def test_a_popular_prefix_is_still_spread_when_the_rings_say_that_they_have_it():
+    router, loads = Router(), Counter()
+    for request in range(200):
+        asked = replace(job("agent"), prompt=(*range(600), *[request] * 600))
+        router.learn(prefixes_of(asked), {number: 592 * (loads[number] > 0) for number in range(20)})
+        loads[router.choose(asked, [ring(number, 300 + loads[number]) for number in range(20)])] += 1
+    assert max(loads.values()) <= 11

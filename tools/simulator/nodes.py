@@ -6,7 +6,6 @@ from collections.abc import Container
 from functools import partial
 from typing import Unpack, cast
 
-from relay.control import wire
 from relay.control.etcd import client, endpoint
 from relay.control.host import Closable
 from relay.control.plan import Member, Peer
@@ -17,7 +16,7 @@ from relay.model.config import Config
 from relay.placement.placements import Effect
 from relay.placement.placer import Placer
 from relay.placement.timing import Timing
-from relay.ring.messages import RingStatus
+from relay.ring.messages import Admission, Commits, Queued, RingStatus
 from relay.transport.connection import Callbacks, OnChange, OnFrame, Redialer
 from relay.transport.tls import Holder
 from relay.worker import process as real
@@ -90,7 +89,9 @@ class _Overheard(Placer):
         super().__init__(timing)
         self.statuses: dict[int, RingStatus] = {}  # The last of every generation.
 
-    def receive(self, worker: Peer, message: wire.ToGateway, now_s: float) -> list[Effect]:
+    def receive(
+        self, worker: Peer, message: Commits | Admission | Queued | RingStatus, now_s: float
+    ) -> list[Effect]:
         if isinstance(message, RingStatus):
             self.statuses[message.generation] = message
         return super().receive(worker, message, now_s)

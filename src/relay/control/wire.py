@@ -13,8 +13,10 @@ from relay.fields import Seconds, Text
 from relay.ring.messages import (
     Admission,
     Batch,
+    Cached,
     Cancel,
     Commits,
+    Lookup,
     ProtocolError,
     Queued,
     RingStatus,
@@ -45,8 +47,8 @@ class Ping(Struct, frozen=True, tag=True):
     sent_s: Seconds
 
 
-ToStage = Batch | Verdicts | Pages | Submit | Cancel
-ToGateway = Admission | Commits | Queued | RingStatus
+ToStage = Batch | Verdicts | Pages | Submit | Cancel | Lookup
+ToGateway = Admission | Cached | Commits | Queued | RingStatus
 Message = Hello | Heartbeat | Ping | Plan | ToStage | ToGateway
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)

@@ -29,13 +29,14 @@ from relay.gateway.interface import PlacementCounts, Problem, Progress, StreamEr
 from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
+from relay.placement.inquiry import MAX_ASKED_TOKENS, Inquiry
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
 from relay.placement.record import Reason, Record
 from relay.placement.states import State
 from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
 from relay.ring.checks import check_commits
-from relay.ring.messages import Commits, Job, LinkReport, ProtocolError, RingStatus
+from relay.ring.messages import Cached, Commits, Job, LinkReport, ProtocolError, RingStatus
 from relay.ring.stage_cache import pages_for
 from relay.speculation.drafters.distilled.file import fitted_layers
 
@@ -124,6 +125,7 @@ class Rings:
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)
         self._readers: dict[Record, Stream] = {}
+        self._inquiries: dict[bytes, tuple[Inquiry, asyncio.Event]] = {}
         self._unwoken: OrderedDict[Stream, None] = OrderedDict()
         self._is_waking = False
         self.out_of_time = asyncio.Event()  # The gateway is about to exit.
@@ -200,9 +202,10 @@ class Rings:
 
     async def start(self, job: Job, committed: Sequence[int]) -> Stream:
         """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
+        asked_s = await self._inquire(job)
         if self.membership.member.draining:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
-        record, effects = self._placer.start(job, committed, self._now_s())
+        record, effects = self._placer.start(job, committed, self._now_s(), asked_s)
         reader = self._readers[record] = Stream(self, record)
         try:
             self._perform(effects)
@@ -215,6 +218,32 @@ class Rings:
             reader.close()
             raise
         return reader
+
+    async def _inquire(self, job: Job) -> float:
+        """Returns how long it took. Requests with one prompt share an inquiry, which ends by itself."""
+        if not (inquiry := Inquiry.about(job, self._placer.monitor.rings.values(), self._placer.router)):
+            return 0
+        if inquiry.name not in self._inquiries:
+            if sum(len(each.job.prompt) for each, _ in self._inquiries.values()) >= MAX_ASKED_TOKENS:
+                return 0
+            self._inquiries[inquiry.name], lookup = (inquiry, asyncio.Event()), inquiry.lookup()
+            self._loop.call_later(inquiry.wait_s, self._end_inquiry, inquiry)
+            for worker in inquiry.awaited:
+                self._links.send(worker, lookup)
+        began_s = self._now_s()
+        await self._inquiries[inquiry.name][1].wait()
+        return self._now_s() - began_s
+
+    def _on_cached(self, worker: Peer, answer: Cached) -> None:
+        if answer.name in self._inquiries:
+            (inquiry := self._inquiries[answer.name][0]).on_answer(worker, answer.pages)
+            if not inquiry.awaited:
+                self._end_inquiry(inquiry)
+
+    def _end_inquiry(self, inquiry: Inquiry) -> None:
+        if inquiry in self._inquiries.get(inquiry.name, ()):
+            inquiry.conclude(self._placer.router)
+            self._inquiries.pop(inquiry.name)[1].set()
 
     def release(self, record: Record, *, is_answered: bool = False) -> None:
         self._readers.pop(record, None)
@@ -263,7 +292,9 @@ class Rings:
         contact.hear(now_s := self._now_s())
         if isinstance(message, Commits):
             check_commits(message, self._vocabulary)
-        if isinstance(message, wire.ToGateway):
+        if isinstance(message, Cached):
+            self._on_cached(worker, message)
+        elif isinstance(message, wire.ToGateway):
             self._perform(self._placer.receive(worker, message, now_s))
         elif isinstance(message, wire.Ping):
             contact.on_echo(message.sent_s, now_s)

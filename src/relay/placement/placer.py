@@ -48,7 +48,7 @@ class Placer:
         self.timing, self.monitor, self.placements = timing, Monitor(timing), Placements()
         self.admission, self._overload = Queues(timing), Overload(timing)
         self.admissions: Counter[Purpose] = Counter()
-        self._rings, self._router, self._isolation = self.monitor.rings, Router(), Isolation()
+        self._rings, self.router, self._isolation = self.monitor.rings, Router(), Isolation()
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
         self._count = 0
         self._ticked_s = 0.0
@@ -65,10 +65,14 @@ class Placer:
     def recoveries(self) -> int:
         return self.admissions["recover"] + self.admissions["hedge"]
 
-    def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
+    def start(
+        self, job: Job, committed: Sequence[int], now_s: float, asked_s: float = 0
+    ) -> tuple[Record, list[Effect]]:
+        """Its client has already waited `asked_s`, for an `inquiry`."""
         most_slots = max(self.monitor.cache_slots, default=0)
         room_slots = self._most_slots_ever if committed else most_slots
         record = Record(job, list(committed), now_s, now_s, room_slots)
+        record.arrived_s -= asked_s
         if not (rings := self._hopeful_rings(record)):
             reason = Reason.TOO_LARGE if 0 < most_slots <= record.length else Reason.UNAVAILABLE
             return record, self.fail(record, reason)
@@ -492,7 +496,7 @@ class Placer:
                 ready := self._ready_for(record, now_s)
             ):
                 self.admission.end_turn(record)
-                ring = self._rings[self._router.choose(record.job, [ring.candidate() for ring in ready])]
+                ring = self._rings[self.router.choose(record.job, [ring.candidate() for ring in ready])]
                 self._overload.on_start(record, ring, now_s)
                 yield [self.placements.place(record, ring, "start", lane, now_s)]
             elif open_rings and not any(self._overload.has_room_for(record, r, now_s) for r in open_rings):

@@ -1,13 +1,13 @@
 """Which ring serves a request: the one likeliest to hold its prefix, of those not much busier than the rest.
 
 Load comes first, so no tenant or prompt, however popular, can put more than `OVERLOAD` times the mean
-on one ring. A prefix that this gateway has not placed goes by rendezvous hashing, on which all
-gateways agree without talking. One that is popular enough to crowd a ring is worth caching on all of them.
+on one ring. A prefix that this gateway has neither placed nor been told of goes by rendezvous hashing, on
+which all gateways agree without talking. One that is popular enough to crowd a ring is worth caching on all.
 """
 
 from array import array
 from collections import OrderedDict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from hashlib import blake2b
 from itertools import pairwise
 from typing import NamedTuple
@@ -73,9 +73,21 @@ class Router:
         elif homes := [self._homes[prefix] for prefix in known if self._homes[prefix] in allowed]:
             ring = homes[0]
         else:
-            ring = max(allowed, key=lambda ring: blake2b(prefixes[0] + ring.to_bytes(4)).digest())
+            ring = _by_hash(prefixes[0], allowed)
         self._remember(prefixes[1:], ring)
         return ring
+
+    def known_tokens(self, prefixes: Sequence[bytes]) -> int:
+        steps = (step for step, prefix in enumerate(prefixes) if prefix in self._homes)
+        return PREFIX_STEP_TOKENS * max(steps, default=0)
+
+    def learn(self, prefixes: Sequence[bytes], found_tokens: Mapping[int, int]) -> None:
+        """Give a prompt a new home, if a ring says that it has more than was placed, and than its home."""
+        known_tokens, most = self.known_tokens(prefixes), max(found_tokens.values(), default=0)
+        home = self._homes.get(prefixes[known_tokens // PREFIX_STEP_TOKENS])
+        best = [ring for ring, tokens in found_tokens.items() if tokens == most]
+        if most > known_tokens and home not in best:
+            self._remember(prefixes[-1:], _by_hash(prefixes[0], best))
 
     def _is_popular(self, prefix: bytes, job: Job, rings: int) -> bool:
         """Whether to spread the prefix over all rings.
@@ -91,6 +103,10 @@ class Router:
             self._homes.move_to_end(prefix)
         while len(self._homes) > MAX_REMEMBERED_PREFIXES:
             self._homes.popitem(last=False)
+
+
+def _by_hash(prefix: bytes, rings: Iterable[int]) -> int:
+    return max(rings, key=lambda ring: blake2b(prefix + ring.to_bytes(4)).digest())
 
 
 def _start_s(job: Job, ring: Candidate) -> float:

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple, Protocol
 
-from relay.ring.messages import Admission, Batch, Commits, Queued, RingStatus, Verdicts
+from relay.ring.messages import Admission, Batch, Cached, Commits, Queued, RingStatus, Verdicts
 from relay.store.copies import Pages
 from relay.store.files import DiskRequest
 
@@ -19,7 +19,7 @@ class Respond(NamedTuple):
     """Send to one gateway."""
 
     gateway: GatewayId
-    message: Admission | Commits | Queued
+    message: Admission | Cached | Commits | Queued
 
 
 class Announce(NamedTuple):

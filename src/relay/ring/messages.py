@@ -193,6 +193,20 @@ class Cancel(Struct, frozen=True, tag=True):
     ticket: Id
 
 
+class Lookup(Struct, frozen=True, tag=True):
+    """Asks a first stage how much of a prompt it has, in memory or on its disk. It changes nothing there."""
+
+    name: Annotated[bytes, Meta(max_length=32)]
+    keys: PageKeys
+
+
+class Cached(Struct, frozen=True, tag=True):
+    """The answer to the `Lookup` of this name."""
+
+    name: Annotated[bytes, Meta(max_length=32)]
+    pages: Count
+
+
 class Admission(Struct, frozen=True, tag=True):
     """A first stage's answer to `Submit`.
 

@@ -35,6 +35,15 @@ def _key(kind: bytes, contents: bytes) -> bytes:
     return blake2b(contents, digest_size=_KEY_BYTES, person=kind).digest()
 
 
+def extend_keys(keys: list[bytes], tenant: str, text: list[int] | Tokens, slots: int) -> list[bytes]:
+    """Add those that `keys` lacks, for the full pages in the text's first `slots`."""
+    while (page := len(keys)) < slots // PAGE_SLOTS:
+        before = keys[-1] if page else _key(b"tenant", tenant.encode(errors="surrogatepass"))
+        tokens = array("i", text[page * PAGE_SLOTS : (page + 1) * PAGE_SLOTS])
+        keys.append(_key(b"page", before + tokens.tobytes()))
+    return keys
+
+
 class Sequence:
     def __init__(self, number: int, gateway: GatewayId, submit: Submit, tally: Tally, now_s: float) -> None:
         self.number, self.gateway, self.ticket, self.job = number, gateway, submit.ticket, submit.job
@@ -117,11 +126,7 @@ class Sequence:
         return self._keys_up_to(self._committed_slots if self._moved else len(self.text))
 
     def _keys_up_to(self, slots: int) -> list[bytes]:
-        while (page := len(self._keys)) < slots // PAGE_SLOTS:
-            before = self._keys[-1] if page else _key(b"tenant", self.job.tenant.encode())
-            tokens = array("i", self.text[page * PAGE_SLOTS : (page + 1) * PAGE_SLOTS])
-            self._keys.append(_key(b"page", before + tokens.tobytes()))
-        return self._keys
+        return extend_keys(self._keys, self.job.tenant, self.text, slots)
 
     @property
     def needs_rollback(self) -> bool:

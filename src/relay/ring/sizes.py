@@ -5,7 +5,7 @@ one row may bring a long prompt's page keys, its text and a grammar.
 """
 
 from relay.backend.interface import Sampling
-from relay.ring.messages import Batch, Submit
+from relay.ring.messages import Batch, Lookup, Submit
 from relay.store.copies import Pages
 
 # The limit on a step's committed rows. Drafts may add 60%, taps as much again, and a header a few megabytes.
@@ -14,7 +14,7 @@ MAX_STEP_BYTES = 8 * 2**20
 BATCH_BYTES = 768  # With no rows, on its last hop: mostly the stages' loads.
 
 _TOKEN_BYTES, _KEY_BYTES, _BIAS_BYTES = 5, 18, 15
-_BOXED_TOKEN_BYTES = 40  # In a Python tuple.
+_BOXED_TOKEN_BYTES, _BOXED_KEY_BYTES = 40, 64  # In a Python tuple.
 _MESSAGE_BYTES = 512
 
 
@@ -32,6 +32,8 @@ def message_bytes(message: object) -> int:
             extra += _KEY_BYTES * sum(len(fetch.keys) for fetch in message.fetches)
             extra += sum(_KEY_BYTES * len(e.keys) + _TOKEN_BYTES * len(e.moved) for e in message.endings)
             return _MESSAGE_BYTES + len(message.states) + extra + sum([len(w.taps) for w in message.windows])
+        case Lookup():
+            return _MESSAGE_BYTES + _BOXED_KEY_BYTES * len(message.keys)
         case Pages():
             return _MESSAGE_BYTES + len(message.contents)
         case Submit(job=job):

@@ -87,6 +87,10 @@ class PageStore:
         if self._is_long(len(keys)):
             self._ended.append((self._ticked_s, tuple(keys)))
 
+    def held_pages(self, keys: Sequence[bytes]) -> int:
+        """How many of a text's pages a sequence would find. Asking does not count as using them."""
+        return self._layers.reachable(keys[: self._layers.context // PAGE_SLOTS], self._stored.has)
+
     def forget(self, keys: Sequence[bytes]) -> None:
         self._layers.forget(keys)
         self._files.delete(self._stored.names(keys))

@@ -16,7 +16,7 @@ from relay.control.plan import MAX_VERSION_LEAP, Member, Peer, Plan, Suspicion, 
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Respond
-from relay.ring.messages import Batch, Cancel, Commits, ProtocolError, Submit, Verdicts
+from relay.ring.messages import Batch, Cancel, Commits, Lookup, ProtocolError, Submit, Verdicts
 from relay.store.copies import Pages
 from relay.store.files import DiskAnswer, DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
@@ -79,7 +79,7 @@ class Dispatcher:
         """Takes only what `_may_send` allows. Raises ProtocolError."""
         self._assignments.detector.hear_caller(hello.peer, now_s := self._now_s())
         match message:
-            case Batch() | Verdicts() | Submit() | Cancel() | Pages():
+            case Batch() | Verdicts() | Submit() | Cancel() | Lookup() | Pages():
                 self._windows += isinstance(message, Batch | Verdicts)
                 self.engine.deliver(message, caller)
             case Plan() if hello.role == "gateway" or self._assignments.is_in_ring(hello.peer, message.ring):
@@ -93,7 +93,7 @@ class Dispatcher:
             return self._assignments.sends_windows(hello.peer)
         if kind is Pages:
             return hello.peer == self._assignments.partner
-        if kind in (Submit, Cancel):
+        if kind in (Submit, Cancel, Lookup):
             return hello.role == "gateway"
         if kind in (Plan, wire.Ping, wire.Heartbeat):
             return True

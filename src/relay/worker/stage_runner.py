@@ -18,7 +18,7 @@ from relay.ring.first_stage import FirstStage
 from relay.ring.interface import Effect, GatewayId, Respond, Stage
 from relay.ring.later_stages import LastStage, MiddleStage
 from relay.ring.ledger import Stopwatch, timeless
-from relay.ring.messages import Admission, Batch, Cancel, Submit, Verdicts
+from relay.ring.messages import Admission, Batch, Cached, Cancel, Lookup, Submit, Verdicts
 from relay.ring.single_stage import SingleStage
 from relay.ring.stage_cache import StageCache
 from relay.speculation.config import SpeculationConfig
@@ -160,6 +160,9 @@ class StageRunner:
                 return [Respond(source, Admission(message.ticket, "stale"))]
             case Cancel() if self._first_stage:
                 self._first_stage.cancel(source, message.ticket)
+            case Lookup():
+                pages = self.store.held_pages(message.keys) if self.store else 0
+                return [Respond(source, Cached(message.name, pages))]
             case Pages() if self.store:
                 return [*self.store.receive(message)]
         return []
