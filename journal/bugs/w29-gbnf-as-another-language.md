@@ -37,3 +37,5 @@ end with `grammar_too_costly`, since each has words that may touch.
 For that last, a word or a run of free text now stays one lexeme where only more of the same follows it, or where a space could part it from what follows. So `SELECT aFROM b` cannot be
 written, as it could not before. Nothing outside the grammar is ever allowed. It is expected to fail, in `tests/known_issues/test_gbnf.py`.
 At first a space before *any* follower excused them all, and a second tester found grammars that could then never end. Now the very one that is taken in must be able to follow a space.
+A third listed the space apart from the letters, as in `([a-z] | " ")+`, which passed for a word and could never end. A run that can read on past a space into what follows is now split,
+at the cost that free text has above. One that is also ambiguous, such as `([a-z]+ " "*)+`, may then get a 400.

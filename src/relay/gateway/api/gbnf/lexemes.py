@@ -111,6 +111,7 @@ def body_of(node: Node) -> Node:
 class _Rivalry(NamedTuple):
     may_match: bool  # The two have a text in common.
     onward: frozenset[int]  # The classes that the second may read after a whole text of the first.
+    past_a_space: int  # The characters that it may read after that text and a space.
 
 
 class Lexemes:
@@ -144,10 +145,12 @@ class Lexemes:
         parted = (
             followers.keys() if may_end_in_space else {body_of(x) for each in spaces for x in each.leaves}
         )
-        for bits, follower in product(self._rivalry(lexeme, rival).onward, followers):
+        rivalry = self._rivalry(lexeme, rival)
+        for bits, follower in product(rivalry.onward, followers):
             taken = bits & _bits(self._within(follower).first)
             may_be_parted = follower in parted or not taken & ~_bits(self._after_a_space(follower))
-            is_harmless = follower is rival or (may_be_parted and not bits & _SPACE)
+            is_word = not (bits & _SPACE or taken & rivalry.past_a_space)
+            is_harmless = follower is rival or (may_be_parted and is_word)
             if taken and not (bits.bit_count() >= WIDE and is_harmless):
                 return True
         return False
@@ -170,5 +173,8 @@ class Lexemes:
             pairs = _side_by_side(self._within(lexeme), self._within(rival), lambda a, b, _: a & b > 0)
             places = [theirs for ours, theirs in pairs if ours.may_end]
             onward = frozenset(leaf.bits for place in places for leaf in place.leaves)
-            self._rivalries[lexeme, rival] = _Rivalry(any(place.may_end for place in places), onward)
+            moves = (move for place in places for move in self._within(rival).moves(place).items())
+            past_a_space = reduce(or_, (_bits(after) for bits, after in moves if bits & _SPACE), 0)
+            may_match = any(place.may_end for place in places)
+            self._rivalries[lexeme, rival] = _Rivalry(may_match, onward, past_a_space)
         return self._rivalries[lexeme, rival]
