@@ -42,9 +42,13 @@ def complete(http, **fields):
     return http.post("/v1/completions", json=request(**fields)).raise_for_status().json()
 
 
-def relay(cluster, *arguments, stdin=""):
+def run_relay(cluster, *arguments, stdin=""):
     command = [sys.executable, "-m", "relay", *arguments, "--url", cluster.url]
-    return subprocess.run(command, input=stdin, capture_output=True, text=True, check=True).stdout
+    return subprocess.run(command, input=stdin, capture_output=True, text=True, check=True)
+
+
+def relay(cluster, *arguments, stdin=""):
+    return run_relay(cluster, *arguments, stdin=stdin).stdout
 
 
 def test_the_openai_client_streams_the_references_tokens(sdk):
@@ -306,3 +310,8 @@ def test_relay_complete_and_chat_print_the_references_text(cluster):
 
     assert relay(cluster, "complete", *options, stdin=PROMPT) == TOKENIZER.decode(reference(8))
     assert relay(cluster, "chat", *options, stdin="a\nb\n") == first + second
+
+
+@pytest.mark.parametrize("command", ["chat", "complete"])
+def test_relay_chat_and_complete_say_when_a_limit_cuts_a_reply(cluster, command):
+    assert "cut short" in run_relay(cluster, command, "--seed=7", "--max-tokens=2", stdin="a\n").stderr

@@ -89,4 +89,6 @@ def _show(stream: Iterable["Chunk"]) -> str:
     tokens, elapsed_s = sum(len(chunk.token_ids) for chunk in chunks), time.monotonic() - started_s
     speed = f"{tokens} tokens in {elapsed_s:.1f} s, {tokens / elapsed_s:.1f} a second"
     secho(f"\n[{speed}; seed {chunks[-1].seed}]", err=True, dim=True)
+    if chunks[-1].finish_reason == "length":
+        secho("[cut short by --max-tokens, or by the end of the context]", err=True, fg="yellow")
     return "".join(chunk.text for chunk in chunks)
