@@ -153,8 +153,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | **open** |  |
 | [T18](t18-whole-replies-are-silent.md) | A long reply that is not streamed is not kept alive | **open** |  |
 | [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | mended |  |
+| [T19](t19-one-ring-lifts-the-limit.md) | One ring with no limit for recovery lifted it on all | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
 | [D5](d5-three-small-faults.md) | An empty `--revoke` made a token, SIGHUP cut `relay up`'s streams, and old credentials for etcd stayed | mended | yes |
 | [D7](d7-token-after-a-move.md) | The advice for when every gateway has moved worked only with `serve`'s token | mended |  |
+| [D6](d6-chat-cut-in-silence.md) | `relay chat` did not say that a limit had cut its reply | mended |  |

@@ -25,6 +25,8 @@ A pass looks at 32 tenants in turn, and then at 32 more: newcomers first, and ot
   in `tests/known_issues/test_time.py`, 42 come in 14 s to a ring with 19 places, whose streams last about 15 s. Serving them all would break the limit, and recovery comes first.
 - The kept third is three places in the audit, and none where one stream costs more than the whole reserve.
 - Each gateway has only its share of the reserve, and knows only its own clients. Through three, the audit's quiet tenant lost one request of four in five virtual runs of six.
+  In four more it was each time the second request, 10 s into the flood. It is then a stranger to two of the gateways, and the other's kept third is less than one stream.
+  To mend it, gateways would have to tell each other who has asked. That was not tried. It is expected to fail, in the same file.
 
 ## Test
 

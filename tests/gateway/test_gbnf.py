@@ -45,7 +45,11 @@ def grammar_of(gbnf: str) -> str:
         ('root ::= "(" root ")" | [a-z)]+', "((a)b))", "((a)"),
         ('root ::= [a-z.]+ ("." | " and " root)', "dogs and cats.", "dogs"),
         ('root ::= [a-z0-9._]+ (".py" | " " root)', "a b.c.py", "a b"),
-        ('root ::= "if " text "then " root | "stop"\ntext ::= ([a-z] | " ")+', "if it rains then stop", "if a"),
+        (
+            'root ::= "if " text "then " root | "stop"\ntext ::= ([a-z] | " ")+',
+            "if it rains then stop",
+            "if a",
+        ),
         ('root ::= text "and " root | "done"\ntext ::= (l | " ")+\nl ::= [a-z]', "a and b and done", "a"),
         ("root ::= .* [!]", "a\nb!", "a\nb"),
         (r'root ::= "\u0041123" "\U000000e9"', "A123é", "䄒3é"),

@@ -61,3 +61,11 @@ def test_tenants_that_ask_once_are_served_as_a_flood_begins_on_a_ring_with_no_pa
     flood(sim, 120, 40)
 
     assert all(each.tokens for each in quiet)
+
+
+@known_issue("T11")
+def test_a_tenant_that_asks_every_ten_seconds_is_served_as_a_flood_begins_through_three_gateways():
+    for seed in range(4):  # Any change of scheduling may spare one of them.
+        sim = audits_flood(seed, 11, gateway_count=3)
+
+        assert all(each.tokens for each in sim.streams if each.job.tenant == "quiet")

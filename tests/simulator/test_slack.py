@@ -208,6 +208,24 @@ def test_a_flood_of_short_prompts_with_long_answers_is_an_overload_though_nothin
     assert 300 <= len(under_way(sim)) < offered - 80
 
 
+def test_a_small_ring_that_has_no_limit_lets_no_flood_past_that_of_a_large_one():
+    sim = cluster(
+        0.0002,
+        rings=2,
+        spares=0,
+        max_queue_s=10,
+        capacity_pages=40_000,
+        pages_of=lambda name: 300 if name == "sydney-4" else 2**20,
+        checkpoint=tiny_checkpoint(1024),
+        poison=False,
+    )
+    for number in range(500):
+        sim.submit_job(job(sim.rng, f"t{number % 40}", 8, 1000), number / 45, retries=False)
+    sim.run_for(11)
+
+    assert 300 <= max(status.sequences for status in sim.statuses) < 350
+
+
 def test_a_flood_of_one_prompt_with_many_seeds_is_not_taken_for_one_client_that_asks_again():
     sim = cold_cluster()
     asked = job(sim.rng, "a", PROMPT_TOKENS, OUTPUT_TOKENS)

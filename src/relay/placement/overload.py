@@ -215,8 +215,10 @@ class Overload:
 
     def _is_within_limit(self, record: Record, ring: Ring, now_s: float) -> bool:
         """Its own length does not count against it. One that resumes is not new, and always has room."""
-        is_exempt = record.tokens or record.queue_time.seconds >= record.exempt_after_s
-        if is_exempt or not self._limits(ring, record.lane):
+        is_exempt = (
+            record.queue_time.seconds >= record.exempt_after_s and ring.number not in record.limited_on
+        )
+        if record.tokens or is_exempt or not self._limits(ring, record.lane):
             return True
         holding, limit_s = self._holding(ring, record.lane, now_s), self._timing.recompute_s
         if record.lane == "long" and holding.streams < LEAST_LONG_STREAMS:

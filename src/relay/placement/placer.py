@@ -81,8 +81,7 @@ class Placer:
         self._overload.on_offer(record, rings, now_s)
         record.queue = queue_for(record, rings[0], asks_seldom=self._overload.asks_seldom(job.tenant, now_s))
         note_sharing(record, self._records.get(job.tenant, {}), rings[0])
-        wait_s, record.exempt_after_s = self._forecast(record, rings, now_s)
-        excess_s = wait_s - self.timing.max_queue_s
+        excess_s = self._forecast(record, rings, now_s) - self.timing.max_queue_s
         # A pass through a long queue is dear, so only a request that might be first has one before the tick.
         queue = self.admission.queues[record.queue]
         is_light = job.tenant not in queue and all(self._overload.is_modest(job.tenant, r) for r in rings)
@@ -110,18 +109,22 @@ class Placer:
         self._records.setdefault(record.job.tenant, {})[record] = None
         self._count += 1
 
-    def _forecast(self, record: Record, rings: Sequence[Ring], now_s: float) -> tuple[float, float]:
-        """How long it should wait, and for how long the limit for recovery may hold it back.
+    def _forecast(self, record: Record, rings: Sequence[Ring], now_s: float) -> float:
+        """How long it should wait. Notes how long the limit for recovery may hold it back, and where.
 
         Lost streams go first. What they will cost is not known until they have, so this is the least.
         """
         lost = sum(each.lane == record.lane for each in self.placements.lost)
         lost_s = lost * rings[0].work_s(COPIED_ROWS, record.length) / len(rings)
         wait_s = lost_s + self.admission.wait_s(record, self._overload.answer_tokens(record), rings, now_s)
-        places = [each for ring in rings if (each := self._overload.places_for(record, ring, wait_s, now_s))]
-        places = places if len(places) == len(rings) else []  # One ring with no limit is enough.
+        limits = {ring: self._overload.places_for(record, ring, wait_s, now_s) for ring in rings}
+        roomy = [ring for ring in rings if ring.candidate().has_room(record.length)] or rings
+        places = [each for ring in roomy if (each := limits[ring])]
+        places = places if len(places) == len(roomy) else []  # One ring with no limit is enough.
         place_s = self.admission.wait_for_place_s(record, places, self._overload.seldom_offers.per_s(now_s))
-        return max(wait_s, place_s), self.admission.exempt_after_s(record, places)
+        record.exempt_after_s = self.admission.exempt_after_s(record, places)
+        record.limited_on = frozenset(ring.number for ring in rings if limits[ring] and not places)
+        return max(wait_s, place_s)
 
     def _turn_away(self, record: Record, now_s: float) -> list[Effect]:
         self._overload.on_turned_away(record, now_s)

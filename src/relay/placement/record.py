@@ -83,6 +83,7 @@ class Record:
     is_accepted: bool = False  # From then on it may wait or stall, but is never refused.
     queue: QueueName = "short"  # Where it waits to begin.
     exempt_after_s: float = math.inf  # Of `queue_time`. Then the limit for recovery no longer holds it back.
+    limited_on: frozenset[int] = frozenset()  # Except on these rings: it was accepted for another's room.
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
     prefixes: frozenset[bytes] = frozenset()  # Digests of the prompt's prefixes, if it is slow to read.
     shared_tokens: int = 0  # With another open request, as it arrived.

@@ -147,7 +147,7 @@ class Scheduler:
         return endings
 
     def take_fetches(self) -> tuple[Fetch, ...]:
-        """For the batch that has just been numbered."""
+        """For the batch that has just been numbered. Each key has a granted page, so they take under 2 MB."""
         due = [each for each, serial in self.fetching.items() if serial == math.inf]
         self.fetching |= dict.fromkeys(due, self.budget.serial)
         return tuple(Fetch(each.number, each.limit_slots, tuple(each.keys())) for each in due)
