@@ -18,6 +18,10 @@ A resumed stream whose length is exactly that of the largest cache ends with `le
 Truncating to the cache is left undone on purpose. The cache's size changes with each failover, so the same request would have another prompt, and a `resume` would join two
 different streams with no sign of it. A refusal is the lesser fault. Give a number, or set `--max-model-len`.
 
+One way round that was worked out, and not built. A reply whose prompt was cut to the cache could carry the cache's size in its `system_fingerprint`, and a `resume` would cut to the same.
+But a `resume` need not send a fingerprint, and an error's `committed` has none. Such a one could not be told from a stream that began under a smaller cache. So it would either join two streams, or be refused on
+every cluster, where today it works. And while a small spare stood in, a prompt would lose more of its start, with a 200.
+
 ## Test
 
 `test_a_stream_that_filled_the_cache_and_lacks_only_its_ending_gets_that_when_it_resumes`, in `tests/simulator/test_cache_limits.py`, and the last of `tests/gateway/test_answers.py`.

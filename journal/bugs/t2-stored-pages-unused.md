@@ -36,6 +36,13 @@ Copying stored pages from disk to disk was built, and brought the ring back warm
 because it computed wrongly, and it holds all that is needed to forge a page. So a spare could have changed tokens, which is far worse than computing a text twice.
 Nothing but computing a page can check it. The restart after a failover in `tests/simulator/test_store.py` has this case as an expected failure.
 
+**A second attempt was left out too.** It named the machine at home as the stage's spare, so that it was sent pages by a stage that is still trusted. That is one line of `planner/spares.py`.
+In virtual time the four expected failures passed, but a text that had ended 310 s before was computed again as before. And for as long as a busy stage is away, all its pages would cross between cities:
+by their sizes, several times the ring's own traffic. Admission would count on their arriving, too. The simulator showed no slowing down to 0.3 Mbit/s, but it gives each pair of cities a link of its own, and real cities have one uplink.
+
+A relative was found meanwhile. If a stage and its spare die together, the dead spare may be given the stage before it is missed, and its machine then keeps it.
+Texts that ended over five minutes before that spare came are on the other's disk alone. It is expected to fail in the same file.
+
 ## Test
 
 `tests/simulator/test_guessed_answers.py`; in `tests/simulator/test_store.py`, the slow listing and the restart after a failover; and in

@@ -144,6 +144,19 @@ def test_a_ring_that_a_failover_has_moved_comes_back_warm(site, stage, kinds):
     assert max(rows_computed(sim)) < 3 * PAGE_SLOTS
 
 
+@known_issue("T2")
+def test_a_restarted_cluster_finds_pages_that_are_older_than_its_spare():
+    sim = after_a_turn()
+    sim.run_for(OFFERED_FOR_S)
+    sim.start_worker("late-9", sim.plans[0].stages[1].worker.site)
+    sim.run_for(15)
+
+    restart(sim)
+
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
+
+
 @pytest.mark.parametrize(
     "back_s",  # Of each stage's machine, and then of the third one's spare, which the gateway follows.
     [(0, 30, None, 33, 0), (0, 30, 0, 33, 0), (0, 33, 0, 30, 0), (9, 6, 3, 0, 0), (8, 12, 8, 14, 8)],
