@@ -150,7 +150,6 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T14](t14-second-rewrite.md) | A hybrid's second rewrite in a row was computed from nothing | mended | yes |
 | [T15](t15-samples-pass-their-share.md) | `relay distill` passed its share of the disk, filled it, and lost the run | mended | yes |
 | [T16](t16-twins-left-together.md) | With no spare, twins did not take turns under SIGTERM | mended | yes |
-| [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | **open** |  |
 | [T18](t18-whole-replies-are-silent.md) | A long reply that is not streamed is not kept alive | **open** |  |
 | [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | mended |  |
 | [T19](t19-one-ring-lifts-the-limit.md) | One ring with no limit for recovery lifted it on all | mended |  |
