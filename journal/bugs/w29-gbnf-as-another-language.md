@@ -38,4 +38,5 @@ For that last, a word or a run of free text now stays one lexeme where only more
 written, as it could not before. Nothing outside the grammar is ever allowed. It is expected to fail, in `tests/known_issues/test_gbnf.py`.
 At first a space before *any* follower excused them all, and a second tester found grammars that could then never end. Now the very one that is taken in must be able to follow a space.
 A third listed the space apart from the letters, as in `([a-z] | " ")+`, which passed for a word and could never end. A run that can read on past a space into what follows is now split,
-at the cost that free text has above. One that is also ambiguous, such as `([a-z]+ " "*)+`, may then get a 400.
+at the cost that free text has above. One that is also ambiguous, such as `([a-z]+ " "*)+`, may then get a 400. The tester's own two grammars then ended with errors on SmolLM2.
+So a rule of the form `a ::= x a | y` is now read as `x* y`, which is exact and quick. With any other recursion, such free text can still be refused, or end with `grammar_too_costly`.

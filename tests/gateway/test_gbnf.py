@@ -51,6 +51,7 @@ def grammar_of(gbnf: str) -> str:
             "if a",
         ),
         ('root ::= text "and " root | "done"\ntext ::= (l | " ")+\nl ::= [a-z]', "a and b and done", "a"),
+        ('root ::= "(" text "then " root ")" | "stop"\ntext ::= ([a-z] | " ")+', "(it is then stop)", "(a)"),
         ("root ::= .* [!]", "a\nb!", "a\nb"),
         (r'root ::= "\u0041123" "\U000000e9"', "A123é", "䄒3é"),
         (r"root ::= [\u0020-\u007e]+", "a ~", "é"),
@@ -83,6 +84,12 @@ def test_a_grammar_means_what_it_does_in_gbnf(gbnf, good, bad):
 def test_a_faulty_grammar_is_refused(gbnf):
     with pytest.raises(ApiError, match="neither Lark nor GBNF"):
         grammar_of(gbnf)
+
+
+def test_a_rule_that_only_ends_with_itself_is_one_lexeme():
+    lark = to_lark('root ::= "if " text "then " root | "stop" | "or " root\ntext ::= ([a-z] | " ")+')
+
+    assert re.search(r"^start: LEXEME_\d+$", lark, re.MULTILINE)
 
 
 def test_a_json_string_stays_one_lexeme():

@@ -47,12 +47,29 @@ def read(text: str) -> Node:
     reader = _Reader(text)
     bodies = reader.rules()
     root = reader.use("root")
+    names = {use: name for name, use in reader.uses}
+    bodies = {name: _as_loop(name, body, names) for name, body in bodies.items()}
     for name, use in reader.uses:
         if name not in bodies:
             raise ValueError(f"it has no rule '{name}'")
         use.parts = [bodies[name]]
     _find_regular(root, set())
     return root
+
+
+def _as_loop(name: str, body: Node, names: dict[Node, str]) -> Node:
+    """`a ::= x a | y` is `x* y`, which need not recur, and so may be one lexeme."""
+    options = body.parts if body.kind is Kind.CHOICE else []
+    looping = [
+        each
+        for each in options
+        if each.kind is Kind.SERIES and each.parts[1:] and names.get(each.parts[-1]) == name
+    ]
+    if not 0 < len(looping) < len(options):
+        return body
+    again = _of(Kind.CHOICE, [_of(Kind.SERIES, each.parts[:-1]) for each in looping])
+    last = _of(Kind.CHOICE, [each for each in options if each not in looping])
+    return Node(Kind.SERIES, [Node(Kind.REPEAT, [again], (0, None)), last])
 
 
 def _find_regular(node: Node, seen: set[Node]) -> None:
