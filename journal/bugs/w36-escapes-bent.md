@@ -1,6 +1,6 @@
 # W36: Under a JSON grammar, `\u00e9` was bent into a control character
 
-State: **partly mended**. `\/` is still forbidden, and so is `\u00e9` in a string that has a `pattern` or a `format`.
+State: **partly mended**. `\/` and a raw DEL are still forbidden in a string that no schema describes. Those and `\u00e9` are in one that has a `pattern` or a `format`.
 
 ## How it showed
 
@@ -14,13 +14,22 @@ By default llguidance allows `\u` only for control characters. So a model could 
 
 Its option for all such escapes is set.
 
-A raw DEL character is still forbidden too, and must be escaped. That option does not reach a string with a regex, and llguidance refuses to have `/` among the escapes, which was tried. A pattern is matched against the
-decoded string, so none can allow a spelling. What is left would take a compiler of schemas and regexes of our own.
+That option does not reach `\/`, a raw DEL, or a string in an `enum`, where a tester of the clients saw `"Z\u00fcrich"` arrive as `Zug`. llguidance refuses to have `/` among the escapes, which was tried.
+So for a declared string, a listed one and a key, Relay allows a regex of its own beside llguidance's (`backend/string_spellings.py`), by the way of [W37](w37-bounds-change-numbers.md).
+
+The same tester saw `PT1H30S` arrive as `PT1H30M` under `format: duration`, and `::ffff:10.2.3.4` as `::ffff:10` under `ipv6`. Each format now has a second pattern for what llguidance's lacks.
+A duration may skip a unit, and have a sign or a fraction of a second, as Pydantic writes it. RFC 3339's narrower grammar has none of these.
 
 ## Test
 
-`test_a_document_is_allowed_in_either_spelling_just_if_it_is_valid`, in `tests/gateway/test_round_trips.py`. What is left is in `tests/known_issues/test_calls.py`.
+`test_a_document_is_allowed_in_either_spelling_just_if_it_is_valid`, `test_a_value_may_have_its_rarer_spellings_and_no_other_gets_in_by_them` and the one after it, in `tests/gateway/test_round_trips.py`. What is left is in `tests/known_issues/test_calls.py`.
 
 ## Cost
 
-Tokens under a JSON grammar may change. An escaped key can dodge its property's schema in the grammar, and the check of the finished answer then fails it.
+Tokens under a JSON grammar may change. A key with a plain letter escaped can dodge its property's schema in the grammar, and the check of the finished answer then fails it.
+[W41](w41-late-key-renamed.md) has the cost in time. A field of those two formats takes half as long again to compile.
+
+## What is left
+
+A pattern is matched against the decoded string, so none can allow a spelling: that would take a compiler of regexes of our own. Values that no schema describes, as under `json_object`, are still llguidance's alone.
+So are strings within a listed array or object, and all of a schema beyond W41's limits, such as an `enum` of 400 Chinese names.

@@ -18,7 +18,7 @@ unions and references on the way to it are written out in Lark. All else is left
 
 Leaving bounds to the check alone was rejected: a model that wrote 85 for a share would get an error, where a schema promises a valid answer.
 
-That way cannot pass `multipleOf`, `prefixItems`, `patternProperties`, a count of properties, or a union or `$ref` with other keywords beside it. Nor is it taken if
+That way cannot pass `multipleOf`, `patternProperties`, a count of properties, or a union or `$ref` with other keywords beside it. Nor is it taken if
 the rules would pass 32 KiB, which is about 35 different ranges, or those of all the tools 64 KiB. There, only the numbers that begin a bound, such as 0.2 under 0.25, are added, as an `enum`.
 
 ## Test
@@ -34,3 +34,6 @@ Such a grammar is about 1 KiB longer for each range, and is compiled twice more 
 A tester of the fix found it worse than the bug. Under a range of 0 to 1, SmolLM2 began "45" or "5", could not end, and gave 4.5111111111111111E-10 or 5e-228, in 9 of 19 ordinary prompts.
 Under `minimum: 0`, -42.50 became -0.00. Now an exponent may follow only digits that are within the bounds themselves, and a minus needs a range with numbers below zero.
 So under `maximum: 1`, 5e-05 is forbidden at its first digit again. A grammar cannot tell that 5 from one that has no exponent coming.
+
+**Mended since.** The way now passes `prefixItems`. And under `x < 1`, llguidance allowed 18 nines, which a double rounds to 1, so the request ended with `invalid_output`.
+Such a range now has only Relay's regex, which ends at the nearest double within it. That is within [W41](w41-late-key-renamed.md)'s limits, and for any bound but zero.

@@ -1,10 +1,14 @@
 """A valid value, in any ordinary spelling, passes its grammar and its parser, and arrives as it was."""
 
 import json
+from datetime import timedelta
 from decimal import Decimal
 from functools import cache
+from ipaddress import IPv6Address
+from itertools import permutations
 
 import jsonschema_rs
+import pydantic
 import pytest
 from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
@@ -89,6 +93,73 @@ def test_a_document_is_allowed_in_either_spelling_just_if_it_is_valid(case, data
 
     valid = [each for each in spelled if jsonschema_rs.is_valid(schema, json.loads(each))]
     assert allowed(schema, spelled) == valid
+
+
+@pytest.mark.parametrize("others", [False, True])
+@pytest.mark.parametrize("required", ["", "a", "b", "c", "ac"])
+def test_an_optional_key_may_come_late_but_not_twice_and_no_required_one_is_passed(required, others):
+    schema = {"type": "object", "properties": dict.fromkeys("abc", NULL), "required": [*required]}
+    orders = {"".join(each) for count in range(6) for each in permutations("aabcz", count)}
+    texts = {"{" + ", ".join(f'"{key}": null' for key in each) + "}": each for each in orders}
+
+    def is_valid(order: str) -> bool:
+        waits = all(each in order[:at] for at, key in enumerate(order) for each in required if each < key)
+        return waits and {*required} <= {*order} and order.count("a") < 2 and (others or "z" not in order)
+
+    found = allowed(schema | {"additionalProperties": others}, [*texts])
+    assert {texts[each] for each in found} == set(filter(is_valid, orders))
+
+
+@pytest.mark.parametrize("others", [False, True])
+@pytest.mark.parametrize("form", [*WITH_TAGS, CallFormat.TAGGED_JSON])
+def test_a_forced_calls_optional_parameter_may_come_late(gateway_for, form, others):
+    properties = dict.fromkeys("abc", TEXT)
+    tools = [tool(properties=properties, required=["b"], additionalProperties=others)]
+    fields = {"tools": tools, "tool_choice": "required"}
+
+    def is_allowed(order: str) -> bool:
+        call = written(form, [("f", dict.fromkeys(order, "x"))]).replace("B", "b")
+        return may_write(gateway_for(form).model, call, **fields)
+
+    assert all(map(is_allowed, ["b", "abc", "ba", "bca"])) and is_allowed("bza") == others
+    assert not any(map(is_allowed, ["", "a", "cb", "zb", "baB"]))
+
+
+def test_no_comma_is_allowed_once_every_key_is_written():
+    schema = {"type": "object", "properties": {"a": NULL, "b": NULL}, "additionalProperties": False}
+    matcher = MODEL.grammars.matcher(json_grammar(schema))
+
+    assert matcher.consume_tokens(MODEL.encode('{"b": null, "a": null'))
+    assert not matcher.consume_tokens(MODEL.encode(","))
+
+
+@pytest.mark.parametrize(
+    ("schema", "valid", "invalid"),
+    [
+        (TEXT, [r'"a\/b"', '"\x7f"'], [r'"\x"', r'"\ud83d"']),
+        (TEXT | {"minLength": 2, "maxLength": 2}, [r'"\/\ud83d\ude00"'], [r'"\/"', r'"\/\/\/"']),
+        ({"enum": ["Zürich", "Zug", 1]}, [r'"Z\u00fcrich"', r'"Z\u00FCrich"', "1"], [r'"Z\u00fdrich"']),
+        ({"const": "Up/😀"}, [r'"Up\/\ud83d\ude00"', '"Up/😀"'], [r'"up\/\ud83d\ude00"']),
+        ({"type": "integer", "enum": ["é", 1]}, ["1"], [r'"\u00e9"']),
+        ({"type": "object", "properties": {"ñ": NULL}}, [r'{"\u00f1": null}'], [r'{"\u00f1": 1}']),
+        ({"type": "array", "prefixItems": [RATE], "items": False}, ["[1e-05]", "[]"], ["[1, 1]", "[2]"]),
+        ({"type": "number", "exclusiveMaximum": 1}, ["0." + "9" * 16], ["0." + "9" * 18]),
+        ({"type": ["number", "null"], "exclusiveMinimum": 1}, ["1.0000000000000002"], [f"1.{1:018}"]),
+    ],
+)
+def test_a_value_may_have_its_rarer_spellings_and_no_other_gets_in_by_them(schema, valid, invalid):
+    assert allowed(schema, valid + invalid) == valid
+
+
+@settings(max_examples=50, deadline=None)
+@given(st.timedeltas(timedelta(-999), timedelta(999)), st.ip_addresses(v=4))
+def test_a_format_allows_what_pydantic_writes_for_it(duration, address):
+    durations = [pydantic.TypeAdapter(timedelta).dump_json(duration).decode(), '"PT1H30S"', '"P2W"']
+    heads = [":".join(["1"] * a) + "::" + "2:" * b for a in range(6) for b in range(6 - a)]
+    addresses = [f'"{head}{address}"' for head in (*heads, "1:" * 6) if IPv6Address(f"{head}{address}")]
+
+    assert allowed(TEXT | {"format": "duration"}, [*durations, '"P"', '"PT"', '"P1S"']) == durations
+    assert allowed(TEXT | {"format": "ipv6"}, [*addresses, f'"1:2:3::4:5:6:{address}"']) == addresses
 
 
 @cache

@@ -80,14 +80,28 @@ def test_a_turn_comes_within_a_minute_however_many_streams_wait():
 
 
 @known_issue("W36")
-@pytest.mark.parametrize(("limits", "text"), [({}, r'"a\/b"'), ({"pattern": "^.+$"}, r'"caf\u00e9"')])
-def test_a_string_may_have_any_escape(limits, text):
-    assert allowed({"type": "string", **limits}, [text])
+@pytest.mark.parametrize(
+    ("schema", "text"),
+    [
+        ({"type": "object"}, r'{"a": "a\/b"}'),
+        ({"type": "object"}, '{"a": "\x7f"}'),
+        ({"type": "string", "pattern": "^.+$"}, r'"caf\u00e9"'),
+        ({"enum": [["é"]]}, r'["\u00e9"]'),
+    ],
+)
+def test_a_string_may_have_any_escape_in_any_schema(schema, text):
+    assert allowed(schema, [text])
+
+
+@known_issue("W41")
+@pytest.mark.parametrize("more", [{"minProperties": 0}, {"$defs": {f"d{at}": {} for at in range(200)}}])
+def test_an_optional_key_may_come_late_in_any_schema(more):
+    assert allowed({"type": "object", "properties": {"a": {}, "b": {}}, **more}, ['{"b": 1, "a": 2}'])
 
 
 @known_issue("W37")
 def test_a_number_with_bounds_may_have_an_exponent_in_any_schema():
-    assert allowed({"type": "array", "prefixItems": [RATE]}, ["[1e-05]"])
+    assert allowed({"type": "object", "patternProperties": {"^a": RATE}}, ['{"a": 1e-05}'])
 
 
 @known_issue("W37")

@@ -29,7 +29,8 @@ from relay.backend.schema_numbers import (
     with_short_numbers,
     without_rounded_keywords,
 )
-from relay.backend.schema_rules import with_all_spellings
+from relay.backend.schema_rules import Spellings, with_spellings
+from relay.backend.string_spellings import with_whole_formats
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 
@@ -54,14 +55,13 @@ def json_grammar(schema: Mapping[str, object]) -> str:
     return f"start: {json_rule(schema)}"
 
 
-def json_rule(schema: Mapping[str, object], *, lenient: bool = False, is_short: bool = False) -> str:
-    """The body of a Lark rule. If `lenient`, keywords that cannot be enforced are passed over.
-
-    If it `is_short`, numbers have only the spellings that llguidance gives them.
-    """
+def json_rule(
+    schema: Mapping[str, object], *, lenient: bool = False, spellings: Spellings = Spellings.ALL
+) -> str:
+    """The body of a Lark rule. If `lenient`, keywords that cannot be enforced are passed over."""
     kept = without_rounded_keywords(schema) if lenient else schema
     whole = functools.partial(_left_to_llguidance, lenient=lenient)
-    return whole(kept) if is_short else with_all_spellings(kept, whole)
+    return with_spellings(kept, spellings, whole)
 
 
 def _left_to_llguidance(schema: Mapping[str, object], lenient: bool) -> str:
@@ -69,7 +69,8 @@ def _left_to_llguidance(schema: Mapping[str, object], lenient: bool) -> str:
     spacing = {"item_separator": ", ", "key_separator": ": ", "whitespace_flexible": False}
     # Or a model could begin `\u00e9`, and would have to finish a control character.
     options = {**spacing, "json_allow_general_unicode_escapes": True, "lenient": lenient}
-    return f"%json {json.dumps(with_short_numbers(with_bounds_kept(schema)) | {'x-guidance': options})}"
+    mended = with_whole_formats(with_short_numbers(with_bounds_kept(schema)))
+    return f"%json {json.dumps(mended | {'x-guidance': options})}"
 
 
 def regex_grammar(pattern: str) -> str:

@@ -4,6 +4,7 @@ Each function gives the body of a Lark terminal, or "" if nothing is lacking. Wh
 matches no number that the schema forbids.
 """
 
+import math
 from collections.abc import Collection, Iterator, Mapping
 from decimal import Decimal
 from functools import lru_cache
@@ -21,6 +22,12 @@ class _Bound(NamedTuple):
     def times(self, factor: Decimal) -> "_Bound":
         return self._replace(value=self.value * factor)
 
+    def inwards(self, direction: float) -> "_Bound":
+        """The nearest double that it allows. Beside zero, that would take hundreds of digits."""
+        if not (self.is_excluded and 0 < abs(self.value) < 2**53):
+            return self
+        return _Bound(Decimal(str(math.nextafter(self.value, direction))), is_excluded=False)
+
 
 def of_list(values: list[Any]) -> str:
     numbers = [each for each in values if type(each) in (int, float) and abs(each) < 2**53]
@@ -31,13 +38,16 @@ def of_list(values: list[Any]) -> str:
     return " | ".join(f'"{each}"' for each in dict.fromkeys([*lacking, *short]))
 
 
-def of_range(schema: Mapping[str, Any]) -> str:
+def of_range(schema: Mapping[str, Any], *, in_doubles: bool = False) -> str:
+    """`in_doubles`, it leaves out what a client would round to an excluded bound, such as 0.999... to 1."""
     lows, highs = (
         _bounds(schema, "minimum", "exclusiveMinimum"),
         _bounds(schema, "maximum", "exclusiveMaximum"),
     )
     if not lows and not highs:
         return ""
+    if in_doubles:
+        lows, highs = [each.inwards(math.inf) for each in lows], [each.inwards(-math.inf) for each in highs]
     mirrored = ([each.times(Decimal(-1)) for each in side] for side in (highs, lows))
     negative = _unsigned(*mirrored) if all(each.value < 0 for each in lows) else ""
     return " | ".join(filter(None, [_unsigned(lows, highs), negative and f'"-" {negative}']))

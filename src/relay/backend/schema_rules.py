@@ -1,56 +1,85 @@
-"""Lets a number have the spellings that llguidance forbids it, or 5e-05 would be stopped at 5.
+"""Lets a document have the spellings that llguidance forbids it, or 5e-05 would be stopped at 5.
 
-No schema can say this to llguidance. So the objects and arrays on the way to such a number are written out
-in Lark, as it would write them, and all beside that way is left to it. What must always hold: the rules allow
-what the schema's own grammar does, and those numbers, and nothing else.
+No schema can say this to llguidance. So the objects and arrays on the way to such a value are written out in
+Lark, and all beside that way is left to it. What must always hold: the rules allow each valid document that
+the schema's own grammar does, and those spellings, and nothing else.
 """
 
 import json
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
+from enum import IntEnum
+from itertools import islice
 from typing import Any
 from urllib.parse import unquote
 
 from llguidance import LLMatcher
 
-from relay.backend import number_spellings
-from relay.backend.schema_numbers import copy_of, subschemas
+from relay.backend import number_spellings, string_spellings
+from relay.backend.schema_numbers import copy_of, subschemas, without_rounded_keywords
 
 MAX_RULES_BYTES = 32 * 2**10  # A quarter of a grammar.
+MAX_SPELLED = 200  # Subschemas. With more, all their spellings would take too long to compile.
+MAX_UNORDERED = 64  # Keys of one object. Each takes a bit of a rule's parameter.
 
 Schema = Mapping[str, Any]
 
 _BOUNDS = {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
 _OF_OBJECTS, _OF_ARRAYS = (
     {"properties", "required", "additionalProperties"},
-    {"items", "minItems", "maxItems"},
+    {"prefixItems", "items", "minItems", "maxItems"},
 )
 _OF_STRINGS = {"minLength", "maxLength", "pattern", "format"}
 _OF_ONE_TYPE = {"type", *_BOUNDS, *_OF_OBJECTS, *_OF_ARRAYS, *_OF_STRINGS}
 # All that llguidance may enforce. It passes over the rest, or refuses the schema.
-_KEYWORDS = {*_OF_ONE_TYPE, "$ref", "allOf", "anyOf", "oneOf", "const", "enum", "multipleOf", "prefixItems"}
+_KEYWORDS = {*_OF_ONE_TYPE, "$ref", "allOf", "anyOf", "oneOf", "const", "enum", "multipleOf"}
 _KEYWORDS |= {"additionalItems", "patternProperties", "minProperties", "maxProperties"}
 _NOTES = ("title", "description", "default", "examples")
-_ESCAPE = r'\\(["\\\/bfnrt]|u([0-9a-cefA-CEF]H|[dD][0-7]|[dD][89abAB]HH\\u[dD][c-fC-F])HH)'
-_STRING = rf'/"([^"\\\x00-\x1f]|{_ESCAPE.replace("H", "[0-9a-fA-F]")})*"/'
+
+
+class Spellings(IntEnum):
+    """Each allows more than the last, and takes a longer grammar."""
+
+    USUAL = 0  # llguidance's own.
+    NUMBERS = 1
+    ALL = 2  # Also escapes in strings, and an optional key after its turn.
 
 
 class _CannotSplit(Exception):
     """The schema is too large for it, or a part would lose the target of its `$ref`."""
 
 
-def with_all_spellings(schema: Schema, left_to_llguidance: Callable[[Schema], str]) -> str:
-    """The body of a Lark rule."""
+def with_spellings(schema: Schema, most: Spellings, left_to_llguidance: Callable[[Schema], str]) -> str:
+    """The body of a Lark rule, with as many spellings as there is room for."""
     whole = left_to_llguidance(schema)
-    with suppress(_CannotSplit, RecursionError):
-        if any(map(_lacking, subschemas(schema))) and _compiles(whole):
-            rules = _Rules(schema, left_to_llguidance).nested()
-            return rules if _compiles(rules) else whole  # Alone, a part that nothing can meet is refused.
+    if any(True for _ in islice(subschemas(schema), MAX_SPELLED, None)):
+        most = min(most, Spellings.NUMBERS)
+    for spellings in (each for each in (Spellings.ALL, Spellings.NUMBERS) if each <= most):
+        with suppress(_CannotSplit, RecursionError):
+            if any(_lacks(each, spellings) for each in subschemas(schema)) and _compiles(whole):
+                rules = _Rules(schema, spellings, left_to_llguidance).nested()
+                if _compiles(rules):  # Alone, a part that nothing can meet is refused.
+                    return rules
     return whole
 
 
+def each_once(members: list[tuple[str, bool]], rest: str) -> tuple[str, str]:
+    """The options of a rule whose parameter has a bit for each member written, and when the list may end.
+
+    Each member comes with whether it is required. Only those cannot be passed over, so they keep their order.
+    """
+    options, is_ready = [], "true"
+    for bit, (member, is_required) in enumerate(members):
+        options.append(f"{member} {rest}::set_bit({bit}) %if and(bit_clear({bit}), {is_ready})")
+        is_ready = f"bit_set({bit})" if is_required else is_ready
+    return " | ".join(options), is_ready
+
+
 class _Rules:
-    def __init__(self, schema: Schema, left_to_llguidance: Callable[[Schema], str]) -> None:
+    def __init__(
+        self, schema: Schema, spellings: Spellings, left_to_llguidance: Callable[[Schema], str]
+    ) -> None:
+        self._spellings = spellings
         self._root, self._left_to_llguidance = copy_of(schema), left_to_llguidance
         for each in subschemas(self._root):
             for note in _NOTES:
@@ -83,16 +112,19 @@ class _Rules:
         if not isinstance(schema, dict):
             return self._whole({} if schema is True else {"allOf": [schema]})
         keywords, types = schema.keys() & _KEYWORDS, schema.get("type")
-        if not any(map(_lacking, self._reached(schema))):
+        if not any(_lacks(each, self._spellings) for each in self._reached(schema)):
             return self._whole(schema)
         if keywords == {"$ref"}:
             return self._referred(schema["$ref"])
         if keywords in ({"anyOf"}, {"oneOf"}) or (keywords == {"allOf"} and len(schema["allOf"]) == 1):
             return self._named(" | ".join(map(self._value, schema[keywords.pop()])))
-        if numbers := _lacking(schema):
-            return self._named(f"{self._whole(schema)} | {self._named(numbers, 'NUMBER')}")
         if keywords <= _OF_ONE_TYPE and isinstance(types, list):
-            return self._named(" | ".join(self._value(schema | {"type": each}) for each in types))
+            kinds = (each for each in types if each != "integer" or "number" not in types)
+            return self._named(" | ".join(self._value(schema | {"type": each}) for each in kinds))
+        if lacking := _lacking(schema, self._spellings):
+            terminal = self._named(lacking, "VALUE")
+            is_alone = self._spellings is Spellings.ALL and _is_open_range(schema)
+            return terminal if is_alone else self._named(f"{self._whole(schema)} | {terminal}")
         if keywords <= _OF_ONE_TYPE and types == "object":
             return self._object(schema)
         if keywords <= _OF_ONE_TYPE and types == "array" and not isinstance(schema.get("items"), list):
@@ -109,29 +141,61 @@ class _Rules:
         required, others = schema.get("required", []), schema.get("additionalProperties", True)
         declared = schema.get("properties", {})
         named = {name: declared.get(name, others) for name in (*declared, *required)}
-        keys = {name: _literal(_literal(name)) for name in named}
-        first = later = '""'  # The members from here on, if none came before, and if one did.
+        keys, other = {name: self._key(name) for name in named}, ""
         if others is not False:
-            key = self._named(" & ".join([_STRING, *(f"~{each}" for each in keys.values())]), "KEY")
-            member = f'{key} ": " {self._value(others)}'
-            later = self._named(f'(", " {member})*')
-            first = self._named(f"({member} {later})?")
-        for name in reversed(named):
-            member, is_optional = f'{keys[name]} ": " {self._value(named[name])}', name not in required
-            first = self._named(f"{member} {later}" + f" | {first}" * is_optional)
-            later = self._named(f'(", " {member}){"?" * is_optional} {later}')
+            # In just this form, llguidance need not try each token of the vocabulary in such a key.
+            key = string_spellings.of_length() + (f" & ~({' | '.join(keys.values())})" if keys else "")
+            other = f'{self._named(key, "KEY")} ": " {self._value(others)}'
+        members = [(f'{keys[name]} ": " {self._value(named[name])}', name in required) for name in named]
+        if self._spellings is Spellings.ALL and _has_late_keys(schema):
+            return self._in_any_order(members, other)
+        return self._in_order(members, other)
+
+    def _key(self, name: str) -> str:
+        if self._spellings is Spellings.ALL and string_spellings.has_escapes(name):
+            return self._named(string_spellings.of_text(name), "KEY")
+        return _literal(_literal(name))
+
+    def _in_order(self, members: list[tuple[str, bool]], other: str) -> str:
+        first = later = '""'  # The members from here on, if none came before, and if one did.
+        if other:
+            later = self._named(f'(", " {other})*')
+            first = self._named(f"({other} {later})?")
+        for member, is_required in reversed(members):
+            first = self._named(f"{member} {later}" + f" | {first}" * (not is_required))
+            later = self._named(f'(", " {member}){"?" * (not is_required)} {later}')
         return self._named(f'"{{" {first} "}}"')
 
+    def _in_any_order(self, members: list[tuple[str, bool]], other: str) -> str:
+        member, rest = f"member_{len(self._lines)}", f"rest_{len(self._lines)}"
+        options, is_ready = each_once(members, rest)
+        self._define(f"{member}::_", options)
+        has_more = f"not(is_ones([0:{len(members)}]))"
+        ends = [f'", " {member}::_ %if {has_more}', f'"}}" %if {is_ready}']
+        if other:
+            others = self._named(f'(", " {other})+')
+            ends += [
+                f'{others} ", " {member}::_ %if and({has_more}, {is_ready})',
+                f'{others} "}}" %if {is_ready}',
+            ]
+        self._define(f"{rest}::_", " | ".join(ends))
+        starts = [f"{member}::0"]
+        if not any(is_required for _, is_required in members):
+            starts += ['"}"', *([f"{other} {rest}::0"] if other else [])]
+        return self._named(" | ".join(f'"{{" {each}' for each in starts))
+
     def _array(self, schema: Schema) -> str:
-        item, least, most = (
-            self._value(schema.get("items", True)),
-            schema.get("minItems", 0),
-            schema.get("maxItems"),
-        )
-        if most == 0:
+        item, least, most = schema.get("items", True), schema.get("minItems", 0), schema.get("maxItems")
+        prefix = (schema.get("prefixItems") or [item])[:most]
+        most = len(prefix) if item is False else most
+        if most is not None and most < max(least, 1):
             return self._whole(schema)
-        more = "" if most == 1 else f'(", " {item}){{{max(least - 1, 0)},{"" if most is None else most - 1}}}'
-        return self._named(f'"[" ({item} {more}){"?" * (not least)} "]"')
+        counts = f"{max(least - len(prefix), 0)},{'' if most is None else most - len(prefix)}"
+        rest = '""' if most == len(prefix) else f'(", " {self._value(item)}){{{counts}}}'
+        for at in reversed(range(len(prefix))):
+            comma = '", "' if at else ""
+            rest = self._named(f"({comma} {self._value(prefix[at])} {rest}){'?' * (at >= least)}")
+        return self._named(f'"[" {rest} "]"')
 
     def _whole(self, schema: Schema) -> str:
         """With the definitions that it needs."""
@@ -169,13 +233,45 @@ def _steps(reference: object) -> list[str]:
     return [unquote(step).replace("~1", "/").replace("~0", "~") for step in steps]
 
 
-def _lacking(schema: Schema) -> str:
-    types = schema.get("type", "number")
-    is_number = types == "number" or (isinstance(types, list) and "number" in types)
-    keywords = schema.keys() & _KEYWORDS
-    if is_number and keywords <= {"type", "enum"} and isinstance(schema.get("enum"), list):
-        return number_spellings.of_list(schema["enum"])
-    return number_spellings.of_range(schema) if is_number and keywords <= _OF_ONE_TYPE else ""
+def _lacks(schema: Schema, spellings: Spellings) -> bool:
+    has_keys = spellings is Spellings.ALL and isinstance(schema.get("properties"), dict)
+    if has_keys and (_has_late_keys(schema) or any(map(string_spellings.has_escapes, schema["properties"]))):
+        return True
+    return bool(_lacking(schema, spellings))
+
+
+def _has_late_keys(schema: Schema) -> bool:
+    """Whether something may follow an optional key. If that came first, the key would be lost, or renamed."""
+    names, required = [*schema.get("properties", {})], schema.get("required", [])
+    if not isinstance(required, list) or len({*names, *map(str, required)}) > MAX_UNORDERED:
+        return False
+    is_closed = schema.get("additionalProperties") is False
+    return any(name not in required for name in (names[:-1] if is_closed else names))
+
+
+def _lacking(schema: Schema, spellings: Spellings) -> str:
+    """The body of a terminal, or ""."""
+    types, keywords = schema.get("type"), schema.keys() & _KEYWORDS
+    is_number, is_string = (
+        types in (None, kind) or (isinstance(types, list) and kind in types) for kind in ("number", "string")
+    )
+    is_string &= spellings is Spellings.ALL
+    if keywords <= {"type", "enum"} and isinstance(values := schema.get("enum"), list):
+        found = is_number and number_spellings.of_list(values), is_string and string_spellings.of_list(values)
+        return " | ".join(each for each in found if each)
+    if is_string and keywords - {"type"} == {"const"}:
+        return string_spellings.of_list([schema["const"]])
+    if is_number and keywords <= _OF_ONE_TYPE and keywords & _BOUNDS:
+        return number_spellings.of_range(schema, in_doubles=spellings is Spellings.ALL)
+    if is_string and types and keywords <= _OF_ONE_TYPE - {"pattern", "format"}:
+        return string_spellings.of_length(schema.get("minLength", 0), schema.get("maxLength"))
+    return ""
+
+
+def _is_open_range(schema: Schema) -> bool:
+    """There llguidance allows digits that round to the excluded bound. One that it would round gets a 400."""
+    is_open = any(schema.get(key) for key in ("exclusiveMinimum", "exclusiveMaximum"))
+    return is_open and schema.get("type") == "number" and without_rounded_keywords(schema) == schema
 
 
 def _compiles(body: str) -> bool:

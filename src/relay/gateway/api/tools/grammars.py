@@ -11,6 +11,7 @@ from llguidance import LLMatcher, regex_to_lark
 
 from relay.backend.grammar import MAX_GRAMMAR_BYTES, json_rule
 from relay.backend.schema_numbers import subschemas
+from relay.backend.schema_rules import MAX_RULES_BYTES, MAX_SPELLED, MAX_UNORDERED, Spellings, each_once
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools import lenient
 from relay.gateway.api.tools.checks import flaw_in_schema
@@ -63,8 +64,10 @@ _DEFINITIONS = ("$defs", "definitions")
 MAX_GUIDED = 300
 
 
-class _OneOfMany(Function):
-    """A tool among so many that their grammar has no room for every spelling of a number."""
+class _Spelled(Function):
+    """A tool, with the spellings for which its grammar has room beside the others'."""
+
+    spellings: Spellings
 
 
 def forced_calls(
@@ -79,8 +82,8 @@ def forced_calls(
 def optional_calls(form: CallFormat, tools: Sequence[Function], *, bars_others: bool = False) -> str:
     """Any text, but a call is valid from its *lead* on: the text that shows it to be no prose or answer.
 
-    Only a strict tool's arguments are guided. A grammar takes parameters in one order, so it would cost any
-    other tool those that the model wrote late. It `bars_others` if the model sees tools that it may not call.
+    Only a strict tool's arguments are guided. A grammar takes required parameters in one order, which any
+    other tool need not keep. It `bars_others` if the model sees tools that it may not call.
     """
     marks, is_whole_reply = MARKS[form], form is CallFormat.BARE_JSON
     leads = _bare_leads(tools, bars_others) if is_whole_reply else _marked_leads(form, tools, bars_others)
@@ -174,13 +177,21 @@ def _more(marks: Marks) -> str:
 def _call_rules(form: CallFormat, tools: Sequence[Function], *, is_forced: bool) -> str:
     """Defines `call`: all of one call after its opening. `tool_0` and so on are what follows each `_head`.
 
-    If that is long, numbers lose their rarer spellings. If it is too long, it guides only what it must.
+    The longer that is, the fewer spellings it allows. If it is still too long, it guides only what it must.
     """
-    many = [_OneOfMany.model_construct(**dict(each)) for each in tools]
-    rules = _rules_within(MAX_GRAMMAR_BYTES // 2, _each_rule(form, tools, is_forced, guides_all=is_forced))
-    if not rules and is_forced:
-        rules = _rules_within(MAX_GRAMMAR_BYTES, _each_rule(form, many, is_forced, guides_all=True))
-    return rules or "\n".join(_each_rule(form, many, is_forced, guides_all=False))
+
+    def rules(spellings: Spellings, *, guides_all: bool = is_forced) -> Iterator[str]:
+        spelled = [_Spelled.model_construct(**dict(each), spellings=spellings) for each in tools]
+        return _each_rule(form, spelled, is_forced, guides_all=guides_all)
+
+    guided = [tool.parameters for tool in tools if tool.strict or is_forced]
+    is_few = sum(1 for _ in subschemas(guided)) <= MAX_SPELLED
+    return (
+        (_rules_within(MAX_RULES_BYTES, rules(Spellings.ALL)) if is_few else None)
+        or _rules_within(MAX_GRAMMAR_BYTES // 2, rules(Spellings.NUMBERS))
+        or _rules_within(MAX_GRAMMAR_BYTES, rules(Spellings.USUAL))
+        or "\n".join(rules(Spellings.USUAL, guides_all=False))
+    )
 
 
 def _rules_within(most_bytes: int, rules: Iterable[str]) -> str | None:
@@ -193,7 +204,7 @@ def _rules_within(most_bytes: int, rules: Iterable[str]) -> str | None:
 
 
 def _each_rule(
-    form: CallFormat, tools: Sequence[Function], is_forced: bool, *, guides_all: bool
+    form: CallFormat, tools: Sequence[_Spelled], is_forced: bool, *, guides_all: bool
 ) -> Iterator[str]:
     names = [f"tool_{number}" for number in range(len(tools))]
     heads = (" ".join(map(_literal, _head(tool, form))) for tool in tools)
@@ -210,23 +221,23 @@ def _each_rule(
             yield from _free_rules(name, tool, form)
 
 
-def _without_notes(tool: Function) -> Function:
+def _without_notes(tool: _Spelled) -> _Spelled:
     return tool.model_copy(update={"parameters": lenient.without_notes(tool.parameters)})
 
 
-def _guided_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
+def _guided_rules(rule: str, tool: _Spelled, form: CallFormat) -> list[str]:
     if MARKS[form].parameter:
         return _xml_rules(rule, tool, MARKS[form])
     return _json_rules(rule, tool, _arguments_schema(tool), form)
 
 
-def _free_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
+def _free_rules(rule: str, tool: _Spelled, form: CallFormat) -> list[str]:
     if MARKS[form].parameter:
         return _free_xml_rules(rule, MARKS[form])
     return _json_rules(rule, tool, {"type": "object"}, form)
 
 
-def _rules_if_possible(rule: str, tool: Function, form: CallFormat) -> list[str] | None:
+def _rules_if_possible(rule: str, tool: _Spelled, form: CallFormat) -> list[str] | None:
     """For a tool that is not strict. What no grammar can express is left to the finished call's check."""
     with suppress(ApiError):
         rules = _guided_rules(rule, tool, form)
@@ -235,11 +246,11 @@ def _rules_if_possible(rule: str, tool: Function, form: CallFormat) -> list[str]
     return None
 
 
-def _has_keyword(tool: Function, keywords: set[str]) -> bool:
+def _has_keyword(tool: _Spelled, keywords: set[str]) -> bool:
     return any(shape.others & keywords for shape in variants(tool.parameters, tool.parameters))
 
 
-def _arguments_schema(tool: Function) -> Schema:
+def _arguments_schema(tool: _Spelled) -> Schema:
     schema = {"type": "object", **tool.parameters}
     if not tool.strict and _has_keyword(tool, _NAMING_KEYWORDS):
         return schema
@@ -248,7 +259,7 @@ def _arguments_schema(tool: Function) -> Schema:
     return schema
 
 
-def _json_rules(rule: str, tool: Function, schema: Schema, form: CallFormat) -> list[str]:
+def _json_rules(rule: str, tool: _Spelled, schema: Schema, form: CallFormat) -> list[str]:
     if (named := MARKS[form].named) is None:
         parts = [": "] if form is CallFormat.BARE_JSON else [", ", '"arguments"', ": "]
         opening, closing = " ".join(map(_literal, parts)), '"}"'
@@ -268,17 +279,16 @@ def _closed(schema: dict[str, Any]) -> dict[str, Any]:
     return schema | ({"properties": own | others} if others else {}) | {"additionalProperties": False}
 
 
-def _json_rule(schema: Schema, tool: Function) -> str:
-    is_short = isinstance(tool, _OneOfMany)
+def _json_rule(schema: Schema, tool: _Spelled) -> str:
     if tool.strict:
-        return json_rule(schema, is_short=is_short)
+        return json_rule(schema, spellings=tool.spellings)
     kept = lenient.without_misread_keywords(schema)
     if not (lenient.compiles(kept) or flaw_in_schema(tool.parameters)):
         kept = lenient.enforceable_part(kept)
-    return json_rule(kept, lenient=True, is_short=is_short)
+    return json_rule(kept, lenient=True, spellings=tool.spellings)
 
 
-def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
+def _xml_rules(rule: str, tool: _Spelled, marks: Marks) -> list[str]:
     assert marks.parameter
     (before, between, _, then), shapes = marks.parameter, variants(tool.parameters, tool.parameters)
     takes_others = not tool.strict and _may_have_unnamed_parameters(tool)
@@ -294,19 +304,33 @@ def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
             problem = f"in this model's format, a strict tool's parameters cannot have '{min(unmet)}'"
             raise bad_field("tools", problem, "unsupported_parameter")
         undeclared = {name: {"type": "string"} for name in sorted(shape.required - shape.properties.keys())}
-        parts = ['""']
+        members, other = [], ""
         for name, schema in (shape.properties | undeclared).items():
-            value, count = f"{rule}_{len(rules)}", "" if name in shape.required else "?"
-            parts.append(f"({_literal(before + name + between)} {value} {_literal(then)}){count}")
+            value = f"{rule}_{len(rules)}"
+            members.append(
+                (f"{_literal(before + name + between)} {value} {_literal(then)}", name in shape.required)
+            )
             rules.append(_xml_value(value, schema, tool, marks))
         if takes_others:
-            parts.append(f"({rule}_{len(rules)} {_literal(then)})*")
+            other = f"{rule}_{len(rules)} {_literal(then)}"
             rules.append(_other_parameter(f"{rule}_{len(rules)}", [*shape.properties, *undeclared], marks))
-        options.append(" ".join(parts))
+        options.append(option := f"{rule}_{len(rules)}")
+        rules.append(f"{option}: {_xml_list(option, members, other, tool)}")
     return [f"{rule}: {' | '.join(options)}", *rules]
 
 
-def _may_have_unnamed_parameters(tool: Function) -> bool:
+def _xml_list(rule: str, members: list[tuple[str, bool]], other: str, tool: _Spelled) -> str:
+    """Each member comes with whether it is required. Any number of an `other` may follow those that are."""
+    is_fixed = all(is_required for _, is_required in (members if other else members[:-1]))
+    if is_fixed or tool.spellings is not Spellings.ALL or len(members) > MAX_UNORDERED:
+        parts = (f"({member}){'?' * (not is_required)}" for member, is_required in members)
+        return " ".join(['""', *parts, f"({other})*" * bool(other)])
+    options, is_ready = each_once(members, rest := f"{rule}_rest")
+    others = f" | {other} {rest}::_ %if {is_ready}" * bool(other)
+    return f'{rest}::0\n{rest}::_: {options} | "" %if {is_ready}{others}'
+
+
+def _may_have_unnamed_parameters(tool: _Spelled) -> bool:
     if "additionalProperties" not in tool.parameters:
         return _has_keyword(tool, {"patternProperties", *_NAMING_KEYWORDS})
     return tool.parameters["additionalProperties"] is not False or _has_keyword(tool, {"patternProperties"})
@@ -328,7 +352,7 @@ def _free_xml_rules(rule: str, marks: Marks) -> list[str]:
     return [f"{rule}: ({parameter})*", value]
 
 
-def _xml_value(rule: str, schema: Schema, tool: Function, marks: Marks) -> str:
+def _xml_value(rule: str, schema: Schema, tool: _Spelled, marks: Marks) -> str:
     """A value and its closing tag. Strings are written bare, and all else as JSON, or in Python's words."""
     assert marks.parameter
     end, types = marks.parameter[2], types_of(schema, tool.parameters)
@@ -385,7 +409,7 @@ def _repointed(schema: Any) -> Any:
     return moved
 
 
-def _bare_string(schema: Schema, tool: Function, end: str) -> str:
+def _bare_string(schema: Schema, tool: _Spelled, end: str) -> str:
     unmet = schema.keys() - _STRING_KEYWORDS
     if schema.get("anyOf") == [{"type": "string"}, {"type": "null"}]:  # How Pydantic writes `str | None`.
         unmet -= {"anyOf"}

@@ -10,6 +10,7 @@ from llguidance import LLMatcher
 
 from relay.backend.grammar import json_grammar, json_rule
 from relay.backend.schema_numbers import copy_of, subschemas
+from relay.backend.schema_rules import Spellings
 from relay.gateway.api.tools.schemas import NOTES, Schema
 
 MAX_TRIES = 48  # Compilations, in the search for what cannot be enforced. Each such keyword takes about ten.
@@ -40,7 +41,9 @@ def without_misread_keywords(schema: Schema) -> dict[str, Any]:
 
 
 def compiles(schema: Schema) -> bool:
-    return not LLMatcher.validate_grammar(f"start: {json_rule(schema, lenient=True, is_short=True)}")
+    return not LLMatcher.validate_grammar(
+        f"start: {json_rule(schema, lenient=True, spellings=Spellings.USUAL)}"
+    )
 
 
 def enforceable_part(schema: dict[str, Any]) -> dict[str, Any]:
