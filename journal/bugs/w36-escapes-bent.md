@@ -1,6 +1,6 @@
 # W36: Under a JSON grammar, `\u00e9` was bent into a control character
 
-State: **partly mended**. `\/` and a raw DEL are still forbidden in a string that no schema describes. Those and `\u00e9` are in one that has a `pattern` or a `format`.
+State: **partly mended**. `\/` and a raw DEL are still forbidden in a string that has a length, or that no schema describes. Those and `\u00e9` are in one that has a `pattern` or a `format`.
 
 ## How it showed
 
@@ -33,3 +33,5 @@ Tokens under a JSON grammar may change. A key with a plain letter escaped can do
 
 A pattern is matched against the decoded string, so none can allow a spelling: that would take a compiler of regexes of our own. Values that no schema describes, as under `json_object`, are still llguidance's alone.
 So are strings within a listed array or object, and all of a schema beyond W41's limits, such as an `enum` of 400 Chinese names.
+
+A regex of our own for a string with a length was tried. It took 16% more of a helper's memory for each schema, and 300 such schemas then killed a small helper (`tests/ring/test_grammar_turns.py`). So it was taken out.

@@ -37,3 +37,9 @@ So under `maximum: 1`, 5e-05 is forbidden at its first digit again. A grammar ca
 
 **Mended since.** The way now passes `prefixItems`. And under `x < 1`, llguidance allowed 18 nines, which a double rounds to 1, so the request ended with `invalid_output`.
 Such a range now has only Relay's regex, which ends at the nearest double within it. That is within [W41](w41-late-key-renamed.md)'s limits, and for any bound but zero.
+
+A tester of the clients saw `12e3` arrive as 123 under `minimum: 0`, and `2.50` as 2.55 under an `enum` of both. Now any digits may have an exponent if the range holds every positive number,
+and a listed decimal that begins another may have trailing zeros.
+
+**Tried, and not kept.** The same tester saw `12.0` arrive as 120 under `integer`. With a point and zeros allowed, SmolLM2's right `12` and `31` became `12.00` and `31.0`, in two of six prompts, and a client that
+decodes into an integer type refuses those. So an integer, a whole `multipleOf` and a list of integers still have only plain digits.

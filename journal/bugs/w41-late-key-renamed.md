@@ -26,6 +26,7 @@ its property's grammar. 14 invalid ones were gained, all under a `oneOf` whose o
 ## Cost
 
 Most JSON grammars are two to five times as long, and take a gateway 5 to 40 ms more to build, or 0.2 s for 50 forced tools. With Gemma 3's vocabulary, compiling and masks take about as long as before.
+Each schema takes 3 to 12% more of a helper's memory.
 
 ## What is left
 

@@ -1,6 +1,7 @@
 """Each family's calls and reasoning are read, and forced, as its real chat template writes them."""
 
 import json
+import re
 import shutil
 from functools import cache
 from pathlib import Path
@@ -20,7 +21,16 @@ from relay.gateway.api.tools.syntax import CallFormat, Syntax
 from relay.gateway.interface import Progress
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.model.token_bytes import TAGS
-from tests.gateway.test_conversations import CHECKPOINT, HELLO, PARAMETERS, STRICT, allows, parse, prompt
+from tests.gateway.test_conversations import (
+    CHECKPOINT,
+    HELLO,
+    PARAMETERS,
+    STRICT,
+    allows,
+    called,
+    parse,
+    prompt,
+)
 from tests.gateway.test_tool_parser import SCHEMA, deltas
 from tools.random_model import write_random_checkpoint
 
@@ -258,3 +268,16 @@ def test_harmony_keeps_its_format_for_a_tool_whose_enum_has_a_number_for_default
     tools = [{"function": {"name": "f", "description": "", "parameters": parameters}}]
 
     assert parse(model_of(GPT_OSS), tools=tools).syntax.calls is CallFormat.HARMONY
+
+
+@pytest.mark.parametrize("ids", ["bc", "aa"])
+@pytest.mark.parametrize("name", [each for each in FORMATS if "Kimi" in each or each == NEMO])
+def test_each_result_is_labelled_with_its_own_calls_id_in_every_round(name, ids):
+    def round_of(ids: str) -> list[dict]:
+        results = ({"role": "tool", "tool_call_id": each, "content": "Done."} for each in ids)
+        return [{"role": "assistant", "tool_calls": [called(each, {}) for each in ids]}, *results]
+
+    text = prompt(model_of(name), messages=[*HELLO, *round_of("a"), *round_of(ids)], tools=TOOLS)
+
+    first, its_result, *later = re.findall(r"functions\.open:[0-9]+|call[0-9]{5}", text)
+    assert first == its_result and later[:2] == later[2:] and later[0] != later[1]

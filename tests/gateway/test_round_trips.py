@@ -137,7 +137,8 @@ def test_no_comma_is_allowed_once_every_key_is_written():
     ("schema", "valid", "invalid"),
     [
         (TEXT, [r'"a\/b"', '"\x7f"'], [r'"\x"', r'"\ud83d"']),
-        (TEXT | {"minLength": 2, "maxLength": 2}, [r'"\/\ud83d\ude00"'], [r'"\/"', r'"\/\/\/"']),
+        ({"type": "number", "exclusiveMinimum": 0}, ["12e3", "25e-6", "0.5e-3"], ["0e3", "012e3", "-1e3"]),
+        ({"enum": [2.5, 2.55, 1, 1.05]}, ["2.50", "1.00"], ["2.501", "10"]),
         ({"enum": ["Zürich", "Zug", 1]}, [r'"Z\u00fcrich"', r'"Z\u00FCrich"', "1"], [r'"Z\u00fdrich"']),
         ({"const": "Up/😀"}, [r'"Up\/\ud83d\ude00"', '"Up/😀"'], [r'"up\/\ud83d\ude00"']),
         ({"type": "integer", "enum": ["é", 1]}, ["1"], [r'"\u00e9"']),

@@ -86,6 +86,7 @@ def test_a_turn_comes_within_a_minute_however_many_streams_wait():
         ({"type": "object"}, r'{"a": "a\/b"}'),
         ({"type": "object"}, '{"a": "\x7f"}'),
         ({"type": "string", "pattern": "^.+$"}, r'"caf\u00e9"'),
+        ({"type": "string", "maxLength": 9}, r'"a\/b"'),
         ({"enum": [["é"]]}, r'["\u00e9"]'),
     ],
 )
@@ -110,6 +111,12 @@ def test_a_number_with_bounds_may_have_an_exponent_in_any_schema():
 )
 def test_a_number_may_have_an_exponent_that_alone_brings_it_within_its_bounds(schema, number):
     assert allowed(schema, [number])
+
+
+@known_issue("W37")
+@pytest.mark.parametrize("number", ["12.0", "5e6"])
+def test_an_integer_may_have_a_point_or_an_exponent(number):
+    assert allowed({"type": "integer"}, [number])
 
 
 @known_issue("W38")

@@ -8,11 +8,12 @@ import math
 from collections.abc import Collection, Iterator, Mapping
 from decimal import Decimal
 from functools import lru_cache
-from itertools import groupby
+from itertools import groupby, pairwise
 from typing import Any, NamedTuple
 
 _EXPONENTS = range(-307, 308)  # Those at which a double holds every mantissa.
 _PLAIN, _MANTISSA = r"/(0|[1-9][0-9]*)(\.[0-9]+)?/", r"/[1-9](\.[0-9]{1,16})?/"
+_ANY_SCALED = r"/[0-9]{1,17}(\.[0-9]{1,17})?[eE][+-]?[0-9]{1,2}/"
 
 
 class _Bound(NamedTuple):
@@ -35,7 +36,11 @@ def of_list(values: list[Any]) -> str:
         return ""
     lacking = [each for each in map(str, map(float, numbers)) if each.endswith(".0") or "e" in each]
     short = [each.replace("e-0", "e-") for each in lacking]
-    return " | ".join(f'"{each}"' for each in dict.fromkeys([*lacking, *short]))
+    # If a longer one begins with it, a forbidden zero would lead on to that: from 2.50 to 2.55.
+    written = sorted({str(float(each)) for each in numbers})
+    begun = [each for each, after in pairwise(written) if after.startswith(each) and "e" not in each]
+    padded = [f'"{each}" /0{{1,8}}/' for each in begun]
+    return " | ".join([*(f'"{each}"' for each in dict.fromkeys([*lacking, *short])), *padded])
 
 
 def of_range(schema: Mapping[str, Any], *, in_doubles: bool = False) -> str:
@@ -76,6 +81,8 @@ def _with_exponents(lows: list[_Bound], highs: list[_Bound]) -> Iterator[str]:
     if not all(each.value for each in highs):
         return
     lows = [each for each in lows if each.value > 0]
+    if not lows and not highs:  # No exponent can take any digits out of this range.
+        yield _ANY_SCALED
     first = max([_EXPONENTS.start - 1, *(each.value.adjusted() for each in lows)])
     last = min([_EXPONENTS.stop, *(each.value.adjusted() for each in highs)])
     for exponent in sorted(each for each in {first, last} if each in _EXPONENTS and first <= last):

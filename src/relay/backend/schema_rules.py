@@ -123,7 +123,7 @@ class _Rules:
             return self._named(" | ".join(self._value(schema | {"type": each}) for each in kinds))
         if lacking := _lacking(schema, self._spellings):
             terminal = self._named(lacking, "VALUE")
-            is_alone = self._spellings is Spellings.ALL and _is_open_range(schema)
+            is_alone = self._spellings is Spellings.ALL and _is_whole(schema)
             return terminal if is_alone else self._named(f"{self._whole(schema)} | {terminal}")
         if keywords <= _OF_ONE_TYPE and types == "object":
             return self._object(schema)
@@ -144,7 +144,7 @@ class _Rules:
         keys, other = {name: self._key(name) for name in named}, ""
         if others is not False:
             # In just this form, llguidance need not try each token of the vocabulary in such a key.
-            key = string_spellings.of_length() + (f" & ~({' | '.join(keys.values())})" if keys else "")
+            key = string_spellings.ANY + (f" & ~({' | '.join(keys.values())})" if keys else "")
             other = f'{self._named(key, "KEY")} ": " {self._value(others)}'
         members = [(f'{keys[name]} ": " {self._value(named[name])}', name in required) for name in named]
         if self._spellings is Spellings.ALL and _has_late_keys(schema):
@@ -263,13 +263,19 @@ def _lacking(schema: Schema, spellings: Spellings) -> str:
         return string_spellings.of_list([schema["const"]])
     if is_number and keywords <= _OF_ONE_TYPE and keywords & _BOUNDS:
         return number_spellings.of_range(schema, in_doubles=spellings is Spellings.ALL)
-    if is_string and types and keywords <= _OF_ONE_TYPE - {"pattern", "format"}:
-        return string_spellings.of_length(schema.get("minLength", 0), schema.get("maxLength"))
+    if is_string and types and keywords <= _OF_ONE_TYPE - _OF_STRINGS:
+        return string_spellings.ANY
     return ""
 
 
-def _is_open_range(schema: Schema) -> bool:
-    """There llguidance allows digits that round to the excluded bound. One that it would round gets a 400."""
+def _is_whole(schema: Schema) -> bool:
+    """Whether what is `_lacking` stands alone, without llguidance's own.
+
+    A second regex for a string would double the lexer. In an open range, llguidance allows digits that round
+    to the bound. But a bound that it would itself round is left to it, and gets a 400.
+    """
+    if schema.get("type") == "string":
+        return not schema.keys() & {"enum", "const"}
     is_open = any(schema.get(key) for key in ("exclusiveMinimum", "exclusiveMaximum"))
     return is_open and schema.get("type") == "number" and without_rounded_keywords(schema) == schema
 

@@ -1,7 +1,7 @@
 """The spellings of a string that llguidance forbids: `\\/`, a raw DEL, and any escape in a listed value.
 
-Each function gives the body of a Lark terminal. What must always hold: it matches no string that the schema
-forbids.
+`ANY` is the body of a Lark terminal, and the functions `of_` give others. What must always hold: these
+match no string that the schema forbids.
 """
 
 import json
@@ -12,7 +12,7 @@ from typing import Any
 from relay.backend.schema_numbers import copy_of, subschemas
 
 _ESCAPE = r'\\(["\\\/bfnrt]|u([0-9a-cefA-CEF]H|[dD][0-7]|[dD][89abAB]HH\\u[dD][c-fC-F])HH)'
-_CHARACTER = rf'([^"\\\x00-\x1f]|{_ESCAPE.replace("H", "[0-9a-fA-F]")})'
+ANY = rf'/"([^"\\\x00-\x1f]|{_ESCAPE.replace("H", "[0-9a-fA-F]")})*"/'
 _OFTEN_ESCAPED = re.compile(r"(/|[^\x00-\x7e]+)")
 
 _GROUP, _OCTET = "[0-9a-fA-F]{1,4}", "(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])"
@@ -27,11 +27,6 @@ _FORMATS = {
     "ipv6": rf"^({_SIX_GROUPS})({_OCTET}\.){{3}}{_OCTET}$",
     "duration": f"^-?P({_DATE}({_TIME})?|{_TIME})$".replace("#", "[0-9]+"),
 }
-
-
-def of_length(least: int = 0, most: int | None = None) -> str:
-    count = "*" if (least, most) == (0, None) else f"{{{least},{'' if most is None else most}}}"
-    return f'/"{_CHARACTER}{count}"/'
 
 
 def of_text(text: str) -> str:

@@ -127,6 +127,9 @@ class ChatTemplate:
         self.call_format = format_of(source)
         self.reasoning = reasoning_of(source)
         self.shows_tools = "tools" in source
+        self.numbers_calls_by_turn = (
+            "':' + loop.index0" in source
+        )  # As Kimi K2's first does, whatever their ids.
         self._special_tokens = {name: own(text) for name, text in special_tokens.items()}
         self._sandbox = _Sandbox()
         try:

@@ -83,7 +83,9 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
     turns = [_turn(message) for message in chat.messages]
     tools = [_described(tool.function) for tool in chat.tools]
     if template.call_format:
-        turns = list(_in_own_style(turns, template.call_format))
+        turns = list(
+            _in_own_style(turns, MARKS[template.call_format].call_id, template.numbers_calls_by_turn)
+        )
     variables = _variables(chat)
     if template.call_format is CallFormat.HARMONY:
         turns = list(_with_harmonys_thoughts(turns))
@@ -196,16 +198,22 @@ def _described(tool: Function) -> JsonObject:
     return {"type": "function", "function": given}
 
 
-def _in_own_style(turns: list[Turn], form: CallFormat) -> Iterator[Turn]:
+def _in_own_style(turns: list[Turn], pattern: str, is_numbered_by_turn: bool) -> Iterator[Turn]:
     """As some templates need past calls: with ids of their own kind, and arguments that can be text."""
-    pattern, numbers, ids = MARKS[form].call_id, count(), {}
+    numbers = count()
+    ids: dict[str, list[str]] = {}  # If a turn's calls share an id, their results take them in order.
     for turn in turns:
-        for call in turn.get("tool_calls", ()):
+        calls = turn.get("tool_calls", ())
+        ids |= {call["id"]: [] for call in calls}
+        for at, call in enumerate(calls):
             call["function"]["arguments"] = _Arguments(call["function"]["arguments"])
-            own = pattern.format(name=call["function"]["name"], index=next(numbers)) or call["id"]
-            ids[call["id"]], call["id"] = own, own
-        if "tool_call_id" in turn:
-            turn["tool_call_id"] = ids.get(turn["tool_call_id"], turn["tool_call_id"])
+            own = pattern.format(
+                name=call["function"]["name"], index=at if is_numbered_by_turn else next(numbers)
+            )
+            ids[call["id"]].append(own or call["id"])
+            call["id"] = own or call["id"]
+        if "tool_call_id" in turn and (unanswered := ids.get(turn["tool_call_id"])):
+            turn["tool_call_id"] = unanswered.pop(0) if len(unanswered) > 1 else unanswered[0]
         yield turn
 
 
