@@ -61,6 +61,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W39](w39-values-in-tags.md) | A parameter in tags could not be null, a string arrived as null, and an answer lost characters | **partly mended** | yes |
 | [W40](w40-resumed-under-another-limit.md) | A stream that was resumed after a change of `--max-model-len` was of another prompt | mended | yes |
 | [W41](w41-late-key-renamed.md) | A key that came out of its schema's order was renamed or lost | **partly mended** | yes |
+| [W44](w44-text-around-a-call.md) | Text before and after a call was run together | mended | yes |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

@@ -40,3 +40,6 @@ At first a space before *any* follower excused them all, and a second tester fou
 A third listed the space apart from the letters, as in `([a-z] | " ")+`, which passed for a word and could never end. A run that can read on past a space into what follows is now split,
 at the cost that free text has above. One that is also ambiguous, such as `([a-z]+ " "*)+`, may then get a 400. The tester's own two grammars then ended with errors on SmolLM2.
 So a rule of the form `a ::= x a | y` is now read as `x* y`, which is exact and quick. With any other recursion, such free text can still be refused, or end with `grammar_too_costly`.
+
+Another found that a grammar which needs two runs in a row, by recursion, could never end either. Now a run may take in another of itself only if all that can follow two can follow one.
+Of 1,500 random grammars with words and free text, nine changed: seven allow more of their texts, and none fewer.

@@ -20,8 +20,8 @@ ones before it, once. Required keys keep their order, so a schema that asks for 
 
 `test_an_optional_key_may_come_late_but_not_twice_and_no_required_one_is_passed` and the two after it, in `tests/gateway/test_round_trips.py`.
 
-The grammars before and after this fix and W36's were also compared, on 2,300 random schemas and 39,000 documents. 4,600 valid ones were gained. Six were lost, each with an escaped key that had dodged
-its property's grammar. 14 invalid ones were gained, all under a `oneOf` whose options overlap, which a tool that is not strict leaves to its check.
+The grammars before and after this fix and W36's were also compared, on 2,300 random schemas and 39,000 documents. 4,200 valid ones were gained. Six were lost, each with an escaped key that had dodged
+its property's grammar. Nine invalid ones were gained, all under a `oneOf` whose options overlap, which a tool that is not strict leaves to its check.
 
 ## Cost
 

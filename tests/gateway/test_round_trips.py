@@ -17,7 +17,7 @@ from relay.backend.grammar import json_grammar
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.grammars import optional_calls
-from relay.gateway.api.tools.syntax import MARKS, CallFormat
+from relay.gateway.api.tools.syntax import MARKS, CallFormat, Syntax
 from tests.gateway.test_conversations import CHECKPOINT, allows, parse
 from tests.gateway.test_endings import gateway_for as gateway_for
 from tests.gateway.test_endings import written
@@ -401,3 +401,17 @@ def test_an_array_or_object_in_tags_may_have_a_line_to_itself(gateway_for, schem
     found = arguments_in(gateway_for(form).model, call_with(form, f"\n{text}\n", False), tools=tools)
 
     assert found == [f'{{"p": {text}}}']
+
+
+@pytest.mark.parametrize("form", [CallFormat.TAGGED_JSON, CallFormat.XML, CallFormat.HARMONY])
+def test_text_before_a_call_or_a_messages_end_does_not_run_into_the_text_after_it(form):
+    if form is CallFormat.HARMONY:
+        syntax = Syntax("harmony")
+        text = "<|channel|>commentary<|message|>Order 12<|end|><|channel|>final<|message|>5 are left"
+    else:
+        syntax, text = (
+            Syntax(calls=form, tools={"f": {}}),
+            f"Order 12\n{written(form, [('f', {})])}\n5 are left",
+        )
+
+    assert "".join(each for kind, each in blocks_of(syntax, text) if kind == "text") == "Order 12\n5 are left"

@@ -132,25 +132,28 @@ class Lexemes:
         @cache
         def compare(lexeme: Node, rival: Node, after: _Next) -> bool:
             rivalry = self._rivalry(lexeme, rival)
-            if rivalry.onward and self._overruns(rival, lexeme, paths.moves(after)):
+            if rivalry.onward and self._overruns(rival, lexeme, after, paths.moves(after)):
                 greedy.add(rival)
             return rivalry.may_match
 
         _side_by_side(paths, paths, compare)
         return greedy
 
-    def _overruns(self, rival: Node, lexeme: Node, followers: Mapping[Node, _Next]) -> bool:
+    def _overruns(self, rival: Node, lexeme: Node, after: _Next, followers: Mapping[Node, _Next]) -> bool:
         may_end_in_space = any(bits & _SPACE for bits in self._rivalry(lexeme, lexeme).onward)
-        spaces = (after for each, after in followers.items() if self._after_a_space(each).may_end)
+        spaces = (then for each, then in followers.items() if self._after_a_space(each).may_end)
         parted = (
             followers.keys() if may_end_in_space else {body_of(x) for each in spaces for x in each.leaves}
         )
+        # Two that are read as one must leave open all that the second would have.
+        twice = followers.get(rival, after) if lexeme is rival else after
+        is_one_enough = {*map(body_of, twice.leaves)} <= followers.keys() and twice.may_end <= after.may_end
         rivalry = self._rivalry(lexeme, rival)
         for bits, follower in product(rivalry.onward, followers):
             taken = bits & _bits(self._within(follower).first)
             may_be_parted = follower in parted or not taken & ~_bits(self._after_a_space(follower))
             is_word = not (bits & _SPACE or taken & rivalry.past_a_space)
-            is_harmless = follower is rival or (may_be_parted and is_word)
+            is_harmless = (follower is rival and is_one_enough) or (may_be_parted and is_word)
             if taken and not (bits.bit_count() >= WIDE and is_harmless):
                 return True
         return False

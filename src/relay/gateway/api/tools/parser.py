@@ -84,6 +84,8 @@ class OutputParser:
         self.finished: list[Call] = []
         self._open_call: list[str] = []  # Its name, and then the pieces of its arguments.
         self._after_call: list[str] | None = None  # The text since it was closed, if it has been.
+        self._last_char = " "  # Of the text that has been passed on.
+        self._is_parted = False  # From that, by a call or a message's end.
         self._syntax = syntax
         self._scanner = Scanner()
         self._deltas: list[Delta] = []
@@ -115,11 +117,16 @@ class OutputParser:
             self._open_call.append(text)
         if self._after_call is not None:
             self._after_call.append(text)
+        elif kind == "text" and text:
+            # Clients join all the text, and the white space around a call has been dropped.
+            would_touch = self._is_parted and not (self._last_char.isspace() or text[0].isspace())
+            self._deltas.append(Delta(kind, "\n" * would_touch + text))
+            self._last_char, self._is_parted = text[-1], False
         elif text or kind == "end":
-            self._deltas.append(Delta(kind, text, 0 if kind in ("reasoning", "text") else self.calls - 1))
+            self._deltas.append(Delta(kind, text, 0 if kind == "reasoning" else self.calls - 1))
 
     def _close_call(self) -> None:
-        self._after_call = []
+        self._after_call, self._is_parted = [], True
 
     def _end_closed_call(self) -> None:
         if self._after_call is None:
@@ -191,6 +198,7 @@ class OutputParser:
             is_over = opening or not (yield from scanner.peek())
             scanner.put_back(spaces + (opening or ""))
             if is_over:
+                self._is_parted = True
                 return
             self._emit("text", END_MESSAGE)
 
