@@ -39,4 +39,4 @@ So a hostile grammar that is catching up may kill three helpers, not two. The te
 The third helper, which is expected to fail in `tests/known_issues/test_calls.py`. It costs a second of processor time, charged to that grammar's tenant, and one more rebuilding of the helper's other states.
 
 A death in a run of up to 4,096 tokens does not show that the grammar is too costly: the run may only have been too long, and the stream have been sound a token at a time. To end it at the second such death
-would lose it in a failover. To go to short runs at the first is what stalled the stream above. A helper that cut its own runs short, and told why it died, might allow two. That was not tried.
+would lose it in a failover. To go to short runs at the first is what stalled the stream above. A helper that cut its own runs short, and told why it died, might allow two. That was not built. A helper that the kernel or an operator kills tells nothing, so those deaths would still need the third try, or would end a sound stream.

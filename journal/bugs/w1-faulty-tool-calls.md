@@ -78,6 +78,9 @@ since the request's own limit or the model ends the output, is a call and some p
 Where a format has no closing mark, prose passes if all of its braces and quotes belong to one object of strict JSON. Its twin is a value that closes its call, goes on on a new line, and
 stops inside an object's last string. That joins the twins above, as it already had in the other formats.
 
+**Broken, and mended.** In Harmony, a tester of the clients saw an empty success for a call whose header lacked `functions.`, and for an answer that lacked `<|message|>`. A recipient that is one of the
+request's tools is now a call, which is checked but not guided, and such an answer is text (`test_a_faulty_header_in_harmony_loses_no_call_and_no_answer`).
+
 ## What is left
 
 Both are expected to fail, in `tests/known_issues/test_calls.py`.

@@ -415,3 +415,16 @@ def test_text_before_a_call_or_a_messages_end_does_not_run_into_the_text_after_i
         )
 
     assert "".join(each for kind, each in blocks_of(syntax, text) if kind == "text") == "Order 12\n5 are left"
+
+
+@pytest.mark.parametrize(
+    ("text", "blocks"),
+    [
+        ('<|channel|>commentary to=f <|constrain|>json<|message|>{"a": 1}', [("f", '{"a": 1}')]),
+        ("<|channel|>analysis to=python<|message|>1", [("reasoning", "1")]),
+        ("<|channel|>final It is 5.", [("text", "It is 5.")]),
+        ("<|channel|>final <|constrain|>js", []),
+    ],
+)
+def test_a_faulty_header_in_harmony_loses_no_call_and_no_answer(text, blocks):
+    assert blocks_of(Syntax("harmony", CallFormat.HARMONY, {"f": {}}), text) == blocks

@@ -39,7 +39,8 @@ Kind = Literal["reasoning", "text", "call", "arguments", "end"]
 
 _JSON_TYPES = {dict: "object", list: "array", bool: "boolean", int: "integer", float: "number"}
 _NOT_JSON = object()
-_RECIPIENT = re.compile(r"to=functions\.([^\s<]+)")
+_RECIPIENT = re.compile(r"to=(functions\.)?([^\s<]+)")
+_UNMARKED_ANSWER = re.compile(r"<\|channel\|>final\s+([^\s<].*)", re.DOTALL)
 _TOOL_NAME = re.compile(r"[\w.:/-]+")
 _CALL_NUMBER = re.compile(r":\d*$")  # A tool's name may have colons of its own.
 _BARE_CALL = re.compile(BEFORE_BARE_NAME + BARE_NAME + AFTER_BARE_NAME)
@@ -176,11 +177,16 @@ class OutputParser:
         """Messages, until one is a call or something has no header."""
         scanner = self._scanner
         while opening := (yield from scanner.accept_after_spaces(*_HARMONY_OPENINGS)):
-            header = opening + (yield from scanner.text_until([MESSAGE]))[0]
-            recipient = _RECIPIENT.search(header)
-            if recipient and self._syntax.calls:
+            rest, mark = yield from scanner.text_until([MESSAGE])
+            header = opening + rest
+            named = [
+                name for prefix, name in _RECIPIENT.findall(header) if prefix or name in self._syntax.tools
+            ]
+            if not mark and (answer := _UNMARKED_ANSWER.search(header)):
+                self._emit("text", answer[1])
+            elif named and self._syntax.calls:
                 yield from scanner.spaces()
-                yield from self._json_arguments(recipient[1])
+                yield from self._json_arguments(named[0])
                 yield from self._end_json_call(*_HARMONY_ENDS)
                 yield from self._plain_text()
             elif "to=" in header or "analysis" in header:  # Nobody would answer a call to anything else.
