@@ -19,6 +19,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L11](l11-edit-of-a-flawed-file.md) | After `--api-keys FILE` was restored, lost or torn, its next edit deleted the newer keys | mended |  |
 | [L12](l12-slow-writer-unseen.md) | A slow writer of the keys file went unseen, and its last keys were deleted | mended |  |
 | [L13](l13-upgrade-made-twice.md) | A state folder from before the upgrade deleted other gateways' keys | mended |  |
+| [L15](l15-authority-made-again.md) | A missing `ca.pem` made `serve` overwrite the authority's key | mended |  |
+| [L16](l16-fetched-copy-as-the-operators.md) | A drafter beside a gateway's copy of the model was deleted, and `--model` destroyed that copy | mended |  |
+| [L14](l14-deletion-outranked.md) | A key that had once been brought back outlived its next deletion | **partly mended** |  |
+| [L17](l17-image-with-the-last-version.md) | A machine image that still had 0.3 replaced an upgraded cluster's keys | mended |  |
+| [L18](l18-edit-before-the-rename.md) | An edit of `api-keys` just before Relay's own rewrite was lost | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | **partly mended** | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -62,6 +67,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W40](w40-resumed-under-another-limit.md) | A stream that was resumed after a change of `--max-model-len` was of another prompt | mended | yes |
 | [W41](w41-late-key-renamed.md) | A key that came out of its schema's order was renamed or lost | **partly mended** | yes |
 | [W44](w44-text-around-a-call.md) | Text before and after a call was run together | mended | yes |
+| [W42](w42-new-setting-cuts-an-answer.md) | After a new setting, a resumed answer was cut short and called finished | mended |  |
+| [W43](w43-tokenizer-read-again.md) | A spare read the tokenizer again, unchecked, and its grammars chose other tokens | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

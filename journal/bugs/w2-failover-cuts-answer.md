@@ -34,7 +34,7 @@ a resumed stream that fills it gets the error even if it began afterwards. A pla
 
 One broke, and is mended. At first every resumed stream that filled the cache got the error, though nothing had shrunk, so its two parts
 did not join into the unbroken reply. `test_a_resumed_stream_ends_with_length_on_filling_a_cache_that_has_never_been_larger` shows it.
-The plans' memory is lost only if etcd and every gateway lose theirs together, which makes a new cluster.
+The plans' memory is lost only if etcd and every gateway lose theirs together. A new setting does that: see [W42](w42-new-setting-cuts-an-answer.md).
 
 The API was read for another way to the same cut: it trims `max_tokens` to the model's context and never to the cache, so a resumed request keeps its limit.
 A request that is admitted after a shrink ends with `length` at the `max_model_len` that it was shown, as promised.

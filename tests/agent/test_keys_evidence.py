@@ -318,8 +318,8 @@ def test_a_disk_from_before_the_upgrade_asks_whether_it_has_been_made(
     assert keys == {"first", "third"} | ({"second"} if was_upgraded else set())
 
 
-def start_among_others(folder: StateFolder, own: Path, theirs: Roster) -> set[str]:
-    keys = WatchedKeys(own, Kind.SERVE, folder, gossiper := gossiper_of(folder), print)
+def start_among_others(folder: StateFolder, own: Path, theirs: Roster, kind: Kind = Kind.SERVE) -> set[str]:
+    keys = WatchedKeys(own, kind, folder, gossiper := gossiper_of(folder), print)
     keys.begin()
     gossiper.hear(Mock(roster=theirs, standing=Standing("b", has_listened=True)))
     keys.look(time.monotonic())
@@ -363,3 +363,59 @@ def test_a_writer_who_finishes_just_after_a_look_loses_no_key(
     keys.look(2)
 
     assert gossiper.roster.api_keys.shared == parse(BOTH)
+
+
+def takes_a_key_deleted_after_its_return(tmp_path: Path, kind: Kind) -> bool:
+    """The gateway whose file it is was off while the key was deleted and brought back."""
+    folder = StateFolder(tmp_path / "state")
+    own = folder.api_keys if kind == Kind.STATE else tmp_path / "own"
+    gossiper_of(folder).record(Roster(gateways={"b": Gateway(1, "b:1", "https://b:2")}))
+    WatchedKeys(write(own, BOTH, 1), kind, folder, gossiper_of(folder), print).begin()
+    theirs = Copy(Kind.SERVE)
+    for text in BOTH, "first alice\n", BOTH + "# Again.\n":
+        theirs.save(text)
+    assert "second" in theirs.keys.shared
+    write(own, without(own.read_text(), "second"), time.time())
+
+    return "second" in start_among_others(
+        folder, own, folder.roster.merge(Roster(api_keys=theirs.keys)), kind
+    )
+
+
+@pytest.mark.parametrize("kind", [Kind.STATE, Kind.SERVE])
+def test_a_deletion_holds_though_its_gateway_missed_the_keys_return(tmp_path: Path, kind: Kind) -> None:
+    assert not takes_a_key_deleted_after_its_return(tmp_path, kind)
+
+
+def test_an_image_that_still_has_the_last_version_changes_no_key(tmp_path: Path) -> None:
+    folder = StateFolder(tmp_path / "state")
+    folder.save_roster(Roster(api_keys=Keyring(2000, BOTH)))
+    WatchedKeys(write(folder.api_keys, BOTH, 2), Kind.STATE, folder, gossiper_of(folder), print).begin()
+
+    ours, images = folder.roster.api_keys, Keyring(3000, "first alice\nleaked carol\n")
+
+    assert ours.merge(images).shared == images.merge(ours).shared == parse(BOTH)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux swaps files")
+def test_an_edit_at_the_last_moment_before_a_rewrite_is_kept(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    gossiper = gossiper_of(folder := StateFolder(tmp_path))
+    keys = WatchedKeys(write(folder.api_keys, BOTH, 1), Kind.STATE, folder, gossiper, print)
+    keys.begin()
+    (theirs := Copy()).save("third carol\n")
+    gossiper.merge(Roster(api_keys=theirs.keys))
+    read, draft = Contents.of, tmp_path / ".api-keys-next"
+
+    def read_and_be_overtaken(path: Path) -> Contents:
+        contents = read(path)
+        if path == folder.api_keys and draft.exists() and contents.text == BOTH:
+            write(tmp_path / "edited", "first alice\n", 2).replace(path)
+        return contents
+
+    monkeypatch.setattr(Contents, "of", read_and_be_overtaken)
+    for now_s in 1, 2, 3:
+        keys.look(now_s)
+
+    assert gossiper.roster.api_keys.shared.keys() == {"first", "third"}

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from relay.control.joining.keys_file import Kind
+from tests.agent.test_keys_evidence import takes_a_key_deleted_after_its_return
 from tests.agent.test_keys_file import BOTH, folder_of_last_version, pair
 from tests.known_issues.marks import known_issue
 
@@ -51,3 +52,8 @@ def test_an_editor_on_a_file_with_no_version_line_deletes_no_key_that_arrived_me
     ours.save(buffer)
 
     assert "third" in ours.keys.shared
+
+
+@known_issue("L14: a deletion in a joiner's own file is lost if it was off while that key was brought back")
+def test_a_joiners_deletion_holds_though_it_missed_the_keys_return(tmp_path: Path) -> None:
+    assert not takes_a_key_deleted_after_its_return(tmp_path, Kind.JOIN)

@@ -35,7 +35,7 @@ Result = TypeVar("Result")
 
 def found_cluster(folder: StateFolder, site: str) -> Identity:
     """The first machine admits itself."""
-    nodes, registrars = Authority.at(folder.node_authority), Authority.at(folder.registrar_authority)
+    nodes, registrars = Authority.found(folder.node_authority), Authority.found(folder.registrar_authority)
     key = _own_key(folder)
     digest = certificates.key_digest(key.public_key())
     name = folder.roster.name_of(digest) or name_for(site, digest, nodes.secret)

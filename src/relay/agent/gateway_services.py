@@ -91,7 +91,8 @@ class GatewayServices:
         return News(roster.addresses_for(machine), roster.removed_nodes, stamp, address, problem)
 
     def access(self) -> Access:
-        return Access(self._keys[self._api.keys].tenants, self.gossiper.problem)
+        tenants = self._keys[self._api.keys].tenants
+        return Access(tenants, self.gossiper.problem, self.gossiper.roster.longest_context)
 
     def on_refusal(self, caller: str, reason: str) -> None:
         """Any stranger can be refused, and can choose some of the reason's words."""

@@ -20,7 +20,7 @@ from relay.agent.writers import Writers
 from relay.control.joining.keyring import Keyring, by_digest, digest_of, parse
 from relay.control.joining.keys_file import Edit, Flaw, Kind
 from relay.control.joining.roster import Roster
-from relay.disk import write_whole
+from relay.disk import swap, write_whole
 
 LOOK_EVERY_S = 0.1
 SETTLE_S = 0.5  # A file that has changed more lately than this may be half written.
@@ -59,6 +59,9 @@ class WatchedKeys:
         self._settled: Contents | None = None
         self._edit: Edit | None = None  # What `_settled` meant.
         self._is_unsaved = False
+        self._deleted: set[str] = (
+            set()
+        )  # The digests of those that edits have deleted since we were last level.
         self._shown: tuple[Keyring, Contents] | None = None  # The keys that the file was last in step with.
         self._failure = ""
         self._tenants: tuple[object, dict[str, str]] = None, {}  # With what they were worked out from.
@@ -131,8 +134,11 @@ class WatchedKeys:
             if self._edit.change.records:
                 _sync(self._path)
                 self._share(self._edit.change)
+                self._deleted |= self._edit.change.deletions.keys()
             self._taken, self._is_unsaved = self._edit.taken, False
-        self._upgrade()
+        if self._gossiper.is_level:
+            self._upgrade()
+            self._delete_again()
         try:
             if awaited is None:
                 self._write_back(contents, self._edit.flaw)
@@ -142,9 +148,28 @@ class WatchedKeys:
                 self._saved = self._taken
 
     def _upgrade(self) -> None:
-        change = self._taken.upgrade(self._gossiper.roster.api_keys)
-        if change.is_upgraded and self._kind == Kind.SERVE and self._gossiper.is_level:
+        keys = self._gossiper.roster.api_keys
+        if keys.old_stamp and not keys.is_final:
+            with suppress(OSError):  # It holds, and is saved later.
+                self._gossiper.merge(Roster(api_keys=Keyring(keys.old_stamp, keys.old_text, is_final=True)))
+        change = self._taken.upgrade(keys)
+        if change.is_upgraded and self._kind == Kind.SERVE:
             self._share(change)
+
+    def _delete_again(self) -> None:
+        """An edit that was made without knowing that a key had been brought back is outranked by that.
+
+        A joiner's own file is left out: if the state folder is an old copy, its edit may be from before.
+        """
+        if self._deleted and self._kind != Kind.JOIN:
+            keys = self._gossiper.roster.api_keys
+            relisted = (
+                self._taken.listed.keys() if self._kind == Kind.SERVE else ()
+            )  # Relay relists in STATE.
+            back = [key for key in keys.shared.keys() - relisted if digest_of(key) in self._deleted]
+            if back:
+                self._share(Keyring(records={digest_of(key): keys.record(key).deleted() for key in back}))
+        self._deleted = set()
 
     def _read(self, contents: Contents, awaited: set[str] | None) -> None:
         if self._taken.written_ns > (now_ns := time.time_ns()):  # Or no edit would seem later than that.
@@ -227,7 +252,12 @@ class WatchedKeys:
         if Contents.of(target) != contents or self._writers.are_any():
             draft.unlink()
             return False
-        draft.replace(target)
+        if not swap(draft, target):
+            draft.replace(target)
+        elif Contents.of(draft) != contents or Writers(draft).are_any():  # They wrote at the last moment.
+            draft.replace(target)
+            return False
+        draft.unlink(missing_ok=True)
         _sync(target)
         return True
 

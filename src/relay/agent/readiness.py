@@ -3,12 +3,14 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 import httpx
 
 from relay.agent.child import Child
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
+from relay.control.joining.roster import Roster
 from relay.gateway.errors import NOT_SERVING
 from relay.gateway.keys import own_headers
 
@@ -52,6 +54,8 @@ class Readiness:
             if (response := await http.get(f"{self._url}/health")).is_success:
                 if (context := response.json()["max_model_len"]) != self._context:
                     self._context = context
+                    with suppress(OSError):  # It holds, and is saved later.
+                        self._gossiper.merge(Roster(longest_context=context))
                     self._tell(ABOUT_CONTEXT.format(context))
                 return None
             return str(response.json()["error"]["message"]).removeprefix(NOT_SERVING)

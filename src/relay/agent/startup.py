@@ -29,6 +29,7 @@ from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.token import Token
+from relay.disk import is_in_a_fetched_model
 from relay.errors import UserError
 from relay.gateway.keys import ensure_keys
 from relay.model.checkpoint import Checkpoint
@@ -65,9 +66,9 @@ def serve(
         _check_site(identity, node.site, folder)
         if (wanted or _is_known_to_others(folder)) and not node.advertise:
             _await_network(folder, listeners, own_host, terminal)
-        last = Replica.load(folder.replica).spec if folder.replica.exists() else None
+        last = record.spec if (record := last_replica(folder)) else None
         replica = write_spec(checkpoint, serving, layout, last.stamp if last else 0, terminal)
-        if last and last.needs_restart_for(replica.spec):  # What etcd holds could only mislead them.
+        if last.needs_restart_for(replica.spec) if last else identity:  # etcd could only mislead them.
             roster = folder.roster
             folder.save_roster(roster.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time()))))
         is_new = identity is None
@@ -98,6 +99,10 @@ def join(
     terminal: Terminal,
     group: ProcessGroup,
 ) -> Iterator[Agent]:
+    if isinstance(own_copy, Path) and is_in_a_fetched_model(own_copy):
+        raise UserError(
+            f"{own_copy} is Relay's own copy, which it may replace; leave out --model, or copy it out"
+        )
     with ExitStack() as stack:
         find_host = partial(own_host, split_address(token.addresses[0])[0])
         listeners = Listeners(node.advertise or find_host(), stack)
@@ -280,8 +285,8 @@ def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal) ->
             with closing(Registrars(folder.worker, polling.TIMEOUT_S)) as registrars:
                 return registrars.ask_any(folder.worker.gateways(), "spec", ClusterSpec)
         except NoAnswerError as error:
-            if identity.is_gateway and folder.replica.exists():
-                return Replica.load(folder.replica).spec
+            if identity.is_gateway and (last := last_replica(folder)):
+                return last.spec
             terminal.wait(f"Waiting for a gateway to answer ({error})")
             Witness(folder).tell_all()  # One that has just started may be waiting for us in turn.
             time.sleep(polling.EVERY_S)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from relay.control.joining.keyring import short_digest
 from relay.control.joining.keys_file import KeysFile, Kind
 from relay.control.joining.roster import Roster, site_of
-from relay.disk import LOCK, FolderInUseError, claimed, state_home, write_whole
+from relay.disk import FETCHED, LOCK, FolderInUseError, claimed, state_home, write_whole
 from relay.errors import UserError
 from relay.transport.tls import Credentials
 
@@ -33,7 +33,7 @@ class StateFolder:
         self.path = path
         self.worker = Credentials(path / "tls" / "worker")  # The machine's own.
         self.replica = path / "replica.json"
-        self.files = path / "files"
+        self.files = path / FETCHED
         self.kv_cache = path / "kv-cache"
         self.logs = path / "logs"
         self.sealed_roster = path / "roster.sealed"  # On the machines of workers alone.
@@ -68,7 +68,9 @@ class StateFolder:
     def last_port(self, node_port: int) -> int | None:
         """The port that the worker had last time. Reusing it avoids taking that of a restarting neighbour."""
         file = self.path / f"port-from-{node_port}"
-        return int(file.read_text()) if file.exists() else None
+        with suppress(FileNotFoundError, ValueError):
+            return int(file.read_text())
+        return None
 
     def save_port(self, node_port: int, port: int) -> None:
         with suppress(OSError):

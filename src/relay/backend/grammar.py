@@ -156,7 +156,7 @@ class Vocabulary(NamedTuple):
     @staticmethod
     def of(checkpoint: Checkpoint) -> "Vocabulary":
         config = checkpoint.config
-        return Vocabulary(checkpoint.tokenizer().to_str(), config.vocabulary, tuple(config.end_of_text))
+        return Vocabulary(checkpoint.tokenizer_json(), config.vocabulary, tuple(config.end_of_text))
 
 
 class Grammars:

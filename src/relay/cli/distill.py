@@ -16,7 +16,7 @@ import typer
 from relay import options
 from relay.cli.client_options import ApiKey
 from relay.cli.status import fetch_status
-from relay.disk import check_replaceable
+from relay.disk import check_replaceable, is_in_a_fetched_model
 from relay.errors import UserError
 from relay.processes import temporary_folder
 
@@ -162,6 +162,8 @@ def _check_writable(out: Path) -> None:
 
     if out.is_dir():
         raise UserError(f"{out} is a folder: give --out a file's name")
+    if is_in_a_fetched_model(out):
+        raise UserError(f"{out} is in a state folder, where Relay would delete it; copy the model out first")
     check_replaceable(out, "a drafter", is_drafter)
     try:
         tempfile.TemporaryFile(dir=out.parent).close()

@@ -4,6 +4,7 @@ It comes from the agent's memory, by way of the registrar, and so does not depen
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 
 import httpx
@@ -27,7 +28,7 @@ class AgentsWord:
     def tenants(self) -> dict[str, str]:
         return self.access.tenants
 
-    async def follow(self) -> None:
+    async def follow(self, on_longest_context: Callable[[int], None]) -> None:
         """For ever. While the agent does not answer, its last word holds."""
         context, version = self._credentials.registrar_context(), ""
         async with httpx.AsyncClient(verify=context, timeout=2 * ACCESS_HELD_S, trust_env=False) as http:
@@ -37,6 +38,7 @@ class AgentsWord:
                     if reply.status_code == httpx.codes.OK:
                         self.access = msgspec.json.decode(reply.content, type=Access)
                         version = reply.headers["ETag"]
+                        on_longest_context(self.access.longest_context)
                         if self.access.problem is None:
                             self.has_opened.set()
                 await asyncio.sleep(RETRY_S)

@@ -154,6 +154,10 @@ class Rings:
             self._links.keep({})
             await self.membership.leave()
 
+    def on_earlier_cache(self, slots: int) -> None:
+        """Plans forget their rings' earlier caches when etcd is started afresh, as for any new setting."""
+        self._placer.on_earlier_cache(slots)
+
     @property
     def ready(self) -> bool:
         return self._placer.ready and not self.membership.member.draining

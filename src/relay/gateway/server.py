@@ -99,7 +99,7 @@ async def serve(
     rings = Rings.of(host, settings, checkpoint, model.fingerprint)
     async with rings.joined(), asyncio.TaskGroup() as tasks:
         renewing = tasks.create_task(host.credentials.keep_fresh())
-        following = tasks.create_task(word.follow()) if word else None
+        following = tasks.create_task(word.follow(rings.on_earlier_cache)) if word else None
         if word:
             await word.has_opened.wait()
         origins = listed(api.allowed_origins)

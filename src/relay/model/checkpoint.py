@@ -1,6 +1,7 @@
 """A model on disk: its shape, its tokenizer and its tensors' bytes, each read only when asked for."""
 
 import hashlib
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -35,6 +36,7 @@ class Checkpoint:
         # Called once they have been packed on disk. A joiner then makes holes of them again.
         self.release: Callable[[Sequence[Extent]], None] = lambda _: None
         self._source, self._digests = source, digests
+        self._packed_tokenizer = b""
         for name, shape in self.config.shapes.items():
             if self.tensors[name].shape != shape:
                 raise CheckpointError(f"{name} in {path} is {self.tensors[name].shape}, not {shape}")
@@ -54,6 +56,12 @@ class Checkpoint:
             raise
         except Exception as error:  # `tokenizers` raises nothing more particular.
             raise CheckpointError(f"cannot read the tokenizer in {self.path}: {error!r}") from error
+
+    def tokenizer_json(self) -> str:
+        """As it was when first asked for, and so as it is in the fingerprint, whatever befalls the file."""
+        if not self._packed_tokenizer:
+            self._packed_tokenizer = zlib.compress(self.tokenizer().to_str().encode(), level=1)
+        return zlib.decompress(self._packed_tokenizer).decode()
 
     def extents(self, layers: range) -> list[Extent]:
         """With `header_extents`, all that a worker with these layers reads."""

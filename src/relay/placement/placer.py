@@ -186,7 +186,7 @@ class Placer:
             if plan.version <= self._versions.get(plan.ring, 0):
                 continue
             self._versions[plan.ring], before = plan.version, self._rings.get(plan.ring)
-            self._most_slots_ever = max(self._most_slots_ever, plan.most_pages * PAGE_SLOTS)
+            self.on_earlier_cache(plan.most_pages * PAGE_SLOTS)
             if before and plan.stages and before.plan.generation == plan.generation:
                 before.plan = plan
                 continue
@@ -197,6 +197,9 @@ class Placer:
                 for record in self._open_records():
                     record.room_slots = max(record.room_slots, slots)
         return effects + self._resume_lost(now_s)
+
+    def on_earlier_cache(self, slots: int) -> None:
+        self._most_slots_ever = max(self._most_slots_ever, slots)
 
     def on_link_lost(self, worker: Peer, now_s: float) -> list[Effect]:
         """A first stage ends the sequences of a connection that it has lost."""

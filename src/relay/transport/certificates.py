@@ -38,10 +38,23 @@ class Authority:
 
     @classmethod
     def at(cls, directory: Path) -> Self:
-        """The authority in `directory`, which is made if it is missing."""
+        """Raises CredentialsError. Another authority would be another cluster, so none is made here."""
+        try:
+            certificate = x509.load_pem_x509_certificate((directory / "ca.pem").read_bytes())
+            return cls(certificate, read_key(directory / "ca-key.pem"))
+        except (FileNotFoundError, ValueError):
+            raise CredentialsError(
+                f"ca.pem or ca-key.pem in {directory} is missing or damaged; "
+                "put both back from a backup, or from another gateway's state folder"
+            ) from None
+
+    @classmethod
+    def found(cls, directory: Path) -> Self:
+        """The authority in `directory`, which is made if it is missing. A key that is there is kept."""
         certificate_path, key_path = directory / "ca.pem", directory / "ca-key.pem"
         if not certificate_path.exists():
-            key, subject = new_key(), _subject(directory.name, "authority")
+            key = read_key(key_path) if key_path.exists() else new_key()
+            subject = _subject(directory.name, "authority")
             certificate = (
                 _draft(subject, key.public_key(), subject, key, AUTHORITY_LIFE)
                 .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
@@ -50,7 +63,7 @@ class Authority:
             )
             write_key(key_path, key)
             write_whole(certificate_path, certificate.public_bytes(_PEM))
-        return cls(x509.load_pem_x509_certificate(certificate_path.read_bytes()), read_key(key_path))
+        return cls.at(directory)
 
     @property
     def pem(self) -> bytes:

@@ -28,23 +28,32 @@ class Key(Struct, frozen=True, order=True):
     def is_deleted(self) -> bool:
         return self.generation > 0 and self.generation % 2 == 0
 
+    def deleted(self) -> "Key":
+        generation = max(self.generation, 1)
+        return Key(generation + generation % 2)
+
 
 class Keyring(Struct, frozen=True, dict=True):
-    # Relay 0.3 kept all the keys as one text, of which the latest held. Nothing changes these two now.
+    # Relay 0.3 kept all the keys as one text, of which the latest held. Only 0.3 changes these two.
     old_stamp: int = field(default=0, name="stamp")
     old_text: str = field(default="", name="text")
     records: dict[str, Key] = {}  # By each key's digest.
     is_upgraded: bool = False  # `serve` has compared its own file with that text, which it does only once.
+    is_final: bool = False  # No gateway ran 0.3 any more, so any later text is from an old image of one.
 
     def merge(self, other: "Keyring") -> "Keyring":
-        stamp, text = max((self.old_stamp, self.old_text), (other.old_stamp, other.old_text))
+        is_final, stamp, text = old = max(self._old, other._old)
         later = {
             digest: key for digest, key in other.records.items() if key > self.records.get(digest, Key())
         }
         is_upgraded = self.is_upgraded or other.is_upgraded
-        if not later and (stamp, text, is_upgraded) == (self.old_stamp, self.old_text, self.is_upgraded):
+        if not later and (old, is_upgraded) == (self._old, self.is_upgraded):
             return self
-        return Keyring(stamp, text, self.records | later, is_upgraded)
+        return Keyring(stamp, text, self.records | later, is_upgraded, is_final)
+
+    @property
+    def _old(self) -> tuple[bool, int, str]:
+        return self.is_final, self.old_stamp, self.old_text
 
     def record(self, secret: str) -> Key:
         return self._all.get(digest_of(secret), Key())

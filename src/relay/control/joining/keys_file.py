@@ -129,7 +129,7 @@ class KeysFile(Struct, frozen=True):
                 text, lines_for({key: before[key] for key in (before.keys() & awaited) - parse(text).keys()})
             )
         after = _listed(text)
-        records = {key: self._deletion(key) for key in before.keys() - after.keys()}
+        records = {key: self.known.record(key).deleted() for key in before.keys() - after.keys()}
         may_revive = not flaw and awaited is None and self._may_revive(text, written_ns, kind)
         refused, unshared = [], []
         for key in (key for key, tenant in after.items() if before.get(key) != tenant):
@@ -316,10 +316,6 @@ class KeysFile(Struct, frozen=True):
             if tenant in listed.values():
                 return True
         return not self._lacks_the_end(text)
-
-    def _deletion(self, secret: str) -> Key:
-        generation = max(self.known.record(secret).generation, 1)
-        return Key(generation + generation % 2)
 
     def _addition(self, secret: str, tenant: str, kind: Kind) -> Key | None:
         last = self.known.record(secret)

@@ -108,6 +108,7 @@ class Access(Struct, frozen=True):
 
     tenants: dict[str, str]  # By the digests of their API keys.
     problem: str | None  # Why it may answer nobody.
+    longest_context: int = 0  # As in the roster.
 
 
 class EtcdRejoin(Struct, frozen=True):

@@ -43,6 +43,7 @@ class Roster(Struct, frozen=True):
     # For a gateway that lost its disk, the first record of the newcomer that took its address.
     successors: dict[str, Gateway] = {}
     etcd_choice: EtcdChoice = EtcdChoice()
+    longest_context: int = 0  # That any gateway has shown. An answer that is resumed may have begun with it.
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -55,6 +56,7 @@ class Roster(Struct, frozen=True):
             addresses_used=self.addresses_used | other.addresses_used,
             successors=_greatest(self.successors, other.successors),
             etcd_choice=max(self.etcd_choice, other.etcd_choice),
+            longest_context=max(self.longest_context, other.longest_context),
         )
 
     def digest(self) -> bytes:

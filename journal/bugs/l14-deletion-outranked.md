@@ -1,0 +1,27 @@
+# L14: A key that had once been brought back outlived its next deletion
+
+State: partly mended. It still does if it is taken out of a joiner's own file while that gateway is off.
+
+## How it showed
+
+Found by a tester of the operator's tools. Gateway b was off while bob's key was deleted and listed again. Then it was taken out of b's `api-keys`, and b started.
+The key worked everywhere, and nothing was said.
+
+## Cause
+
+A deletion follows the record that its gateway knew, so that an old disk which makes it again does no harm. This one equalled the first, and lost to the return.
+
+## Fix
+
+Once the gateway is level, it deletes again any such key that is in use.
+
+That is not done for the file of `join --api-keys`. If only the state folder is restored, the file repeats an old deletion, and looks just the same.
+Deleting again would then undo a return that was confirmed.
+
+## Test
+
+`test_a_deletion_holds_though_its_gateway_missed_the_keys_return` in `tests/agent/test_keys_evidence.py`. The rest is expected to fail in `tests/known_issues/test_keys.py`.
+
+## Cost
+
+A key that is brought back while the gateway that deleted it is still catching up is deleted again. A gateway that is killed before it is level does not try again.
