@@ -1,0 +1,26 @@
+# T20: Beside one tenant's flood of long answers, another gets only a few streams at once
+
+State: open
+
+## How it showed
+
+Found by `python -m tools attack many-streams --seconds 10`, on three cores. The other tenant's slowest first token took 7 s, where P96 allows 2. All its replies were exact.
+It shows in virtual time too. Beside 700 long answers, a tenant that asked twice a second had three streams at once, and its waits grew: 0.4 s, then 6.7, then 13 (P76).
+In 0.3.0 the same nine requests waited under 1 s, and none of twenty over 5.
+
+## Cause
+
+[T4](t4-stage-lost-in-a-flood.md)'s limit. The flood's streams begin before it applies, and hold all of it until they end. Other tenants have only [the reserve](h28-flood-keeps-others-out.md),
+and one that asks often has at most a twenty-fourth of the limit. That is little on a ring whose pages are on no spare.
+
+## Fix
+
+None was tried. A larger reserve would make recovery take over 12 s (P74). To keep both, a ring would have to pause some of the flood's streams, and recover those last.
+
+## Test
+
+`tests/known_issues/test_tenants.py` is expected to fail. Its story passes on 0.3.0.
+
+## Cost
+
+None.
