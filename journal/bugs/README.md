@@ -169,3 +169,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D5](d5-three-small-faults.md) | An empty `--revoke` made a token, SIGHUP cut `relay up`'s streams, and old credentials for etcd stayed | mended | yes |
 | [D7](d7-token-after-a-move.md) | The advice for when every gateway has moved worked only with `serve`'s token | mended |  |
 | [D6](d6-chat-cut-in-silence.md) | `relay chat` did not say that a limit had cut its reply | mended |  |
+| [D8](d8-needless-tracebacks.md) | Nodes logged tracebacks after ordinary faults | mended |  |

@@ -6,6 +6,9 @@ if __name__ == "__main__":
     if not sys.flags.safe_path:
         del sys.path[0]  # The current folder, which may be a model's, with Python files of its own.
 
-    from relay.cli import main
+    try:
+        from relay.cli import main
 
-    main()
+        main()
+    except KeyboardInterrupt:  # An agent may stop a node that is still importing.
+        sys.exit(130)

@@ -4,6 +4,7 @@ Libraries' records take the same form. Prompts and outputs are never logged, so 
 A line that cannot be written is lost: logging never raises.
 """
 
+import asyncio
 import io
 import logging
 import os
@@ -74,6 +75,13 @@ def log_impatiently() -> None:
         stream = impatient(STANDARD_ERROR)
         logging.basicConfig(stream=stream, format="%(message)s")
         structlog.configure(logger_factory=structlog.WriteLoggerFactory(stream))
+
+
+def report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """A handshake that is given up just as its peer hangs up leaves uvloop a future that nobody awaits."""
+    is_left_over = type(context.get("future")) is asyncio.Future
+    if not (is_left_over and isinstance(context.get("exception"), ConnectionResetError)):
+        loop.default_exception_handler(context)
 
 
 def pulse(next_within_s: float) -> None:

@@ -1,14 +1,16 @@
-"""What an agent's event loop reports."""
+"""What an event loop reports."""
 
 import asyncio
 import gc
 import socket
 import ssl
+import subprocess
+import sys
 
 import pytest
 import uvloop
 
-from relay.agent.agent import report
+from relay.logs import report
 
 
 async def give_up_a_handshake(after_turns: int) -> None:
@@ -40,3 +42,10 @@ def test_a_task_that_dies_is_reported_and_a_handshake_that_is_given_up_is_not(st
 
     uvloop.run(run())
     assert ("never retrieved" in caplog.text) == is_reported
+
+
+def test_a_node_that_is_stopped_as_it_starts_logs_no_traceback():
+    script = "import runpy, typer, signal; typer.Typer = lambda **_: signal.default_int_handler(2, None)"
+    script = f"import relay.cli; {script}; runpy.run_module('relay', run_name='__main__')"
+
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True).stderr == b""

@@ -6,7 +6,6 @@ import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, AsyncExitStack, closing, suppress
-from typing import Any
 
 import uvloop
 
@@ -21,7 +20,7 @@ from relay.agent.polling import NewsPoller
 from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.errors import UserError, first_of
-from relay.logs import log_impatiently
+from relay.logs import log_impatiently, report
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
@@ -60,13 +59,6 @@ def run_agent(set_up: Callable[[ProcessGroup], AbstractContextManager["Agent"]])
 
 def _is_for_the_user(error: Exception) -> bool:
     return isinstance(error, UserError) or (isinstance(error, OSError) and error.errno in NO_ROOM)
-
-
-def report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """A handshake that is given up just as its peer hangs up leaves uvloop a future that nobody awaits."""
-    is_left_over = type(context.get("future")) is asyncio.Future
-    if not (is_left_over and isinstance(context.get("exception"), ConnectionResetError)):
-        loop.default_exception_handler(context)
 
 
 class Agent:

@@ -23,6 +23,7 @@ from relay.gateway.app import build_app
 from relay.gateway.connections import IDLE_S, BoundedConnection
 from relay.gateway.keys import ApiKeys
 from relay.gateway.rings import GatewaySettings, Rings
+from relay.logs import report
 from relay.model.checkpoint import Checkpoint
 from relay.options import ApiOptions, listed
 from relay.processes import return_freed_memory
@@ -91,6 +92,7 @@ async def serve(
     drain_s: float,
 ) -> None:
     """Returns after SIGTERM once the open replies have been sent, or after SIGINT at once."""
+    asyncio.get_running_loop().set_exception_handler(report)
     allow_many_connections()
     return_freed_memory()  # Before the helpers fork, or they would hold on to it.
     preprocessor = open_preprocessor(model)

@@ -29,7 +29,7 @@ from relay.control.joining.replica import open_replica
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import footprint_of
-from relay.logs import pulse
+from relay.logs import pulse, report
 from relay.model.checkpoint import Checkpoint, Config, open_checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
@@ -85,6 +85,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     """Run a worker until it has been told to stop, and has drained."""
     credentials, serving = host.credentials, settings.serving
     speculation = SpeculationConfig.parse(serving.speculation)
+    asyncio.get_running_loop().set_exception_handler(report)
     pulse(LOADING_LIMIT_S)
     set_threads(settings.threads)
     checkpoint = (
