@@ -25,3 +25,6 @@ More files are touched as a text ends.
 ## Attempts to break it
 
 A tester of the fix used a store too small for one text with all its windows. The early windows were renewed last, and pushed out the one that a next turn needs. The order is now the other way.
+
+That fix wrote only the last window again, so a turn that rewrote the text's end found nothing, as a tester of the core showed. Now the earlier ones are written too, if the whole text takes at most half of the store.
+In a smaller store such a turn is still computed again. See `test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end`, in `tests/simulator/test_store.py`.

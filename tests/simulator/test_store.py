@@ -395,6 +395,28 @@ def test_a_text_that_is_in_use_stays_on_a_full_disk_with_its_windows_and_states(
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
 
 
+@pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
+def test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end(kinds):
+    sim = cluster(checkpoint=tiny_checkpoint(context=2048, kinds=kinds))
+    start = tuple(Random(1).choices(range(1, 60), k=600))
+
+    def turn(end: tuple[int, ...]) -> None:
+        sim.submit((*start, *end), 1)
+        sim.finish()
+        sim.run_for(10)
+
+    turn(PROMPT)
+    for (
+        worker
+    ) in sim.workers.values():  # As when other texts have pushed it off the disk, but not out of memory.
+        worker.runner.files.delete(list(sim.disks[worker.process.name].files))
+    sim.run_for(1)
+    turn(PROMPT)
+    restart(sim)
+    turn((8,))
+    assert max(rows_computed(sim)) < 300
+
+
 def test_a_disk_with_no_room_for_all_of_a_texts_windows_keeps_the_last():
     one_text = max(
         disk.capacity_bytes - disk.room_bytes() for disk in after_a_turn("windowed").disks.values()
