@@ -25,3 +25,5 @@ Lines that a stalled reader has not taken are lost when the command ends.
 ## Attempts to break it
 
 A tester of the fix did the same through standard error, where a library logs any stranger's malformed request. That now goes through such a thread too.
+
+A tester of the core closed standard output too, and `relay serve` exited. Every command now opens `/dev/null` in place of a standard stream that is closed.

@@ -176,6 +176,15 @@ def test_an_agent_needs_no_standard_error() -> None:
     assert subprocess.call(["sh", "-c", 'exec "$@" 2>&-', "sh", sys.executable, "-c", script]) == 0
 
 
+def test_a_command_that_is_started_as_a_daemon_needs_no_standard_stream() -> None:
+    script = (
+        "import typer, relay.cli, relay.terminal; app = typer.Typer();"
+        "app.command('say')(lambda: relay.terminal.Terminal().say('hello')); relay.cli.main(app)"
+    )
+
+    assert subprocess.call(["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", sys.executable, "-c", script]) == 0
+
+
 def test_a_gateway_that_cannot_write_its_roster_serves_and_saves_it_later(pair: Cluster) -> None:
     agent, (_, hard) = psutil.Process(pair.first.process.pid), resource.getrlimit(resource.RLIMIT_FSIZE)
     said_bytes = pair.first.log.stat().st_size  # It may write a little more than it has said, but no roster.

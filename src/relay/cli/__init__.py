@@ -57,7 +57,17 @@ def _distrust_current_folder() -> None:
         )
 
 
+def _open_closed_streams() -> None:
+    """A daemon may be started without them, and its first sockets would then take their numbers."""
+    for descriptor, name in enumerate(("stdin", "stdout", "stderr")):
+        if getattr(sys, name) is None:
+            os.dup2(os.open(os.devnull, os.O_RDWR), descriptor)
+            os.set_inheritable(descriptor, True)
+            setattr(sys, name, os.fdopen(descriptor, "w" if descriptor else "r", closefd=False))
+
+
 def main(commands: typer.Typer | None = None, name: str = "relay") -> None:
+    _open_closed_streams()
     from relay.model.errors import CheckpointError
     from relay.transport.tls import CredentialsError
 
