@@ -8,6 +8,15 @@ Found by `python -m tools attack many-streams --seconds 10`, on three cores. The
 It shows in virtual time too. Beside 700 long answers, a tenant that asked twice a second had three streams at once, and its waits grew: 0.4 s, then 6.7, then 13 (P76).
 In 0.3.0 the same nine requests waited under 1 s, and none of twenty over 5.
 
+That run, at `fc6f496`, had three cores where the attacks ask for eight. Four more missed a time, and why is not known. Only the first was repeated:
+
+| attack | longest gap, and first token, s | in 0.3.0, on the same cores |
+|---|---|---|
+| `submit-flood` | 5.2 and 2.5; then 5.3 and 2.6 | 1.4 and 1.1 |
+| `fresh-prompts` | 1.1 and 2.4 | 0.7 and 1.3 |
+| `many-tools` | 1.2 and 2.0 | 0.9 and 1.4 |
+| `echoed-metadata` | 0.7 and 2.1 | not run |
+
 ## Cause
 
 [T4](t4-stage-lost-in-a-flood.md)'s limit. The flood's streams begin before it applies, and hold all of it until they end. Other tenants have only [the reserve](h28-flood-keeps-others-out.md),
