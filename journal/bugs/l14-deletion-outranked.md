@@ -25,3 +25,8 @@ Deleting again would then undo a return that was confirmed.
 ## Cost
 
 A key that is brought back while the gateway that deleted it is still catching up is deleted again. A gateway that is killed before it is level does not try again.
+
+## Attempts to break it
+
+One broke, and is mended. On a full disk the second deletion waited for room, and then undid a return that had come in between. It is now decided once.
+`test_a_deletion_that_waited_for_room_does_not_undo_a_later_return` shows it. A gateway that restarts in that state has no record of the edit, and still deletes the key again.

@@ -22,3 +22,8 @@ Once a gateway is level, none runs 0.3, so it marks the text as final. A final t
 ## Cost
 
 The roster's keys have a new field, `is_final`. Edits on a gateway that is taken back to 0.3 no longer reach the others.
+
+## Attempts to break it
+
+One broke, and is mended. After an upgrade was undone and tried again, a worker's sealed roster from the first try outranked the edits in between.
+A worker's copy now brings neither mark. `test_a_workers_copy_from_an_upgrade_that_was_undone_changes_no_key` shows it.

@@ -1,12 +1,13 @@
 """A missing line deletes a key only if the text's author had it, and only a new text brings one back."""
 
+import asyncio
 import errno
 import fcntl
 import os
 import sys
 import time
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -419,3 +420,33 @@ def test_an_edit_at_the_last_moment_before_a_rewrite_is_kept(
         keys.look(now_s)
 
     assert gossiper.roster.api_keys.shared.keys() == {"first", "third"}
+
+
+def test_a_workers_copy_from_an_upgrade_that_was_undone_changes_no_key(tmp_path: Path) -> None:
+    (folder := StateFolder(tmp_path)).save_roster(Roster(api_keys=Keyring(3000, BOTH)))
+    first_try = Keyring(2000, "leaked carol\n", is_upgraded=True, is_final=True)
+
+    asyncio.run(gossiper_of(folder).hear_say(Roster(api_keys=first_try), "worker"))
+
+    assert folder.roster.api_keys == Keyring(3000, BOTH)
+
+
+def test_a_deletion_that_waited_for_room_does_not_undo_a_later_return(tmp_path: Path) -> None:
+    gossiper, theirs = gossiper_of(folder := StateFolder(tmp_path)), Copy(Kind.SERVE)
+    keys = WatchedKeys(write(folder.api_keys, BOTH, 1), Kind.STATE, folder, gossiper, print)
+    keys.begin()
+    for text in BOTH, "first alice\n", BOTH + "# Again.\n":
+        theirs.save(text)
+
+    with patch.object(StateFolder, "save_roster", side_effect=OSError(errno.ENOSPC, "no room")):
+        write(folder.api_keys, "first alice\n", 2)
+        for now_s in 1, 2:
+            keys.look(now_s)
+        assert "second" not in gossiper.roster.api_keys.shared
+        gossiper.hear(Mock(roster=Roster(api_keys=theirs.keys)))
+        write(folder.api_keys, "first alice\nthird carol\n", 3)
+        for now_s in 3, 4:
+            keys.look(now_s)
+    keys.look(5)
+
+    assert gossiper.roster.api_keys.shared.keys() == {"first", "second", "third"}

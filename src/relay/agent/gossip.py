@@ -8,6 +8,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
 from relay.control.fingerprint import PROTOCOL_VERSION
@@ -135,7 +137,7 @@ class Gossiper:
         before = self.roster
         if roster != Roster():  # Every worker calls twice a second, and seldom has news.
             with suppress(OSError):
-                self.merge(roster)
+                self.merge(replace(roster, api_keys=roster.api_keys.unmarked()))
             self._catching_up.on_hearsay(before, self.roster)
         self._catching_up.on_company()
         if worker:

@@ -130,15 +130,14 @@ class WatchedKeys:
         if (contents, awaited) != (self._settled, self._awaited) or self._edit is None or is_finished:
             self._read(contents, awaited)
         assert self._edit
+        self._delete_again(self._edit)
         if self._is_unsaved:
             if self._edit.change.records:
                 _sync(self._path)
                 self._share(self._edit.change)
-                self._deleted |= self._edit.change.deletions.keys()
             self._taken, self._is_unsaved = self._edit.taken, False
         if self._gossiper.is_level:
             self._upgrade()
-            self._delete_again()
         try:
             if awaited is None:
                 self._write_back(contents, self._edit.flaw)
@@ -156,20 +155,20 @@ class WatchedKeys:
         if change.is_upgraded and self._kind == Kind.SERVE:
             self._share(change)
 
-    def _delete_again(self) -> None:
+    def _delete_again(self, edit: Edit) -> None:
         """An edit that was made without knowing that a key had been brought back is outranked by that.
 
         A joiner's own file is left out: if the state folder is an old copy, its edit may be from before.
         """
-        if self._deleted and self._kind != Kind.JOIN:
-            keys = self._gossiper.roster.api_keys
-            relisted = (
-                self._taken.listed.keys() if self._kind == Kind.SERVE else ()
-            )  # Relay relists in STATE.
-            back = [key for key in keys.shared.keys() - relisted if digest_of(key) in self._deleted]
-            if back:
-                self._share(Keyring(records={digest_of(key): keys.record(key).deleted() for key in back}))
-        self._deleted = set()
+        if not self._deleted or self._kind == Kind.JOIN or not self._gossiper.is_level:
+            return
+        deleted, self._deleted = self._deleted, set()
+        keys = self._gossiper.roster.api_keys
+        relisted = edit.taken.listed.keys() if self._kind == Kind.SERVE else ()  # Relay relists in STATE.
+        back = [key for key in keys.shared.keys() - relisted if digest_of(key) in deleted]
+        if records := {digest_of(key): keys.record(key).deleted() for key in back}:
+            _sync(self._path)
+            self._share(Keyring(records=records))
 
     def _read(self, contents: Contents, awaited: set[str] | None) -> None:
         if self._taken.written_ns > (now_ns := time.time_ns()):  # Or no edit would seem later than that.
@@ -181,6 +180,8 @@ class WatchedKeys:
             self._edit,
             self._taken.edit(*contents, self._kind, is_open=is_open, awaited=awaited),
         )
+        repeated = last.change.deletions if last and self._is_unsaved else {}  # For want of room on the disk.
+        self._deleted |= self._edit.change.deletions.keys() - repeated.keys()
         self._settled, self._awaited, self._is_unsaved = contents, awaited, True
         if awaited is None or not (last and last.flaw):
             self._explain(self._edit)

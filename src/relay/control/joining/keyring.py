@@ -55,6 +55,10 @@ class Keyring(Struct, frozen=True, dict=True):
     def _old(self) -> tuple[bool, int, str]:
         return self.is_final, self.old_stamp, self.old_text
 
+    def unmarked(self) -> "Keyring":
+        """As a worker's word counts. Its copy may be from an upgrade that every gateway went back on."""
+        return Keyring(self.old_stamp, self.old_text, self.records)
+
     def record(self, secret: str) -> Key:
         return self._all.get(digest_of(secret), Key())
 
