@@ -15,7 +15,7 @@ Relay repairs `api-keys`, but leaves an operator's file alone. So it compared th
 
 It remembers which keys the flawed text lacked. If the next sound text lists none of them, they stop being that file's, and are not deleted.
 The terminal says so. Three texts still delete: one that lists some of them, one with no key at all, and, for a tenant, one that gives it a new key.
-A text that was never read before is no backup, and one that only lacks its last line break is not torn, so mending either carries out what it says.
+A new text whose only flaw is its time, or its last line break, may be meant. So touching the one, or ending the other, carries out what it says.
 
 ## Test
 
@@ -25,3 +25,8 @@ A text that was never read before is no backup, and one that only lacks its last
 
 Whoever removes the file, and over half a second later writes one with other tenants, no longer deletes the old keys elsewhere. That gateway refuses them.
 The record of a file has a new field.
+
+## Attempts to break it
+
+Two broke, and are mended. At first only a text that Relay had read counted as a backup, so one from under 0.3 did not. And a file's only key, if it had
+no tenant, could no longer be replaced by way of an empty file. `test_the_only_key_can_be_replaced_by_way_of_an_empty_file` shows that.

@@ -23,5 +23,9 @@ Where a lease says nothing, inotify tells of each write and close. A text counts
 
 ## Cost
 
-One inotify instance for such a file. It cannot see a writer on another machine, or one that wrote before Relay started, and those are as in [L1](l1-keys-that-merge.md).
-A file that is cut by `truncate(2)` seems open until its next edit, and the terminal says so.
+One inotify instance for such a file. It cannot see a writer on another machine, or one that opened the file before Relay started, and those are as in [L1](l1-keys-that-merge.md).
+
+## Attempts to break it
+
+One broke, and is mended. After `touch -cm` or `truncate(2)` no close follows, so the file seemed open until its next edit. A change now counts only while
+somebody has it open. `test_another_users_file_is_not_open_for_having_been_cut` shows it.

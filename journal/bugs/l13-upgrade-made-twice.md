@@ -13,7 +13,7 @@ The old disk made [L8](l8-deletion-during-upgrade.md)'s first comparison again, 
 
 ## Fix
 
-Those deletions are saved but withheld until the gateway is level. They are made only if no roster says that the comparison has been made.
+Those deletions go into the roster as withheld. The first gateway that is level makes them, and only if no roster says that the comparison has been made.
 
 ## Test
 
@@ -21,4 +21,9 @@ Those deletions are saved but withheld until the gateway is level. They are made
 
 ## Cost
 
-The roster's keys have a new field, `is_upgraded`. A key that was taken out during the upgrade can work on another gateway for up to a second after that opens.
+The roster's keys have new fields, `withheld` and `is_upgraded`. A key that was taken out during the upgrade can work on another gateway for up to a second after that opens.
+
+## Attempts to break it
+
+One broke, and is mended. At first only `serve` knew of the withheld deletions, so if it went down before it was level, the others opened without them.
+`test_any_gateway_that_is_level_makes_the_deletions_of_the_upgrade` shows it.

@@ -1,6 +1,6 @@
 # L14: A key that had once been brought back outlived its next deletion
 
-State: partly mended. It still does if it is taken out of a joiner's own file while that gateway is off.
+State: partly mended. It still does if it is taken out of a joiner's own file while that gateway is off, or of any file while its gateway is cut off.
 
 ## How it showed
 
@@ -30,3 +30,6 @@ A key that is brought back while the gateway that deleted it is still catching u
 
 One broke, and is mended. On a full disk the second deletion waited for room, and then undid a return that had come in between. It is now decided once.
 `test_a_deletion_that_waited_for_room_does_not_undo_a_later_return` shows it. A gateway that restarts in that state has no record of the edit, and still deletes the key again.
+
+Another stays open. A gateway that is cut off still counts as level, so it decides before it hears of the return. Waiting for every gateway's word instead would,
+for as long as one was down, undo each return that was made knowing of the deletion. The records cannot tell the two apart. It is expected to fail too.

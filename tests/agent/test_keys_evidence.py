@@ -286,6 +286,7 @@ def test_taking_out_the_note_brings_a_key_back_and_a_tools_usual_text_never_does
         ("", "# Nobody.\n", set()),
         ("", "new alice\nnewer bob\nnewest carol\n", {"new", "newer", "newest"}),
         ("second bob\n", "second bob\n", {"second"}),  # From a machine whose clock is behind, and touched.
+        ("second bob\n", "second bob\nfourth dan\n", {"first", "second", "third", "fourth"}),
         ("first alice", "first alice\n", {"first"}),
     ],
 )
@@ -450,3 +451,38 @@ def test_a_deletion_that_waited_for_room_does_not_undo_a_later_return(tmp_path: 
     keys.look(5)
 
     assert gossiper.roster.api_keys.shared.keys() == {"first", "second", "third"}
+
+
+def test_the_only_key_can_be_replaced_by_way_of_an_empty_file(tmp_path: Path) -> None:
+    folder, own = StateFolder(tmp_path / "state"), tmp_path / "own"
+    for at_s, text in enumerate(["leaked\n", ""], 1):
+        start(folder, write(own, text, at_s))
+
+    assert start(folder, write(own, "new\n", 3))[0] == {"new"}
+
+
+def test_any_gateway_that_is_level_makes_the_deletions_of_the_upgrade(tmp_path: Path) -> None:
+    serves, other = StateFolder(tmp_path / "serve"), StateFolder(tmp_path / "other")
+    for folder in serves, other:
+        folder.save_roster(
+            Roster(gateways={"b": Gateway(1, "b:1", "https://b:2")}, api_keys=Keyring(2000, BOTH))
+        )
+    start(serves, write(tmp_path / "own", "first alice\n", 3))  # It is never level.
+
+    assert start_among_others(other, write(other.api_keys, BOTH, 2), serves.roster, Kind.STATE) == {"first"}
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells of writers")
+def test_another_users_file_is_not_open_for_having_been_cut(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(fcntl, "fcntl", Mock(side_effect=PermissionError(errno.EACCES, "not the owner")))
+    gossiper = gossiper_of(folder := StateFolder(tmp_path / "state"))
+    keys = WatchedKeys(own := write(tmp_path / "own", BOTH, 1), Kind.SERVE, folder, gossiper, print)
+    keys.begin()
+
+    os.truncate(own, len("first alice\n"))
+    for now_s in 1, 2:
+        keys.look(now_s)
+
+    assert gossiper.roster.api_keys.shared.keys() == {"first"}

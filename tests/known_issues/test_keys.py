@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from relay.control.joining.keyring import parse
 from relay.control.joining.keys_file import Kind
 from tests.agent.test_keys_evidence import takes_a_key_deleted_after_its_return
 from tests.agent.test_keys_file import BOTH, folder_of_last_version, pair
@@ -57,3 +58,14 @@ def test_an_editor_on_a_file_with_no_version_line_deletes_no_key_that_arrived_me
 @known_issue("L14: a deletion in a joiner's own file is lost if it was off while that key was brought back")
 def test_a_joiners_deletion_holds_though_it_missed_the_keys_return(tmp_path: Path) -> None:
     assert not takes_a_key_deleted_after_its_return(tmp_path, Kind.JOIN)
+
+
+@known_issue("L14: so is a deletion on any gateway that is cut off while that key is brought back")
+def test_a_deletion_holds_though_its_gateway_was_cut_off_at_the_keys_return() -> None:
+    theirs, ours = pair(Kind.SERVE)
+    for text in "first alice\n", BOTH + "# Again.\n":
+        theirs.save(text)
+
+    ours.save("first alice\n")
+
+    assert "second" not in parse(ours.hear(theirs))

@@ -94,7 +94,7 @@ class WatchedKeys:
         is_first = not self._taken.versions
         self.look(time.monotonic())
         lacked = self._gossiper.roster.api_keys.shared.keys() - self._taken.listed.keys()
-        others = [key for key in lacked if digest_of(key) not in self._taken.withheld]
+        others = [key for key in lacked if digest_of(key) not in self._taken.known.withheld]
         if others and is_first and self._kind == Kind.SERVE:
             self._say(
                 f"{self._path} was not read here before, so it deletes no key, and other gateways still "
@@ -132,7 +132,7 @@ class WatchedKeys:
         assert self._edit
         self._delete_again(self._edit)
         if self._is_unsaved:
-            if self._edit.change.records:
+            if self._edit.change != Keyring():
                 _sync(self._path)
                 self._share(self._edit.change)
             self._taken, self._is_unsaved = self._edit.taken, False
@@ -151,8 +151,7 @@ class WatchedKeys:
         if keys.old_stamp and not keys.is_final:
             with suppress(OSError):  # It holds, and is saved later.
                 self._gossiper.merge(Roster(api_keys=Keyring(keys.old_stamp, keys.old_text, is_final=True)))
-        change = self._taken.upgrade(keys)
-        if change.is_upgraded and self._kind == Kind.SERVE:
+        if (change := keys.upgrade(has_compared=self._kind == Kind.SERVE)).is_upgraded:
             self._share(change)
 
     def _delete_again(self, edit: Edit) -> None:
@@ -220,7 +219,7 @@ class WatchedKeys:
         for tenant in edit.forgotten:
             self._say(
                 f"{self._path} had lost the key of {tenant or 'no tenant'} before this edit, so that is not "
-                "deleted, and other gateways may take it; to delete it, list it again and then take it out"
+                f"deleted, and other gateways may take it; to delete it, edit {self._folder.api_keys}"
             )
         for tenant in edit.spared:
             self._say(

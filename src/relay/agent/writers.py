@@ -11,12 +11,13 @@ import signal
 import struct
 import sys
 import weakref
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 REMOTE_KINDS = ("nfs", "cifs", "smb")  # Of file system.
-IN_MODIFY, IN_CLOSE_WRITE, IN_MOVED_TO, IN_Q_OVERFLOW = 0x2, 0x8, 0x80, 0x4000
+IN_MODIFY, IN_CLOSE_WRITE, IN_CLOSE, IN_OPEN, IN_MOVED_TO, IN_Q_OVERFLOW = 0x2, 0x8, 0x18, 0x20, 0x80, 0x4000
 EVENT = struct.Struct("iIII")  # Its watch, its mask, a cookie, and the length of the name that follows.
 READ_BYTES = 2**16
 
@@ -50,21 +51,33 @@ class _Watch:
             raise OSError("no inotify instance is left")
         weakref.finalize(self, os.close, self._descriptor)
         self._file, self._is_being_written = -1, False
+        self._opens: Counter[int] = Counter()  # Not yet closed, as each watch tells it.
 
     def is_being_written(self, path: Path) -> bool:
         """The folder tells of a file that is made anew, and the file of one that is mounted by itself."""
-        wanted = IN_MODIFY | IN_CLOSE_WRITE | IN_MOVED_TO
+        wanted = IN_OPEN | IN_MODIFY | IN_CLOSE | IN_MOVED_TO
         folder, file = (
             self._libc.inotify_add_watch(self._descriptor, bytes(each), wanted)
             for each in (path.parent, path)
         )
         if file != self._file:
+            del self._opens[self._file]
             self._file, self._is_being_written = file, False
         for watch, mask, name in self._events():
-            is_ours = watch == file or (watch, name) == (folder, os.fsencode(path.name))
-            if mask & IN_Q_OVERFLOW or (is_ours and mask & wanted):
-                self._is_being_written = bool(mask & IN_MODIFY)
+            if mask & IN_Q_OVERFLOW or watch == file or (watch, name) == (folder, os.fsencode(path.name)):
+                self._on_event(watch, mask)
         return self._is_being_written
+
+    def _on_event(self, watch: int, mask: int) -> None:
+        """A change of the file's time or length needs no open, and then no close follows."""
+        if mask & IN_OPEN:
+            self._opens[watch] += 1
+        if mask & IN_CLOSE:
+            self._opens -= Counter([watch])
+        if mask & IN_MODIFY and self._opens:
+            self._is_being_written = True
+        if mask & (IN_CLOSE_WRITE | IN_MOVED_TO | IN_Q_OVERFLOW):
+            self._is_being_written = False
 
     def _events(self) -> Iterator[tuple[int, int, bytes]]:
         with suppress(BlockingIOError):

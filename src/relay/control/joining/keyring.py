@@ -40,16 +40,25 @@ class Keyring(Struct, frozen=True, dict=True):
     records: dict[str, Key] = {}  # By each key's digest.
     is_upgraded: bool = False  # `serve` has compared its own file with that text, which it does only once.
     is_final: bool = False  # No gateway ran 0.3 any more, so any later text is from an old image of one.
+    withheld: frozenset[str] = (
+        frozenset()
+    )  # Digests of those that the comparison deletes, if it is the first.
 
     def merge(self, other: "Keyring") -> "Keyring":
         is_final, stamp, text = old = max(self._old, other._old)
         later = {
             digest: key for digest, key in other.records.items() if key > self.records.get(digest, Key())
         }
-        is_upgraded = self.is_upgraded or other.is_upgraded
-        if not later and (old, is_upgraded) == (self._old, self.is_upgraded):
+        is_upgraded, withheld = self.is_upgraded or other.is_upgraded, self.withheld | other.withheld
+        if not later and (old, is_upgraded, withheld) == (self._old, self.is_upgraded, self.withheld):
             return self
-        return Keyring(stamp, text, self.records | later, is_upgraded, is_final)
+        return Keyring(stamp, text, self.records | later, is_upgraded, is_final, withheld)
+
+    def upgrade(self, *, has_compared: bool) -> "Keyring":
+        """What a gateway adds once it is level, and so knows whether the comparison was made before."""
+        if self.is_upgraded or not (self.withheld or (has_compared and self.old_text)):
+            return Keyring()
+        return Keyring(records=dict.fromkeys(self.withheld, Key().deleted()), is_upgraded=True)
 
     @property
     def _old(self) -> tuple[bool, int, str]:

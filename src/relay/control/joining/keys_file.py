@@ -77,7 +77,7 @@ class KeysFile(Struct, frozen=True):
     is_inherited: bool = False  # Relay 0.3 may have shared this file, but kept no record of whether it did.
     held_elsewhere: frozenset[str] = frozenset()  # The `traces` of the operator's files at other paths.
     lost: frozenset[str] = frozenset()  # Digests of the keys that an operator's file lacks through a flaw.
-    withheld: dict[str, Key] = {}  # What its edit of 0.3's text deletes, unless this disk is an old copy.
+    doubted: str = ""  # The digest of a new text whose flaw was its time. If it is touched, it is meant.
 
     @classmethod
     def of_last_version(cls, keys: Keyring, kind: Kind) -> "KeysFile":
@@ -117,7 +117,7 @@ class KeysFile(Struct, frozen=True):
             last = replace(self, text=_without(self.text, forgotten.keys()), lost=frozenset())
             edit = last.edit(text, written_ns, kind, awaited=awaited)
             return edit._replace(forgotten=sorted(forgotten.values()))
-        lost = self._lost_through(flaw, text) if kind != Kind.STATE else frozenset()
+        lost, doubted = self._losses(flaw if kind != Kind.STATE else None, text)
         may_add = kind == Kind.JOIN or not self._predates_last_version(written_ns)
         if flaw:
             added = {key: name for key, name in _listed(_whole_lines(text)).items() if key not in before}
@@ -144,7 +144,13 @@ class KeysFile(Struct, frozen=True):
         taken = self.holding(text, written_ns, self.known.merge(change))
         return Edit(
             change,
-            replace(taken, arrivals=arrivals, outdated=digest if spared else self.outdated, lost=lost),
+            replace(
+                taken,
+                arrivals=arrivals,
+                outdated=digest if spared else self.outdated,
+                lost=lost,
+                doubted=doubted,
+            ),
             flaw,
             refused,
             spared,
@@ -158,15 +164,7 @@ class KeysFile(Struct, frozen=True):
         arrival = Arrival.between(self.listed, _listed(text), version)
         arrivals = (*self.arrivals, arrival) if self.text and arrival.lines else self.arrivals
         taken = KeysFile(text, written_ns, known, versions, arrivals[-VERSIONS_REMEMBERED:], self.outdated)
-        return replace(taken, held_elsewhere=self.held_elsewhere, withheld=self.withheld)
-
-    def upgrade(self, keys: Keyring) -> Keyring:
-        """The change to make to the keys of a gateway that is level, and so knows if it was made before."""
-        if keys.is_upgraded or not keys.old_text:
-            return Keyring()
-        listed = set(map(digest_of, self.listed))
-        records = {digest: key for digest, key in self.withheld.items() if digest not in listed}
-        return Keyring(records=records, is_upgraded=True)
+        return replace(taken, held_elsewhere=self.held_elsewhere)
 
     def rewritten(self, keys: Keyring) -> str:
         """The text with exactly these keys. Comments stay, and so does the order."""
@@ -194,32 +192,35 @@ class KeysFile(Struct, frozen=True):
         return _extended(self.text, notes).removeprefix(self.text)
 
     def _withholding(self, edit: Edit) -> Edit:
-        withheld = edit.change.deletions
-        change = Keyring(records={at: key for at, key in edit.change.records.items() if at not in withheld})
-        taken = replace(edit.taken, known=self.known.merge(change), withheld=withheld)
-        return edit._replace(change=change, taken=taken)
+        """Its deletions wait for a gateway that is level, since this disk may be an old copy."""
+        withheld = frozenset(edit.change.deletions)
+        records = {digest: key for digest, key in edit.change.records.items() if digest not in withheld}
+        change = Keyring(records=records, withheld=withheld)
+        return edit._replace(change=change, taken=replace(edit.taken, known=self.known.merge(change)))
 
-    def _lost_through(self, flaw: Flaw | None, text: str) -> frozenset[str]:
-        """A new text with an early time, or one that only lacks its last line break, may be meant so."""
+    def _losses(self, flaw: Flaw | None, text: str) -> tuple[frozenset[str], str]:
+        """The next `lost` and `doubted`. A text that only lacks its last line break may be meant so."""
         if flaw is None:
-            return frozenset()
-        is_backup = flaw == Flaw.OLDER and short_digest(text) in self.versions
-        is_damaged = flaw == Flaw.TORN and not self.text.startswith((text + "\n", text + "\r\n"))
-        if flaw == Flaw.EMPTY or is_backup or is_damaged:
-            return frozenset(map(short_digest, self.listed.keys() - parse(text).keys()))
-        return self.lost
+            return frozenset(), ""
+        if flaw.may_be_finished or (flaw == Flaw.TORN and self.text.startswith((text + "\n", text + "\r\n"))):
+            return self.lost, self.doubted
+        is_new = flaw == Flaw.OLDER and short_digest(text) not in self.versions
+        lost = frozenset(map(short_digest, self.listed.keys() - parse(text).keys()))
+        return lost, short_digest(text) if is_new else ""
 
     def _lost_before(self, text: str) -> dict[str, str]:
         """The keys that this text lacks only because its author began from a flawed one.
 
         Whoever lists one of them had the file as it was. And whoever lists no key at all, or gives a tenant
-        a new one, means the old to go.
+        a new one, or replaces the only key, means the old to go.
         """
         before, after = self.listed, parse(text)
         lost = {key: tenant for key, tenant in before.items() if short_digest(key) in self.lost}
-        if not after or lost.keys() & after.keys():
+        if not after or lost.keys() & after.keys() or short_digest(text) == self.doubted:
             return {}
-        renewed = {tenant for key, tenant in after.items() if tenant and key not in before}
+        renewed = {
+            tenant for key, tenant in after.items() if (tenant or len(before) == 1) and key not in before
+        }
         return {key: tenant for key, tenant in lost.items() if tenant not in renewed}
 
     def _unseen_by(self, text: str) -> tuple[Arrival, ...]:
