@@ -75,3 +75,8 @@ Those that keep their places add to what a ring holds as a flood begins: 64 stre
 
 A tester of the kept places set `--max-queue-s 28`. Every request that came before the wait was half of that kept a place, so a ring with a limit of 59 held 94, and a lost stage stalled
 them for 14.9 s. The forecast now begins at a wait of 5 s, whatever the bound, so such a burst is refused sooner.
+
+## On unequal rings
+
+A tester found that with one ring 28 times as slow as the other, 6 to 7% of the accepted ended with `full`. By reading, a ring that is under its limit lets a request be
+accepted with no forecast, however slow it is. No fix was tried, and this case has no test of its own.

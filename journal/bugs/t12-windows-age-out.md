@@ -1,6 +1,6 @@
 # T12: With a windowed or hybrid model, the most used conversations were lost from a full store
 
-State: mended
+State: partly mended. A text that was pushed off the disk and used again is stored only for a turn that appends to it.
 
 ## How it showed
 
@@ -26,5 +26,7 @@ More files are touched as a text ends.
 
 A tester of the fix used a store too small for one text with all its windows. The early windows were renewed last, and pushed out the one that a next turn needs. The order is now the other way.
 
-That fix wrote only the last window again, so a turn that rewrote the text's end found nothing, as a tester of the core showed. Now the earlier ones are written too, if the whole text takes at most half of the store.
-In a smaller store such a turn is still computed again. See `test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end`, in `tests/simulator/test_store.py`.
+That fix writes only the last window again, so a turn that rewrites the text's end finds nothing, as a tester of the core showed.
+We tried writing the earlier ones too, if the whole text took at most half of the store. A tester found that they then pushed other conversations off a full disk:
+4 of 6 were cold after a power cut, where 1 had been. That needs only plain use, so it is undone.
+`test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end`, in `tests/simulator/test_store.py`, is expected to fail.

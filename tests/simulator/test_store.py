@@ -395,6 +395,7 @@ def test_a_text_that_is_in_use_stays_on_a_full_disk_with_its_windows_and_states(
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
 
 
+@known_issue("T12: only the last window or state is written again")
 @pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
 def test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end(kinds):
     sim = cluster(checkpoint=tiny_checkpoint(context=2048, kinds=kinds))
@@ -406,9 +407,8 @@ def test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end(kinds)
         sim.run_for(10)
 
     turn(PROMPT)
-    for (
-        worker
-    ) in sim.workers.values():  # As when other texts have pushed it off the disk, but not out of memory.
+    # As when other texts have pushed it off the disk, but not out of memory.
+    for worker in sim.workers.values():
         worker.runner.files.delete(list(sim.disks[worker.process.name].files))
     sim.run_for(1)
     turn(PROMPT)

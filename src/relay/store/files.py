@@ -129,9 +129,6 @@ class FileIndex:
             return name in self._files
         return name not in self._deleted and len(self._deleted) < MAX_UNLISTED_MISSES
 
-    def most_pages(self, page_bytes: int) -> int:
-        return self._most_bytes // _disk_bytes(file_bytes(page_bytes))
-
     @property
     def due_s(self) -> float:
         """When it next needs an update, even if nothing is to be written."""

@@ -155,10 +155,7 @@ class PageStore:
         """A text is useless without its first pages and its last attachments, so those are deleted last."""
         earlier, needed = self._layers.attached(keys)
         self._files.touch(self._stored.names([*earlier, *needed, *reversed(keys)]), now_s)
-        # Without the earlier ones, a turn that rewrites the end finds nothing. But they must not push it out.
-        is_roomy = 2 * len([*earlier, *keys, *needed]) <= self._files.most_pages(self._layers.page_bytes)
-        wanted = [*(earlier if is_roomy else ()), *keys, *needed]
-        self._unwritten.add(filterfalse(self._stored.has, wanted), can_wait=True)
+        self._unwritten.add(filterfalse(self._stored.has, [*keys, *needed]), can_wait=True)
 
     def _write(self, idle_per_s: float, now_s: float) -> list[Update]:
         size = self._layers.page_bytes
