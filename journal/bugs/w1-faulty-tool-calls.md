@@ -80,6 +80,7 @@ stops inside an object's last string. That joins the twins above, as it already 
 
 **Broken, and mended.** In Harmony, a tester of the clients saw an empty success for a call whose header lacked `functions.`, and for an answer that lacked `<|message|>`. A recipient that is one of the
 request's tools is now a call, which is checked but not guided, and such an answer is text (`test_a_faulty_header_in_harmony_loses_no_call_and_no_answer`).
+That at first failed a request with a tool named `python`, if the model wrote code for Harmony's own. Such code is reasoning again, and only JSON is a call (`test_code_for_harmonys_own_python_is_no_call_of_a_tool_of_that_name`).
 
 ## What is left
 

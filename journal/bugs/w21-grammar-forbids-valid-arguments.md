@@ -22,7 +22,7 @@ The first two tests of `tests/gateway/test_nothing_changed.py`.
 ## Cost
 
 With Gemma's vocabulary, a `minLength` of 2,000 takes 70 ms to compile, so one of about 7,000 is refused as too costly. A mask under a length takes up to 5 ms, for 4.
-A strict or forced call still has its required parameters in their declared order, as at OpenAI. For an optional one that the model has passed over, see [W41](w41-late-key-renamed.md).
+A strict or forced call still has its parameters in their declared order, as at OpenAI. For an optional one that the model has passed over, see [W41](w41-late-key-renamed.md).
 
 ## Attempts to break it
 

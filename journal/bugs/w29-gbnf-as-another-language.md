@@ -39,7 +39,8 @@ written, as it could not before. Nothing outside the grammar is ever allowed. It
 At first a space before *any* follower excused them all, and a second tester found grammars that could then never end. Now the very one that is taken in must be able to follow a space.
 A third listed the space apart from the letters, as in `([a-z] | " ")+`, which passed for a word and could never end. A run that can read on past a space into what follows is now split,
 at the cost that free text has above. One that is also ambiguous, such as `([a-z]+ " "*)+`, may then get a 400. The tester's own two grammars then ended with errors on SmolLM2.
-So a rule of the form `a ::= x a | y` is now read as `x* y`, which is exact and quick. With any other recursion, such free text can still be refused, or end with `grammar_too_costly`.
+So a rule of the form `a ::= x a | y` is now read as `x* y`, if the grammar then has no recursion left. That is exact and quick. With any other recursion, such free text can still be refused, or end with `grammar_too_costly`.
+At first the loop was made there too, and a tester of the fix lost valid texts by it: `(dir "/")*` read on into a file's name, which could then have no dot. That was undone. Of 1,200 generated grammars, 11 have their text back, and 14 fail again as they did before the loop.
 
 Another found that a grammar which needs two runs in a row, by recursion, could never end either. Now a run may take in another of itself only if all that can follow two can follow one.
 Of 1,500 random grammars with words and free text, nine changed: seven allow more of their texts, and none fewer.

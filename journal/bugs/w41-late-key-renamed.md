@@ -1,6 +1,6 @@
 # W41: A key that came out of its schema's order was renamed or lost
 
-State: **partly mended**. In large schemas, and under a few keywords, an optional key that was passed over still cannot come later.
+State: **partly mended**. In a closed object, in large schemas, and under a few keywords, an optional key that was passed over still cannot come later.
 
 ## How it showed
 
@@ -13,14 +13,14 @@ llguidance takes declared keys only in their order, and then any other. So the m
 
 ## Fix
 
-Such an object is written out in Lark, as for [W37](w37-bounds-change-numbers.md), by a rule whose parameter has a bit for each key that is written. An optional key may come at any time after the required
-ones before it, once. Required keys keep their order, so a schema that asks for reasons before its answer still gets them first. Parameters in tags are treated alike.
+An open object, which takes undeclared keys, is written out in Lark, as for [W37](w37-bounds-change-numbers.md), by a rule whose parameter has a bit for each key that is written. An optional key may come late, once, just where an undeclared one may:
+after all the required ones. So no model is driven to it. Until then keys keep their order, so a schema that asks for reasons before its answer still gets them first. Parameters in tags are treated alike.
 
 ## Test
 
-`test_an_optional_key_may_come_late_but_not_twice_and_no_required_one_is_passed` and the two after it, in `tests/gateway/test_round_trips.py`.
+`test_an_optional_key_may_come_late_once_and_only_where_any_other_key_may` and the two after it, in `tests/gateway/test_round_trips.py`.
 
-The grammars before and after this fix and W36's were also compared, on 2,300 random schemas and 39,000 documents. 4,200 valid ones were gained. Six were lost, each with an escaped key that had dodged
+The grammars before and after the first attempt, below, and W36's fix were also compared, on 2,300 random schemas and 39,000 documents. 4,200 valid ones were gained. Six were lost, each with an escaped key that had dodged
 its property's grammar. Nine invalid ones were gained, all under a `oneOf` whose options overlap, which a tool that is not strict leaves to its check.
 
 ## Cost
@@ -28,7 +28,18 @@ its property's grammar. Nine invalid ones were gained, all under a `oneOf` whose
 Most JSON grammars are two to five times as long, and take a gateway 5 to 40 ms more to build, or 0.2 s for 50 forced tools. With Gemma 3's vocabulary, compiling and masks take about as long as before.
 Each schema takes 3 to 12% more of a helper's memory.
 
+## A failed attempt
+
+At first an optional key could come late in any object, and before a required one. A tester of the fix found that worse than the bug. A model takes a comma because it means a key of its own, such as `phone`.
+Where that is forbidden, it was driven to a key that it had passed over, and invented a value. SmolLM2's `{"path": "/tmp/a.txt"}` gained `"force": true, "recursive": true`, as a success.
+Of 18 plain requests, 8 gained keys or never ended. An open object had the same trap while a required key was due: Gemma 3 went from `page` back to `limit`, and wrote zeros until `length`. Both were undone.
+
+What stays was compared with the old order on 20 prompts, with SmolLM2 and Gemma 3, as answers and as forced calls, closed, open and nested. Where the replies part, the old one has a renamed key,
+such as `author_name`, and the new one has the declared key.
+
 ## What is left
 
-The old order stays beyond 200 subschemas in a schema or in all the guided tools, 64 keys in an object, or 32 KiB of rules. Larger grammars might compile too slowly, and be refused.
+In a closed object, a key that was passed over is lost. A grammar cannot tell at the comma whether the model means that key, and a lost value does less harm than an invented one.
+
+In an open one, the old order stays until the required keys are written. It stays beyond 200 subschemas in a schema or in all the guided tools, 64 keys in an object, or 32 KiB of rules. Larger grammars might compile too slowly, and be refused.
 It also stays under the keywords that W37's way cannot pass, and in an object that has no `type`. That is expected to fail, in `tests/known_issues/test_calls.py`.

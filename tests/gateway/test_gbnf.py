@@ -53,6 +53,7 @@ def grammar_of(gbnf: str) -> str:
         ('root ::= text "and " root | "done"\ntext ::= (l | " ")+\nl ::= [a-z]', "a and b and done", "a"),
         ('root ::= "(" text "then " root ")" | "stop"\ntext ::= ([a-z] | " ")+', "(it is then stop)", "(a)"),
         ('root ::= one more "!"\nmore ::= one | more one\none ::= [A-Z] [^!]* "."', "Yes. No.So.!", "Yes.!"),
+        ('root ::= [a-z]+ "/" root | [a-z .]+ | "{" root "}"', "home/docs/my file.txt", "home/"),
         ("root ::= .* [!]", "a\nb!", "a\nb"),
         (r'root ::= "\u0041123" "\U000000e9"', "A123é", "䄒3é"),
         (r"root ::= [\u0020-\u007e]+", "a ~", "é"),

@@ -97,13 +97,15 @@ def test_a_document_is_allowed_in_either_spelling_just_if_it_is_valid(case, data
 
 @pytest.mark.parametrize("others", [False, True])
 @pytest.mark.parametrize("required", ["", "a", "b", "c", "ac"])
-def test_an_optional_key_may_come_late_but_not_twice_and_no_required_one_is_passed(required, others):
+def test_an_optional_key_may_come_late_once_and_only_where_any_other_key_may(required, others):
     schema = {"type": "object", "properties": dict.fromkeys("abc", NULL), "required": [*required]}
     orders = {"".join(each) for count in range(6) for each in permutations("aabcz", count)}
     texts = {"{" + ", ".join(f'"{key}": null' for key in each) + "}": each for each in orders}
 
     def is_valid(order: str) -> bool:
         waits = all(each in order[:at] for at, key in enumerate(order) for each in required if each < key)
+        late = [at for at, key in enumerate(order) if key < max(order[: at + 1])]
+        waits &= all(others and {*required} <= {*order[:at]} for at in late)
         return waits and {*required} <= {*order} and order.count("a") < 2 and (others or "z" not in order)
 
     found = allowed(schema | {"additionalProperties": others}, [*texts])
@@ -112,7 +114,7 @@ def test_an_optional_key_may_come_late_but_not_twice_and_no_required_one_is_pass
 
 @pytest.mark.parametrize("others", [False, True])
 @pytest.mark.parametrize("form", [*WITH_TAGS, CallFormat.TAGGED_JSON])
-def test_a_forced_calls_optional_parameter_may_come_late(gateway_for, form, others):
+def test_a_forced_calls_optional_parameter_may_come_late_only_if_it_takes_others(gateway_for, form, others):
     properties = dict.fromkeys("abc", TEXT)
     tools = [tool(properties=properties, required=["b"], additionalProperties=others)]
     fields = {"tools": tools, "tool_choice": "required"}
@@ -121,15 +123,17 @@ def test_a_forced_calls_optional_parameter_may_come_late(gateway_for, form, othe
         call = written(form, [("f", dict.fromkeys(order, "x"))]).replace("B", "b")
         return may_write(gateway_for(form).model, call, **fields)
 
-    assert all(map(is_allowed, ["b", "abc", "ba", "bca"])) and is_allowed("bza") == others
+    assert all(map(is_allowed, ["b", "abc"]))
+    assert [*map(is_allowed, ["ba", "bca", "bza"])] == [others] * 3
     assert not any(map(is_allowed, ["", "a", "cb", "zb", "baB"]))
 
 
-def test_no_comma_is_allowed_once_every_key_is_written():
+def test_no_comma_is_allowed_after_a_closed_objects_last_key():
+    """A model that takes it for a key of its own would be driven to one that it passed over."""
     schema = {"type": "object", "properties": {"a": NULL, "b": NULL}, "additionalProperties": False}
     matcher = MODEL.grammars.matcher(json_grammar(schema))
 
-    assert matcher.consume_tokens(MODEL.encode('{"b": null, "a": null'))
+    assert matcher.consume_tokens(MODEL.encode('{"b": null'))
     assert not matcher.consume_tokens(MODEL.encode(","))
 
 
@@ -428,3 +432,11 @@ def test_text_before_a_call_or_a_messages_end_does_not_run_into_the_text_after_i
 )
 def test_a_faulty_header_in_harmony_loses_no_call_and_no_answer(text, blocks):
     assert blocks_of(Syntax("harmony", CallFormat.HARMONY, {"f": {}}), text) == blocks
+
+
+def test_code_for_harmonys_own_python_is_no_call_of_a_tool_of_that_name():
+    syntax, header = Syntax("harmony", CallFormat.HARMONY, {"python": {}}), "<|channel|>analysis to=python"
+    text = f"{header} code<|message|>print(1)<|end|><|start|>assistant<|channel|>final<|message|>It is 1."
+
+    assert blocks_of(syntax, text) == [("reasoning", "print(1)"), ("text", "It is 1.")]
+    assert blocks_of(syntax, header + '<|message|> {"a": 1}') == [("python", '{"a": 1}')]

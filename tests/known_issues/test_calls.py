@@ -95,8 +95,16 @@ def test_a_string_may_have_any_escape_in_any_schema(schema, text):
 
 
 @known_issue("W41")
-@pytest.mark.parametrize("more", [{"minProperties": 0}, {"$defs": {f"d{at}": {} for at in range(200)}}])
-def test_an_optional_key_may_come_late_in_any_schema(more):
+@pytest.mark.parametrize(
+    "more",
+    [
+        {"additionalProperties": False},
+        {"required": ["a"]},
+        {"minProperties": 0},
+        {"$defs": {f"d{at}": {} for at in range(200)}},
+    ],
+)
+def test_a_key_may_come_late_in_any_schema(more):
     assert allowed({"type": "object", "properties": {"a": {}, "b": {}}, **more}, ['{"b": 1, "a": 2}'])
 
 

@@ -42,7 +42,7 @@ class Spellings(IntEnum):
 
     USUAL = 0  # llguidance's own.
     NUMBERS = 1
-    ALL = 2  # Also escapes in strings, and an optional key after its turn.
+    ALL = 2  # Also escapes in strings, and an open object's optional key after its turn.
 
 
 class _CannotSplit(Exception):
@@ -66,12 +66,17 @@ def with_spellings(schema: Schema, most: Spellings, left_to_llguidance: Callable
 def each_once(members: list[tuple[str, bool]], rest: str) -> tuple[str, str]:
     """The options of a rule whose parameter has a bit for each member written, and when the list may end.
 
-    Each member comes with whether it is required. Only those cannot be passed over, so they keep their order.
+    Each member comes with whether it is required. Until those are written, all keep their order. One may come
+    late only where any other key may, or a model that means another would be driven to it and invent a value.
     """
-    options, is_ready = [], "true"
+    written = [f"bit_set({bit})" for bit, (_, is_required) in enumerate(members) if is_required]
+    options, is_due, is_ready = [], "true", written[-1] if written else "true"
     for bit, (member, is_required) in enumerate(members):
-        options.append(f"{member} {rest}::set_bit({bit}) %if and(bit_clear({bit}), {is_ready})")
-        is_ready = f"bit_set({bit})" if is_required else is_ready
+        in_turn = f"and(is_zeros([{bit}:{len(members)}]), {is_due})"
+        options.append(
+            f"{member} {rest}::set_bit({bit}) %if or({in_turn}, and(bit_clear({bit}), {is_ready}))"
+        )
+        is_due = f"bit_set({bit})" if is_required else is_due
     return " | ".join(options), is_ready
 
 
@@ -170,18 +175,17 @@ class _Rules:
         member, rest = f"member_{len(self._lines)}", f"rest_{len(self._lines)}"
         options, is_ready = each_once(members, rest)
         self._define(f"{member}::_", options)
-        has_more = f"not(is_ones([0:{len(members)}]))"
-        ends = [f'", " {member}::_ %if {has_more}', f'"}}" %if {is_ready}']
-        if other:
-            others = self._named(f'(", " {other})+')
-            ends += [
-                f'{others} ", " {member}::_ %if and({has_more}, {is_ready})',
-                f'{others} "}}" %if {is_ready}',
-            ]
+        has_more, others = f"not(is_ones([0:{len(members)}]))", self._named(f'(", " {other})+')
+        ends = [
+            f'", " {member}::_ %if {has_more}',
+            f'"}}" %if {is_ready}',
+            f'{others} ", " {member}::_ %if and({has_more}, {is_ready})',
+            f'{others} "}}" %if {is_ready}',
+        ]
         self._define(f"{rest}::_", " | ".join(ends))
         starts = [f"{member}::0"]
         if not any(is_required for _, is_required in members):
-            starts += ['"}"', *([f"{other} {rest}::0"] if other else [])]
+            starts += ['"}"', f"{other} {rest}::0"]
         return self._named(" | ".join(f'"{{" {each}' for each in starts))
 
     def _array(self, schema: Schema) -> str:
@@ -241,12 +245,11 @@ def _lacks(schema: Schema, spellings: Spellings) -> bool:
 
 
 def _has_late_keys(schema: Schema) -> bool:
-    """Whether something may follow an optional key. If that came first, the key would be lost, or renamed."""
+    """Whether it has an optional key, and takes others. If that key came late, it would be renamed."""
     names, required = [*schema.get("properties", {})], schema.get("required", [])
     if not isinstance(required, list) or len({*names, *map(str, required)}) > MAX_UNORDERED:
         return False
-    is_closed = schema.get("additionalProperties") is False
-    return any(name not in required for name in (names[:-1] if is_closed else names))
+    return schema.get("additionalProperties") is not False and any(name not in required for name in names)
 
 
 def _lacking(schema: Schema, spellings: Spellings) -> str:

@@ -44,11 +44,18 @@ def is_gbnf(text: str) -> bool:
 
 def read(text: str) -> Node:
     """A use of the rule `root`. Raises ValueError."""
+    looped = _read(text, as_loops=True)
+    # Unless all is one lexeme, a loop may read on into what follows it, and the lexer never backs up.
+    return looped if looped.is_regular else _read(text, as_loops=False)
+
+
+def _read(text: str, *, as_loops: bool) -> Node:
     reader = _Reader(text)
     bodies = reader.rules()
     root = reader.use("root")
-    names = {use: name for name, use in reader.uses}
-    bodies = {name: _as_loop(name, body, names) for name, body in bodies.items()}
+    if as_loops:
+        names = {use: name for name, use in reader.uses}
+        bodies = {name: _as_loop(name, body, names) for name, body in bodies.items()}
     for name, use in reader.uses:
         if name not in bodies:
             raise ValueError(f"it has no rule '{name}'")

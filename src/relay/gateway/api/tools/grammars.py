@@ -82,8 +82,8 @@ def forced_calls(
 def optional_calls(form: CallFormat, tools: Sequence[Function], *, bars_others: bool = False) -> str:
     """Any text, but a call is valid from its *lead* on: the text that shows it to be no prose or answer.
 
-    Only a strict tool's arguments are guided. A grammar takes required parameters in one order, which any
-    other tool need not keep. It `bars_others` if the model sees tools that it may not call.
+    Only a strict tool's arguments are guided. A grammar takes parameters in one order, which any other
+    tool need not keep. It `bars_others` if the model sees tools that it may not call.
     """
     marks, is_whole_reply = MARKS[form], form is CallFormat.BARE_JSON
     leads = _bare_leads(tools, bars_others) if is_whole_reply else _marked_leads(form, tools, bars_others)
@@ -321,13 +321,12 @@ def _xml_rules(rule: str, tool: _Spelled, marks: Marks) -> list[str]:
 
 def _xml_list(rule: str, members: list[tuple[str, bool]], other: str, tool: _Spelled) -> str:
     """Each member comes with whether it is required. Any number of an `other` may follow those that are."""
-    is_fixed = all(is_required for _, is_required in (members if other else members[:-1]))
+    is_fixed = not other or all(is_required for _, is_required in members)
     if is_fixed or tool.spellings is not Spellings.ALL or len(members) > MAX_UNORDERED:
         parts = (f"({member}){'?' * (not is_required)}" for member, is_required in members)
         return " ".join(['""', *parts, f"({other})*" * bool(other)])
     options, is_ready = each_once(members, rest := f"{rule}_rest")
-    others = f" | {other} {rest}::_ %if {is_ready}" * bool(other)
-    return f'{rest}::0\n{rest}::_: {options} | "" %if {is_ready}{others}'
+    return f'{rest}::0\n{rest}::_: {options} | "" %if {is_ready} | {other} {rest}::_ %if {is_ready}'
 
 
 def _may_have_unnamed_parameters(tool: _Spelled) -> bool:

@@ -179,14 +179,12 @@ class OutputParser:
         while opening := (yield from scanner.accept_after_spaces(*_HARMONY_OPENINGS)):
             rest, mark = yield from scanner.text_until([MESSAGE])
             header = opening + rest
-            named = [
-                name for prefix, name in _RECIPIENT.findall(header) if prefix or name in self._syntax.tools
-            ]
+            named = yield from self._recipient(header)
             if not mark and (answer := _UNMARKED_ANSWER.search(header)):
                 self._emit("text", answer[1])
             elif named and self._syntax.calls:
                 yield from scanner.spaces()
-                yield from self._json_arguments(named[0])
+                yield from self._json_arguments(named)
                 yield from self._end_json_call(*_HARMONY_ENDS)
                 yield from self._plain_text()
             elif "to=" in header or "analysis" in header:  # Nobody would answer a call to anything else.
@@ -194,6 +192,17 @@ class OutputParser:
                 yield from scanner.spaces()
             else:
                 yield from self._harmony_text()
+
+    def _recipient(self, header: str) -> Step[str | None]:
+        """Harmony has a `python` of its own, which takes bare code. Only JSON is for a tool of that name."""
+        for prefix, name in _RECIPIENT.findall(header):
+            if not prefix and name == "python":
+                yield from self._scanner.spaces()
+                if (yield from self._scanner.peek()) != "{":
+                    continue
+            if prefix or name in self._syntax.tools:
+                return str(name)
+        return None
 
     def _harmony_text(self) -> Step[None]:
         """A message has ended only if another follows, or nothing. Otherwise it has quoted the mark."""
