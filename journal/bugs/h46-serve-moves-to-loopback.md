@@ -20,4 +20,9 @@ It also stays on its network if its roster has other machines and it was there l
 
 ## Cost
 
-Such a `serve` waits for its network, and keeps its nodes' ports open, until the others are removed.
+Such a `serve` waits 30 s for a network that is missing, and keeps its nodes' ports open, until the others are removed. With other gateways it waits for as long as it takes.
+
+## Attempts to break it
+
+One broke, and is mended. A laptop that somebody had once joined never started offline. It now goes to loopback after 30 s, and then needs `--advertise` for spares
+to call it again. The same test shows it.

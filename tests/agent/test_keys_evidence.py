@@ -486,3 +486,11 @@ def test_another_users_file_is_not_open_for_having_been_cut(
         keys.look(now_s)
 
     assert gossiper.roster.api_keys.shared.keys() == {"first"}
+
+
+def test_a_key_that_is_listed_again_during_the_upgrade_stays(tmp_path: Path) -> None:
+    folder, own = StateFolder(tmp_path / "state"), tmp_path / "own"
+    folder.save_roster(Roster(gateways={"b": Gateway(1, "b:1", "https://b:2")}, api_keys=Keyring(2000, BOTH)))
+    start(folder, write(own, "first alice\n", 3))
+
+    assert start_among_others(folder, write(own, BOTH, 4), folder.roster) == {"first", "second"}

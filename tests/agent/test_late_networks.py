@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.agent import startup
+from relay.agent import network, startup
 from relay.agent.enrolment import found_cluster
 from relay.agent.network import host_once_up
 from relay.agent.state_folder import StateFolder
@@ -34,14 +34,18 @@ def test_one_that_was_alone_takes_any() -> None:
     assert host_once_up(LOOPBACK, lambda: OURS, pytest.fail) == OURS
 
 
-@pytest.mark.parametrize(("others", "host"), [({"other": ""}, OURS), ({}, LOOPBACK)])
+@pytest.mark.parametrize(
+    ("others", "found", "host"),
+    [({"other": ""}, OURS, OURS), ({}, OURS, LOOPBACK), ({"other": ""}, LOOPBACK, LOOPBACK)],
+)
 def test_a_serve_that_needs_no_other_machine_stays_where_those_that_it_has_can_call_it(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, others: dict[str, str], host: str
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, others: dict[str, str], found: str, host: str
 ) -> None:
     name = found_cluster(folder := StateFolder(tmp_path), "here").name
     roster = folder.roster.merge(Roster(machines=others))
     folder.save_roster(roster.merge(roster.announcement(name, f"{OURS}:1", f"https://{OURS}:2", 1)))
-    monkeypatch.setattr(startup, "own_host", lambda: OURS)
+    monkeypatch.setattr(startup, "own_host", Mock(side_effect=[found] * 20))
+    monkeypatch.setattr(network, "MOVED_AFTER_S", 0)
     monkeypatch.setattr(startup, "Agent", agent := Mock())
     model, layout = open_checkpoint(write_random_checkpoint(tmp_path / "model")), Layout(1, None, (), 0, ())
 

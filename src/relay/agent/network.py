@@ -31,11 +31,13 @@ def own_host(towards: str = ANYWHERE) -> str:
     return next((host for host in hosts if not is_loopback(host)), LOOPBACK)
 
 
-def host_once_up(last: str, find: Callable[[], str], on_wait: Callable[[str], None]) -> str:
+def host_once_up(
+    last: str, find: Callable[[], str], on_wait: Callable[[str], None], *, is_needed: bool = True
+) -> str:
     """After a power cut the network may be later than the machine, which meanwhile finds another address."""
     deadline_s = time.monotonic() + MOVED_AFTER_S
     while (found := find()) != last and not is_loopback(last):
-        if not is_loopback(found) and time.monotonic() > deadline_s:
+        if not (is_needed and is_loopback(found)) and time.monotonic() > deadline_s:
             break
         on_wait(f"Waiting for this machine's address, {last}, to come back; --advertise gives another")
         time.sleep(POLL_S)

@@ -65,7 +65,8 @@ def serve(
             raise UserError(f"{folder.path} is a worker's, from `relay join`; choose another --state-dir")
         _check_site(identity, node.site, folder)
         if (wanted or _is_known_to_others(folder)) and not node.advertise:
-            _await_network(folder, listeners, own_host, terminal)
+            is_needed = wanted > 0 or len(folder.roster.current_gateways) > 1
+            _await_network(folder, listeners, own_host, terminal, is_needed=is_needed)
         last = record.spec if (record := last_replica(folder)) else None
         replica = write_spec(checkpoint, serving, layout, last.stamp if last else 0, terminal)
         if last.needs_restart_for(replica.spec) if last else identity:  # etcd could only mislead them.
@@ -142,11 +143,18 @@ def _is_known_to_others(folder: StateFolder) -> bool:
 
 
 def _await_network(
-    folder: StateFolder, listeners: Listeners, find: Callable[[], str], terminal: Terminal
+    folder: StateFolder,
+    listeners: Listeners,
+    find: Callable[[], str],
+    terminal: Terminal,
+    *,
+    is_needed: bool = True,
 ) -> None:
     """A gateway may be the first machine back, so no answer can show it that its network is up."""
     if folder.identity and (entry := folder.roster.gateways.get(folder.identity.name)):
-        listeners.offer(host_once_up(split_address(entry.address)[0], find, terminal.wait))
+        listeners.offer(
+            host_once_up(split_address(entry.address)[0], find, terminal.wait, is_needed=is_needed)
+        )
 
 
 def _files_to_start_with(

@@ -322,6 +322,8 @@ class KeysFile(Struct, frozen=True):
         last = self.known.record(secret)
         if kind == Kind.JOIN:
             return Key(last.generation + 1) if last.is_deleted else None
+        if kind == Kind.SERVE and digest_of(secret) in self.known.withheld and not self.known.is_upgraded:
+            last = last.deleted()  # As it will be, so this must bring it back.
         if (last.secret, last.tenant) == (secret, tenant):
             return None
         return Key(last.generation | 1, last.revision + 1, tenant, secret)
