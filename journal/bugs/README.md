@@ -163,6 +163,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | mended |  |
 | [T19](t19-one-ring-lifts-the-limit.md) | One ring with no limit for recovery lifted it on all | mended |  |
 | [T20](t20-held-to-the-reserve.md) | Beside one tenant's flood of long answers, another gets only a few streams at once | **open** |  |
+| [T21](t21-tokens-wait-behind-refusals.md) | One tenant's flood of requests with many choices held back every stream's tokens | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

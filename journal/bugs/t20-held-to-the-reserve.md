@@ -8,14 +8,18 @@ Found by `python -m tools attack many-streams --seconds 10`, on three cores. The
 It shows in virtual time too. Beside 700 long answers, a tenant that asked twice a second had three streams at once, and its waits grew: 0.4 s, then 6.7, then 13 (P76).
 In 0.3.0 the same nine requests waited under 1 s, and none of twenty over 5.
 
-That run, at `fc6f496`, had three cores where the attacks ask for eight. Four more missed a time, and why is not known. Only the first was repeated:
+That run, at `fc6f496`, had three cores where the attacks ask for eight. Four more missed a time. The first was [T21](t21-tokens-wait-behind-refusals.md), which is mended.
 
-| attack | longest gap, and first token, s | in 0.3.0, on the same cores |
-|---|---|---|
-| `submit-flood` | 5.2 and 2.5; then 5.3 and 2.6 | 1.4 and 1.1 |
-| `fresh-prompts` | 1.1 and 2.4 | 0.7 and 1.3 |
-| `many-tools` | 1.2 and 2.0 | 0.9 and 1.4 |
-| `echoed-metadata` | 0.7 and 2.1 | not run |
+| attack | longest gap, and first token, s | in 0.3.0, on the same cores | after T21's fix | the same, under a profiler |
+|---|---|---|---|---|
+| `submit-flood` | 5.2 and 2.5; then 5.3 and 2.6 | 1.4 and 1.1 | 0.7 and 1.9 | 0.6 and 1.6 |
+| `fresh-prompts` | 1.1 and 2.4 | 0.7 and 1.3 | 0.95 and 1.5 | 1.4 and 2.4 |
+| `many-tools` | 1.2 and 2.0 | 0.9 and 1.4 | 0.5 and 0.9 | 1.1 and 1.6 |
+| `echoed-metadata` | 0.7 and 2.1 | it has no such attack | 0.4 and 1.6 | 0.3 and 1.3 |
+
+No fault was found behind the other three, and T21's fix may have nothing to do with them. They are near their bounds on three cores, and two miss them once a profiler shares those.
+Under `fresh-prompts` and `many-tools` the gateway is nearly idle, and the four stages do most of the work. Under `echoed-metadata` the attacker itself takes half a core.
+None was run on eight cores, so a smaller loss since 0.3.0 is not ruled out.
 
 ## Cause
 

@@ -5,7 +5,6 @@ import os
 import secrets
 import time
 import zlib
-from collections import OrderedDict
 from collections.abc import AsyncIterator, Container, Mapping, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -26,6 +25,7 @@ from relay.control.planner.settings import Settings
 from relay.errors import UserError
 from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
 from relay.gateway.interface import PlacementCounts, Problem, Progress, StreamError
+from relay.gateway.wake_queue import WakeQueue
 from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
@@ -126,7 +126,7 @@ class Rings:
         self.membership = Membership(host, me, self._on_view)
         self._readers: dict[Record, Stream] = {}
         self._inquiries: dict[bytes, tuple[Inquiry, asyncio.Event]] = {}
-        self._unwoken: OrderedDict[Stream, None] = OrderedDict()
+        self._unwoken = WakeQueue()
         self._is_waking = False
         self.out_of_time = asyncio.Event()  # The gateway is about to exit.
 
@@ -313,15 +313,12 @@ class Rings:
             if isinstance(effect, Send):
                 self._links.send(effect.worker, effect.message)
             elif reader := self._readers.get(effect.record):
-                self._unwoken[reader] = None
-                if not reader.has_begun:
-                    self._unwoken.move_to_end(reader, last=False)
+                self._unwoken.add(reader.news, effect.record.job.tenant, has_begun=reader.has_begun)
         if not self._is_waking:
             self._wake_readers()
 
     def _wake_readers(self) -> None:
-        for _ in range(min(len(self._unwoken), WAKES_A_PASS)):
-            self._unwoken.popitem(last=False)[0].news.set()
+        self._unwoken.wake(WAKES_A_PASS)
         self._is_waking = bool(self._unwoken)
         if self._is_waking:
             self._loop.call_soon(self._wake_readers)
