@@ -276,7 +276,8 @@ class History:
     def _delete_key(self, gateway: Machine) -> None:
         if self._can_edit(gateway) and (keys := list(parse(gateway.disk.text))):
             self._unwanted.add(key := self._draws.choice(keys))
-            text = gateway.disk.text.replace(f"{key} tenant\n", "").removeprefix(BYTE_ORDER_MARK)
+            lines = gateway.disk.text.removeprefix(BYTE_ORDER_MARK).splitlines(keepends=True)
+            text = "".join(line for line in lines if key not in parse(line))
             self._edit(gateway, text or "# None.\n", Change("deleted", key))
 
     def _open_editor(self, gateway: Machine) -> None:
