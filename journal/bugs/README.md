@@ -16,14 +16,14 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L8](l8-deletion-during-upgrade.md) | A key that was deleted during the upgrade stayed valid on other gateways | mended | yes |
 | [L9](l9-deletion-on-a-full-disk.md) | A key that was deleted on a gateway with a full disk stayed valid on the others | mended | yes |
 | [L10](l10-restless-keys-file.md) | No edit of the keys took effect while a script kept appending to the file | mended | yes |
-| [L11](l11-edit-of-a-flawed-file.md) | After `--api-keys FILE` was restored, lost or torn, its next edit deleted the newer keys | mended |  |
-| [L12](l12-slow-writer-unseen.md) | A slow writer of the keys file went unseen, and its last keys were deleted | mended |  |
-| [L13](l13-upgrade-made-twice.md) | A state folder from before the upgrade deleted other gateways' keys | mended |  |
-| [L15](l15-authority-made-again.md) | A missing `ca.pem` made `serve` overwrite the authority's key | mended |  |
-| [L16](l16-fetched-copy-as-the-operators.md) | A drafter beside a gateway's copy of the model was deleted, and `--model` destroyed that copy | mended |  |
-| [L14](l14-deletion-outranked.md) | A key that had once been brought back outlived its next deletion | **partly mended** |  |
-| [L17](l17-image-with-the-last-version.md) | A machine image that still had 0.3 replaced an upgraded cluster's keys | mended |  |
-| [L18](l18-edit-before-the-rename.md) | An edit of `api-keys` just before Relay's own rewrite was lost | mended |  |
+| [L11](l11-edit-of-a-flawed-file.md) | After `--api-keys FILE` was restored, lost or torn, its next edit deleted the newer keys | mended | yes |
+| [L12](l12-slow-writer-unseen.md) | A slow writer of the keys file went unseen, and its last keys were deleted | mended | yes |
+| [L13](l13-upgrade-made-twice.md) | A state folder from before the upgrade deleted other gateways' keys | mended | yes |
+| [L14](l14-deletion-outranked.md) | A key that had once been brought back outlived its next deletion | **partly mended** | yes |
+| [L15](l15-authority-made-again.md) | A missing `ca.pem` made `serve` overwrite the authority's key | mended | yes |
+| [L16](l16-fetched-copy-as-the-operators.md) | A drafter beside a gateway's copy of the model was deleted, and `--model` destroyed that copy | mended | yes |
+| [L17](l17-image-with-the-last-version.md) | A machine image that still had 0.3 replaced an upgraded cluster's keys | mended | yes |
+| [L18](l18-edit-before-the-rename.md) | An edit of `api-keys` just before Relay's own rewrite was lost | mended | yes |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | **partly mended** | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -66,9 +66,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W39](w39-values-in-tags.md) | A parameter in tags could not be null, a string arrived as null, and an answer lost characters | **partly mended** | yes |
 | [W40](w40-resumed-under-another-limit.md) | A stream that was resumed after a change of `--max-model-len` was of another prompt | mended | yes |
 | [W41](w41-late-key-renamed.md) | A key that came out of its schema's order was renamed or lost | **partly mended** | yes |
+| [W42](w42-new-setting-cuts-an-answer.md) | After a new setting, a resumed answer was cut short and called finished | mended | yes |
+| [W43](w43-tokenizer-read-again.md) | A spare read the tokenizer again, unchecked, and its grammars chose other tokens | mended | yes |
 | [W44](w44-text-around-a-call.md) | Text before and after a call was run together | mended | yes |
-| [W42](w42-new-setting-cuts-an-answer.md) | After a new setting, a resumed answer was cut short and called finished | mended |  |
-| [W43](w43-tokenizer-read-again.md) | A spare read the tokenizer again, unchecked, and its grammars chose other tokens | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -121,7 +121,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H43](h43-scores-were-not-priced.md) | Scored prompts stopped a ring of one stage for everyone | mended | yes |
 | [H44](h44-naming-a-crowd.md) | A gateway that heard of a large roster answered nobody while it printed the names | mended |  |
 | [H45](h45-abandoned-fetch-goes-on.md) | A returning gateway's abandoned fetch went on beside the next | mended |  |
-| [H46](h46-serve-moves-to-loopback.md) | After a change to `--stages 1`, the other machines could not follow `serve` | mended |  |
+| [H46](h46-serve-moves-to-loopback.md) | After a change to `--stages 1`, the other machines could not follow `serve` | mended | yes |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -159,15 +159,15 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T14](t14-second-rewrite.md) | A hybrid's second rewrite in a row was computed from nothing | mended | yes |
 | [T15](t15-samples-pass-their-share.md) | `relay distill` passed its share of the disk, filled it, and lost the run | mended | yes |
 | [T16](t16-twins-left-together.md) | With no spare, twins did not take turns under SIGTERM | mended | yes |
+| [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | mended | yes |
 | [T18](t18-whole-replies-are-silent.md) | A long reply that is not streamed is not kept alive | **open** |  |
-| [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | mended |  |
-| [T19](t19-one-ring-lifts-the-limit.md) | One ring with no limit for recovery lifted it on all | mended |  |
+| [T19](t19-one-ring-lifts-the-limit.md) | One ring with no limit for recovery lifted it on all | mended | yes |
 | [T20](t20-held-to-the-reserve.md) | Beside one tenant's flood of long answers, another gets only a few streams at once | **open** |  |
 | [T21](t21-tokens-wait-behind-refusals.md) | One tenant's flood of requests with many choices held back every stream's tokens | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
 | [D5](d5-three-small-faults.md) | An empty `--revoke` made a token, SIGHUP cut `relay up`'s streams, and old credentials for etcd stayed | mended | yes |
-| [D7](d7-token-after-a-move.md) | The advice for when every gateway has moved worked only with `serve`'s token | mended |  |
 | [D6](d6-chat-cut-in-silence.md) | `relay chat` did not say that a limit had cut its reply | mended |  |
-| [D8](d8-needless-tracebacks.md) | Nodes logged tracebacks after ordinary faults | mended |  |
+| [D7](d7-token-after-a-move.md) | The advice for when every gateway has moved worked only with `serve`'s token | mended |  |
+| [D8](d8-needless-tracebacks.md) | Nodes logged tracebacks after ordinary faults | mended | yes |
