@@ -28,3 +28,4 @@ The roster's keys have new fields, `withheld` and `is_upgraded`. A key that was 
 One broke, and is mended. At first only `serve` knew of the withheld deletions, so if it went down before it was level, the others opened without them.
 `test_any_gateway_that_is_level_makes_the_deletions_of_the_upgrade` shows it.
 That in turn deleted a key that was listed again before the others came. Listing it now counts as bringing it back: see `test_a_key_that_is_listed_again_during_the_upgrade_stays`.
+At first any text could do that, even a backup, which so undid a real deletion. Only a new one can now, as for any deleted key. The test that follows that one shows it.

@@ -15,7 +15,7 @@ from relay.agent.gossip import Gossiper
 from relay.agent.key_sharing import LACKED_S, Contents, WatchedKeys
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.catching_up import CatchUp, Standing
-from relay.control.joining.keyring import Keyring, parse
+from relay.control.joining.keyring import Key, Keyring, digest_of, parse
 from relay.control.joining.keys_file import NOTE, Flaw, KeysFile, Kind
 from relay.control.joining.roster import Gateway, Roster
 from relay.gateway.keys import ensure_keys
@@ -494,3 +494,13 @@ def test_a_key_that_is_listed_again_during_the_upgrade_stays(tmp_path: Path) -> 
     start(folder, write(own, "first alice\n", 3))
 
     assert start_among_others(folder, write(own, BOTH, 4), folder.roster) == {"first", "second"}
+
+
+def test_but_a_backup_that_lists_it_undoes_no_deletion_that_the_others_have(tmp_path: Path) -> None:
+    folder, own = StateFolder(tmp_path / "state"), tmp_path / "own"
+    folder.save_roster(Roster(gateways={"b": Gateway(1, "b:1", "https://b:2")}, api_keys=Keyring(2000, BOTH)))
+    deleted = Keyring(records={digest_of("second"): Key().deleted()}, is_upgraded=True)
+    theirs = folder.roster.merge(Roster(api_keys=deleted))
+    start(folder, write(own, "first alice\n", 4))
+
+    assert start_among_others(folder, write(own, BOTH, 3), theirs) == {"first"}

@@ -138,7 +138,7 @@ class KeysFile(Struct, frozen=True):
                 refused.append(after[key])
             elif not may_add:
                 unshared += [after[key]] * (key not in self.known.shared)
-            elif record := self._addition(key, after[key], kind):
+            elif record := self._addition(key, after[key], kind, may_revive=may_revive):
                 records[key] = record
         change = Keyring(records={digest_of(key): record for key, record in records.items()})
         taken = self.holding(text, written_ns, self.known.merge(change))
@@ -318,11 +318,11 @@ class KeysFile(Struct, frozen=True):
                 return True
         return not self._lacks_the_end(text)
 
-    def _addition(self, secret: str, tenant: str, kind: Kind) -> Key | None:
+    def _addition(self, secret: str, tenant: str, kind: Kind, *, may_revive: bool) -> Key | None:
         last = self.known.record(secret)
         if kind == Kind.JOIN:
             return Key(last.generation + 1) if last.is_deleted else None
-        if kind == Kind.SERVE and digest_of(secret) in self.known.withheld and not self.known.is_upgraded:
+        if may_revive and digest_of(secret) in self.known.withheld and not self.known.is_upgraded:
             last = last.deleted()  # As it will be, so this must bring it back.
         if (last.secret, last.tenant) == (secret, tenant):
             return None
