@@ -24,6 +24,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L16](l16-fetched-copy-as-the-operators.md) | A drafter beside a gateway's copy of the model was deleted, and `--model` destroyed that copy | mended | yes |
 | [L17](l17-image-with-the-last-version.md) | A machine image that still had 0.3 replaced an upgraded cluster's keys | mended | yes |
 | [L18](l18-edit-before-the-rename.md) | An edit of `api-keys` just before Relay's own rewrite was lost | mended | yes |
+| [L19](l19-mark-hides-the-version.md) | A byte order mark hid the version line, so an editor's old buffer deleted a newer key | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | **partly mended** | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |

@@ -69,3 +69,7 @@ def prefers_the_others_keys(ours: Roster, theirs: Roster) -> Roster:
 )
 def test_a_planted_bug_is_caught(rules: Rules) -> None:
     assert first_failure(SEEDS, rules)
+
+
+def test_nor_by_an_editor_that_puts_a_byte_order_mark_before_the_version_line() -> None:
+    assert failure_of(104_518, Rules()) is None

@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from relay.control.joining.keyring import short_digest
+from relay.control.joining.keyring import BYTE_ORDER_MARK, short_digest
 
 VERSION = "# Keep this line when you edit. It tells Relay that you began from version "
 
@@ -28,12 +28,12 @@ class Arrival(Struct, frozen=True):
 
 
 def version_in(text: str) -> str:
-    lines = [line for line in text.splitlines() if line.startswith(VERSION)]
+    lines = [line for line in _lines(text) if line.startswith(VERSION)]
     return lines[-1].removeprefix(VERSION).strip() if lines else ""
 
 
 def with_version(text: str, version: str) -> str:
-    lines = [line for line in text.splitlines() if not line.startswith(VERSION)]
+    lines = [line for line in _lines(text) if not line.startswith(VERSION)]
     return "".join(line + "\n" for line in [*lines, VERSION + version]) if version else text
 
 
@@ -47,6 +47,10 @@ def unseen_by(arrivals: Sequence[Arrival], keys: Mapping[str, str], version: str
 def brought_by(arrivals: Sequence[Arrival], keys: Mapping[str, str]) -> dict[str, str]:
     lines = {digest for each in arrivals for digest in each.lines}
     return {key: tenant for key, tenant in keys.items() if lines and lines & _digests(key, tenant)}
+
+
+def _lines(text: str) -> list[str]:
+    return text.removeprefix(BYTE_ORDER_MARK).splitlines()
 
 
 def _digests(key: str, tenant: str) -> set[str]:
