@@ -72,6 +72,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   nothing to do with it.
 - [How the speed-up grew](speed-history.md). Each version's benchmarks, and the 42 cases in which speculation was never
   slower than off.
+- [What the fixes cost](cost-of-mending.md). Every run of 0.3.0 and of the mended version, in turn on one machine.
 
 ## Drafters
 

@@ -22,7 +22,8 @@ with the first were driven and judged by a separate client that shares no code w
 | `23befc1` | [A cheaper drafter](cheaper-drafter.md), and [datagram links](lossy-links.md) | 2.73 |
 | `92ee5de` | [A deep, pruned drafter](sparse-drafter.md), and [less real time in each step](real-time.md). | 2.96 |
 | `bbfc474` | A dense drafter again, charged whole. | 2.64 |
-| `6640881` | The same drafter, with on and off measured on one machine. These are [the current figures](../docs/benchmarks.md). | 2.72 |
+| `6640881` | The same drafter, with on and off measured on one machine. | 2.72 |
+| `2e91f39` | [The fixes since 0.3.0](cost-of-mending.md), which made 2.69 beside it. These are [the current figures](../docs/benchmarks.md). | 2.63 |
 
 ## The first version, `9dc64cc`
 
