@@ -164,7 +164,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T18](t18-whole-replies-are-silent.md) | A long reply that is not streamed is not kept alive | **open** |  |
 | [T19](t19-one-ring-lifts-the-limit.md) | One ring with no limit for recovery lifted it on all | mended | yes |
 | [T20](t20-held-to-the-reserve.md) | Beside one tenant's flood of long answers, another gets only a few streams at once | **open** |  |
-| [T21](t21-tokens-wait-behind-refusals.md) | One tenant's flood of requests with many choices held back every stream's tokens | mended |  |
+| [T21](t21-tokens-wait-behind-refusals.md) | One tenant's flood of requests with many choices held back every stream's tokens | mended | yes |
+| [T22](t22-chats-wait-behind-a-large-prompt.md) | Where the KV cache is small, chats can wait over 15 s behind a large prompt | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

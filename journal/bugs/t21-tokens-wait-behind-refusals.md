@@ -29,3 +29,8 @@ That leaves little slack for first tokens there. A request's choices still start
 ## Cost
 
 While streams have tokens waiting too, refusals and first tokens get four wakes in a pass, and not eight.
+A flooding tenant's own small requests now wait behind its flood: 2.6 to 4.9 s for their status line, where it was under 1. Without API keys that is every client.
+
+## Attempts to break it
+
+A tester ran floods with hang-ups, a lost stage and drains. No stream stalled or leaked. Beside 30 flooding tenants another's first token still took 2 to 5 s, on three cores.

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.known_issues.marks import known_issue
+from tests.simulator import test_progress as progress
 from tests.simulator.test_overload import cluster, job, wait_s
 from tools.simulator.models import tiny_checkpoint
 
@@ -20,3 +21,15 @@ def test_a_tenant_that_asks_twice_a_second_starts_at_once_beside_anothers_700_lo
     sim.run_for(7)
 
     assert all(each.tokens and wait_s(each) <= 2 for each in others)
+
+
+@known_issue("T22")
+def test_no_chat_waits_long_behind_a_prompt_that_needs_most_of_the_cache():
+    sim = progress.cluster(capacity_pages=160)
+    progress.submit(sim, "writer", 10, 150)
+    progress.submit(sim, "agent", 2520, 20, after_s=2.5)
+    small = progress.chats(sim, 30)
+
+    sim.finish()
+
+    assert progress.longest_wait_s(small) <= 15
