@@ -59,3 +59,5 @@ has no key, and holds drafts that may yet be rejected, so a mistake there would 
 
 A hiccup of a quarter of a second now starts some hedges that are then withdrawn. The twin's own streams go without drafts for a few tenths of a second. `RingStatus` has a new field.
 The twin must compute each stream's last, unfinished page, so where that alone takes half a second, the gap is 0.98 s, and no order of hedges can shorten it much.
+In the audit's `flood-twins` with seed 92, 12% of the streams were hedged before any fault, where P72 allows 1%. Such a hiccup is the likely cause, but hedges are not logged.
+A pause of 0.35 s does the same in a test that is expected to fail, in `tests/known_issues/test_time.py`.

@@ -5,7 +5,7 @@ import pytest
 from relay.testbed.profile import Profile
 from tests.known_issues.marks import known_issue
 from tests.simulator.test_gaps import twins_gap_s
-from tests.simulator.test_overload import completed_per_s, job
+from tests.simulator.test_overload import cluster, completed_per_s, job
 from tests.simulator.test_refusals import assert_few_end_late, audits_flood, flood
 from tests.simulator.test_slack import CAPACITY, assert_recovers_in_time, cold_cluster, offer
 
@@ -69,3 +69,26 @@ def test_a_tenant_that_asks_every_ten_seconds_is_served_as_a_flood_begins_throug
         sim = audits_flood(seed, 11, gateway_count=3)
 
         assert all(each.tokens for each in sim.streams if each.job.tenant == "quiet")
+
+
+@known_issue("T11")
+def test_a_quiet_tenant_is_served_in_a_flood_though_it_once_asked_twice_in_a_row():
+    sim = audits_flood(0, 21, until_begun=False)
+    sim.submit_job(job(sim.rng, "quiet", 238, 128), 11.4, retries=False)
+    sim.run_until(lambda: all(each.tokens or each.failures for each in sim.streams))
+
+    assert all(each.tokens for each in sim.streams if each.job.tenant == "quiet")
+
+
+@known_issue("T3")
+def test_a_hiccup_of_busy_twins_hedges_at_most_one_stream_in_a_hundred():
+    sim = cluster(0.0004, standby=True, max_queue_s=10, capacity_pages=20_000, poison=False)
+    for number in range(140):
+        sim.submit_job(job(sim.rng, f"t{number % 40}", 238, 128), number / 14, retries=False)
+    sim.run_for(8)
+    (process := sim.workers[sim.stage(2)].process).pause()
+    sim.run_for(0.35)
+    process.resume()
+    sim.run_for(2)
+
+    assert sim.gateways["gateway-0"].placement_counts.hedges <= 0.01 * len(sim.streams)
