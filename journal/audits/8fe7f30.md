@@ -60,6 +60,8 @@ With seed 92, `restart-smollm2` computed every turn again after each power cut (
 It then stopped, since there was no `kv-cache` to damage. Just afterwards the disk had 1.1 GB free, and the audit's own folders held 31 GB. P65 has Relay store nothing with under 2 GiB free, which would explain all of it.
 There was no time to repeat the run. So P61 and P62 rest on `restart` with both seeds, and on `restart-smollm2` with seed 91. When the disk became that full is not known, so other late runs may have stored no pages either.
 
+Afterwards a developer ran the same scenario and seed once, on the same source and with room on the disk. It broke no promise, and computed no token again.
+
 ## Kept, with a caveat
 
 - **P69 is judged only until a fault.** Once a stage was lost, some requests ended with `full` after their 200. With seeds 91 and 92, that was 38 of all 509 accepted and 30 of 504 in `flood-kill`,
