@@ -12,4 +12,4 @@ NODE_LIFE = timedelta(days=730)  # Of a certificate that nobody will renew.
 
 def issue(directory: Path, name: str, hosts: Sequence[str] = (), role: Role = "worker") -> Credentials:
     """Write `directory/name`, signed by the authority in `directory`."""
-    return Authority.found(directory).issue(Credentials(directory / name), name, role, NODE_LIFE, hosts)
+    return Authority.at(directory).issue(Credentials(directory / name), name, role, NODE_LIFE, hosts)

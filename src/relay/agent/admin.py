@@ -28,16 +28,16 @@ def new_token(
     names = sorted(gateways, key=lambda name: name != _own_name(folder))
     addresses = {name: gateways[name].address for name in names}
     authority, secret = (
-        Authority.at(folder.registrar_authority).pem,
-        Authority.at(folder.node_authority).secret,
+        Authority.load(folder.registrar_authority).pem,
+        Authority.load(folder.node_authority).secret,
     )
     return make_token(addresses, via, authority, secret, time.time() + 3600 * hours, gateway=gateway)
 
 
 def revoke(folder: StateFolder, token: Token) -> None:
-    if token.pin != pin_of(Authority.at(folder.registrar_authority).pem):
+    if token.pin != pin_of(Authority.load(folder.registrar_authority).pem):
         raise UserError(f"that token is for another cluster than the one in {folder.path}")
-    token.check_signature(Authority.at(folder.node_authority).secret)
+    token.check_signature(Authority.load(folder.node_authority).secret)
     _record(folder, rumour_of(token.gateways).merge(Roster(revoked=frozenset({token.permission.id.hex()}))))
 
 

@@ -35,7 +35,7 @@ Result = TypeVar("Result")
 
 def found_cluster(folder: StateFolder, site: str) -> Identity:
     """The first machine admits itself."""
-    nodes, registrars = Authority.found(folder.node_authority), Authority.found(folder.registrar_authority)
+    nodes, registrars = Authority.at(folder.node_authority), Authority.at(folder.registrar_authority)
     key = _own_key(folder)
     digest = certificates.key_digest(key.public_key())
     name = folder.roster.name_of(digest) or name_for(site, digest, nodes.secret)
@@ -88,7 +88,7 @@ def renew(credentials: Credentials) -> None:
 
 def renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
     """A gateway's machine holds the certificate authorities, so it signs its own certificates."""
-    nodes, registrars = Authority.at(folder.node_authority), Authority.at(folder.registrar_authority)
+    nodes, registrars = Authority.load(folder.node_authority), Authority.load(folder.registrar_authority)
     life = certificate_life()
     registrars.issue(folder.registrar, name, "gateway", life, [inner_host(host)])
     nodes.issue(folder.gateway, name + GATEWAY_SUFFIX, "gateway", life)

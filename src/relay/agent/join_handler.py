@@ -47,7 +47,7 @@ class NotYetError(Exception):
 class JoinHandler:
     def __init__(self, folder: StateFolder, gossiper: Gossiper) -> None:
         self._folder, self._gossiper = folder, gossiper
-        self._authority = Authority.at(folder.node_authority)
+        self._authority = Authority.load(folder.node_authority)
 
     async def admit(self, join_request: JoinRequest, sites: Sequence[str]) -> JoinResponse:
         """Raises UserError, having changed nothing, and ValueError for a malformed application."""

@@ -72,8 +72,8 @@ class Registrar:
         self._host, self._gossiper, self._in_use = host, gossiper, etcd
         self._allowances = etcd_guard.Allowances()
         self._joins = JoinHandler(folder, gossiper)
-        self._authority = Authority.at(folder.registrar_authority)
-        self._seal_secret = Authority.at(folder.node_authority).secret
+        self._authority = Authority.load(folder.registrar_authority)
+        self._seal_secret = Authority.load(folder.node_authority).secret
         self._sealed = Roster(), Sealed()  # The last roster that a worker asked for.
 
     @asynccontextmanager

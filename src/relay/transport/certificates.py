@@ -37,7 +37,7 @@ class Authority:
     key: Key
 
     @classmethod
-    def at(cls, directory: Path) -> Self:
+    def load(cls, directory: Path) -> Self:
         """Raises CredentialsError. Another authority would be another cluster, so none is made here."""
         try:
             certificate = x509.load_pem_x509_certificate((directory / "ca.pem").read_bytes())
@@ -49,7 +49,7 @@ class Authority:
             ) from None
 
     @classmethod
-    def found(cls, directory: Path) -> Self:
+    def at(cls, directory: Path) -> Self:
         """The authority in `directory`, which is made if it is missing. A key that is there is kept."""
         certificate_path, key_path = directory / "ca.pem", directory / "ca-key.pem"
         if not certificate_path.exists():
@@ -63,7 +63,7 @@ class Authority:
             )
             write_key(key_path, key)
             write_whole(certificate_path, certificate.public_bytes(_PEM))
-        return cls.at(directory)
+        return cls.load(directory)
 
     @property
     def pem(self) -> bytes:
