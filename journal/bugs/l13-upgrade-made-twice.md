@@ -22,6 +22,7 @@ Those deletions go into the roster as withheld. The first gateway that is level 
 ## Cost
 
 The roster's keys have new fields, `withheld` and `is_upgraded`. A key that was taken out during the upgrade can work on another gateway for up to a second after that opens.
+One that is taken out of the file just as such an old folder is restored is not deleted on the others.
 
 ## Attempts to break it
 

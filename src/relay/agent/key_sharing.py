@@ -59,9 +59,7 @@ class WatchedKeys:
         self._settled: Contents | None = None
         self._edit: Edit | None = None  # What `_settled` meant.
         self._is_unsaved = False
-        self._deleted: set[str] = (
-            set()
-        )  # The digests of those that edits have deleted since we were last level.
+        self._deleted: set[str] = set()  # Digests of the keys that edits deleted since we were last level.
         self._shown: tuple[Keyring, Contents] | None = None  # The keys that the file was last in step with.
         self._failure = ""
         self._tenants: tuple[object, dict[str, str]] = None, {}  # With what they were worked out from.

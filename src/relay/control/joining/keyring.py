@@ -40,9 +40,7 @@ class Keyring(Struct, frozen=True, dict=True):
     records: dict[str, Key] = {}  # By each key's digest.
     is_upgraded: bool = False  # `serve` has compared its own file with that text, which it does only once.
     is_final: bool = False  # No gateway ran 0.3 any more, so any later text is from an old image of one.
-    withheld: frozenset[str] = (
-        frozenset()
-    )  # Digests of those that the comparison deletes, if it is the first.
+    withheld: frozenset[str] = frozenset()  # Digests of what the comparison deletes, if it is the first.
 
     def merge(self, other: "Keyring") -> "Keyring":
         is_final, stamp, text = old = max(self._old, other._old)
