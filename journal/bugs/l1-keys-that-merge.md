@@ -81,3 +81,8 @@ second case. But `deleted_key_returns.py` and `admitted_old_keys.py` bring a key
 
 With real gateways, `echo >>`, `sed -i`, a move over the file, a rewrite beside a backup, CRLF and a swapped link, as Kubernetes
 makes, each took effect.
+
+## A tenant's name that is cut short
+
+A tester saw in history 51713 that a new last line, cut within its tenant's name, was taken under the shorter name. It looks just like a line from an editor that adds no
+line break. No fix was tried. It is expected to fail in `tests/known_issues/test_keys.py`.

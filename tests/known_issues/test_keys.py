@@ -69,3 +69,12 @@ def test_a_deletion_holds_though_its_gateway_was_cut_off_at_the_keys_return() ->
     ours.save("first alice\n")
 
     assert "second" not in parse(ours.hear(theirs))
+
+
+@known_issue("L1: a new last line that is cut within its tenant's name counts")
+def test_a_key_is_not_taken_under_half_of_its_tenants_name() -> None:
+    ours, _ = pair()
+
+    ours.save(BOTH + "third car")
+
+    assert "third" not in ours.keys.shared
