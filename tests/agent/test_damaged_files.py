@@ -8,9 +8,9 @@ import pytest
 
 from relay.agent import enrolment
 from relay.agent.state_folder import StateFolder
-from relay.backend.grammar import Vocabulary
 from relay.control.fingerprint import worker_fingerprint
 from relay.errors import UserError
+from relay.grammar.lark.grammars import Vocabulary
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.transport.tls import CredentialsError
 from tests.agent.test_gateways import power_off

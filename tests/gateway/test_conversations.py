@@ -21,6 +21,7 @@ from relay.gateway.api.dialects.responses import ResponsesBody, parse_response
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress
+from relay.grammar.spec import Grammar
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.gateway.templates import CARELESS, LLAMA, QWEN, QWEN_CODER
 
@@ -64,8 +65,8 @@ def prompt(model: ServedModel, **fields) -> str:
     return model.decode(parse(model, **fields).prompts[0].job.prompt)
 
 
-def allows(model: ServedModel, grammar: str, text: str) -> bool:
-    matcher = model.grammars.matcher(grammar)
+def allows(model: ServedModel, grammar: Grammar | str, text: str) -> bool:
+    matcher = model.grammars.matcher(grammar if isinstance(grammar, str) else grammar.lark)
     return matcher.consume_tokens(model.encode(text)) and matcher.is_accepting()
 
 
@@ -311,7 +312,7 @@ def test_a_grammar_is_not_worn_out_by_the_streams_that_follow_it():
     grammar = parse(model, guided_json={"type": "string", "maxLength": 9000}).prompts[0].job.sampling.grammar
 
     for _ in range(3):  # Each visits more of the lexer's states than its limit, with the masks on the way.
-        state = model.grammars.start(grammar).after(model.encode('"'))
+        state = model.grammars.start(grammar.lark).after(model.encode('"'))
         for token in chance.choices(words, k=1200):
             assert state.allows(token)
             state = state.after([token])

@@ -33,7 +33,7 @@ def model() -> ServedModel:
 
 
 def grammar_of(gbnf: str) -> str:
-    return parse(model(), grammar=gbnf).prompts[0].job.sampling.grammar
+    return parse(model(), grammar=gbnf).prompts[0].job.sampling.grammar.lark
 
 
 @pytest.mark.parametrize(

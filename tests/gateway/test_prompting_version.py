@@ -39,6 +39,10 @@ def test_requests_become_the_jobs_that_they_did_when_this_version_was_named(tmp_
         is_dated = "strftime" in template.read_text()
         for fields in REQUESTS:
             job = parse(model, seed=1, max_tokens=8, **fields).prompts[0].job
-            digest.update(msgspec.json.encode([() if is_dated else job.prompt, job.sampling.grammar]))
+            digest.update(
+                msgspec.json.encode(
+                    [() if is_dated else job.prompt, job.sampling.grammar and job.sampling.grammar.lark]
+                )
+            )
 
     assert digest.hexdigest()[:16] == DIGESTS[PROMPTING_VERSION]

@@ -13,11 +13,11 @@ import pytest
 from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
-from relay.backend.grammar import json_grammar
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.grammars import optional_calls
 from relay.gateway.api.tools.syntax import MARKS, CallFormat, Syntax
+from relay.grammar.lark.grammars import json_grammar
 from tests.gateway.test_conversations import CHECKPOINT, allows, parse
 from tests.gateway.test_endings import gateway_for as gateway_for
 from tests.gateway.test_endings import written

@@ -16,7 +16,7 @@ ID = 1234567890123456789
 
 def grammar_for(**fields) -> str | None:
     try:
-        return parse(MODEL, **fields).prompts[0].job.sampling.grammar
+        return parse(MODEL, **fields).prompts[0].job.sampling.grammar.lark
     except ApiError as refusal:
         assert refusal.status == 400
         return None

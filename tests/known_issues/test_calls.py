@@ -4,11 +4,11 @@ from contextlib import suppress
 
 import pytest
 
-from relay.backend.constraint import Constraint
-from relay.backend.grammar import GrammarError, json_grammar
-from relay.backend.grammar_turns import Turns
 from relay.gateway.api.tools.syntax import CallFormat, Syntax
 from relay.gateway.errors import ApiError
+from relay.grammar.constraint import Constraint
+from relay.grammar.lark.grammars import GrammarError, json_grammar
+from relay.grammar.lark.turns import Turns
 from tests.gateway.test_conversations import HELLO, parse
 from tests.gateway.test_endings import CALLS, TAGGED, finished, written
 from tests.gateway.test_endings import gateway_for as gateway_for

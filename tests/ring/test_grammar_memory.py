@@ -6,14 +6,14 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from relay.backend.grammar import GrammarError
-from relay.backend.grammar_memory import HELPERS, MAX_HELPER_BYTES, helpers_within, least_grammar_bytes
-from relay.backend.grammar_pool import GrammarPool, MustWait
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner.footprint import GRAMMARS_IN_PROCESS_BYTES, LEAST_PAGES, Footprint, footprint_of
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import affordable_pages, can_hold, lacks_grammars, spec_for, split
+from relay.grammar.lark.grammars import GrammarError
+from relay.grammar.lark.memory import HELPERS, MAX_HELPER_BYTES, helpers_within, least_grammar_bytes
+from relay.grammar.lark.pool import GrammarPool, MustWait
 from relay.processes import wait_until
 from relay.ring.messages import Cost
 from relay.worker.assignment import Assignments

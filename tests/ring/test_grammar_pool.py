@@ -12,10 +12,10 @@ import httpx
 import psutil
 import pytest
 
-from relay.backend.constraint import Clocks, Constraint, Constraints, Place
-from relay.backend.grammar import GrammarError, grammars_of, json_grammar, regex_grammar
-from relay.backend.grammar_memory import HELPERS
-from relay.backend.grammar_pool import GrammarPool, HelperDied
+from relay.grammar.constraint import Clocks, Constraint, Constraints, Place
+from relay.grammar.lark.grammars import GrammarError, grammars_of, json_grammar, regex_grammar
+from relay.grammar.lark.memory import HELPERS
+from relay.grammar.lark.pool import GrammarPool, HelperDied
 from relay.processes import wait_until
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
@@ -57,7 +57,7 @@ def parents(of: int | None = None) -> list[psutil.Process]:
     found = []
     for each in psutil.Process(of).children():
         with suppress(psutil.Error):
-            found += [each] * ("relay.backend.grammar_helper" in each.cmdline())
+            found += [each] * ("relay.grammar.lark.helper" in each.cmdline())
     return found
 
 
@@ -202,7 +202,7 @@ def test_a_stage_outlives_a_grammar_that_would_hang_it():
 
 STAGE = """
 import sys
-from relay.backend.grammar_pool import GrammarPool, MustWait
+from relay.grammar.lark.pool import GrammarPool, MustWait
 from relay.model.checkpoint import open_checkpoint
 pool = GrammarPool(open_checkpoint())
 while True:

@@ -5,11 +5,11 @@ import platform
 
 import pytest
 
-from relay.backend.constraint import Clocks, Constraint, Constraints, Place
-from relay.backend.grammar import grammars_of, json_grammar
-from relay.backend.grammar_memory import FULL, least_grammar_bytes
-from relay.backend.grammar_pool import GrammarPool
-from relay.backend.grammar_turns import TURN_WAIT_S, Turns
+from relay.grammar.constraint import Clocks, Constraint, Constraints, Place
+from relay.grammar.lark.grammars import grammars_of, json_grammar
+from relay.grammar.lark.memory import FULL, least_grammar_bytes
+from relay.grammar.lark.pool import GrammarPool
+from relay.grammar.lark.turns import TURN_WAIT_S, Turns
 from relay.processes import wait_until
 from tests.ring.test_grammar_pool import LIMIT_S, parents, reached
 from tests.simulator.test_replay import TOKENIZER, TOY

@@ -3,10 +3,10 @@
 from collections.abc import Sequence
 from weakref import WeakSet
 
-from relay.backend.constraint import Clocks, Constraint, Constraints
-from relay.backend.grammar import GrammarState
-from relay.backend.grammar_pool import Bill, StateLost
-from relay.backend.grammar_turns import TURN_WAIT_S, Turns
+from relay.grammar.constraint import Clocks, Constraint, Constraints
+from relay.grammar.lark.grammars import GrammarState
+from relay.grammar.lark.pool import Bill, StateLost
+from relay.grammar.lark.turns import TURN_WAIT_S, Turns
 from tests.ring.test_grammar_turns import Stream
 from tests.simulator.test_replay import TOY
 

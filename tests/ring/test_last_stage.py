@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from relay.backend.constraint import Clocks, Constraints
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
+from relay.grammar.constraint import Clocks, Constraints
 from relay.ring.later_stages import LastStage
 from relay.ring.messages import Batch, Cost, Work
 from relay.ring.stage_cache import StageCache

@@ -5,9 +5,10 @@ from collections import Counter
 
 import pytest
 
-from relay.backend.constraint import Clocks, Constraint, Constraints
-from relay.backend.grammar import regex_grammar
 from relay.backend.interface import Sampling
+from relay.grammar.constraint import Clocks, Constraint, Constraints
+from relay.grammar.lark.grammars import regex_grammar
+from relay.grammar.spec import Grammar
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from tools.simulator import Simulation
@@ -21,7 +22,7 @@ def test_one_machine_follows_a_grammar_once(monkeypatch):
     monkeypatch.setattr(Constraint, "__init__", lambda *given: counts.update([mode]) or real(*given))
     for mode in ("off", "adaptive"):
         sim = Simulation(stages=1, checkpoint=toy_checkpoint(), speculation=SpeculationConfig.parse(mode))
-        sim.submit_job(Job("tenant", (1, 2, 3), 60, Sampling(1, 2.0, grammar=GRAMMAR)))
+        sim.submit_job(Job("tenant", (1, 2, 3), 60, Sampling(1, 2.0, grammar=Grammar(lark=GRAMMAR))))
         sim.finish()
 
     assert counts["adaptive"] == counts["off"]
@@ -37,7 +38,7 @@ def seconds_for(mode: str, stages: int, mask_s: float) -> float:
         stages=stages, checkpoint=toy_checkpoint(), speculation=speculation, constraints=constraints
     )
     for seed in range(8):
-        sim.submit_job(Job("tenant", (1, 2, 3), 60, Sampling(seed, 1.0, grammar=GRAMMAR)))
+        sim.submit_job(Job("tenant", (1, 2, 3), 60, Sampling(seed, 1.0, grammar=Grammar(lark=GRAMMAR))))
     sim.finish()
     assert all(each.tokens == sim.unsplit(each.job) for each in sim.streams)
     return max(each.arrivals_s[-1] - each.sent_s for each in sim.streams)

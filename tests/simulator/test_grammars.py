@@ -9,8 +9,9 @@ import jsonschema_rs
 import pytest
 from msgspec.structs import replace
 
-from relay.backend.constraint import MAX_KEPT_S, Clocks, Constraint, Constraints
-from relay.backend.grammar import (
+from relay.backend.interface import Sampling
+from relay.grammar.constraint import MAX_KEPT_S, Clocks, Constraint, Constraints
+from relay.grammar.lark.grammars import (
     GrammarError,
     GrammarState,
     choice_grammar,
@@ -18,7 +19,7 @@ from relay.backend.grammar import (
     json_grammar,
     regex_grammar,
 )
-from relay.backend.interface import Sampling
+from relay.grammar.spec import Grammar
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
@@ -36,7 +37,9 @@ WIDE = {"type": "object", "properties": {f"p{n}": {"type": "null"} for n in rang
 
 
 def job_for(grammar: str, seed: int = 0, max_tokens: int = 150, tenant: str = "a") -> Job:
-    return Job(tenant, PROMPT, max_tokens, Sampling(seed, temperature=seed % 3 / 2, grammar=grammar))
+    return Job(
+        tenant, PROMPT, max_tokens, Sampling(seed, temperature=seed % 3 / 2, grammar=Grammar(lark=grammar))
+    )
 
 
 def finished_text(tokens: list[int]) -> str | None:
@@ -239,5 +242,8 @@ def test_a_resume_that_breaks_the_grammar_is_refused():
 
 def test_min_tokens_puts_off_the_end_unless_the_grammar_has_nothing_else():
     eager = Sampling(1, logit_bias=((END, 100.0),), stop_tokens=(END,), stop_from=len(PROMPT) + 5)
-    jobs = [Job("a", PROMPT, 8, eager), Job("a", PROMPT, 8, replace(eager, grammar=choice_grammar(["a"])))]
+    jobs = [
+        Job("a", PROMPT, 8, eager),
+        Job("a", PROMPT, 8, replace(eager, grammar=Grammar(lark=choice_grammar(["a"])))),
+    ]
     assert [tokens.index(END) for tokens in outputs(Simulation(checkpoint=TOY), jobs)] == [5, 1]

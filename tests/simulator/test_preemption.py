@@ -4,8 +4,9 @@ from itertools import pairwise
 
 import pytest
 
-from relay.backend.grammar import regex_grammar
 from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.grammar.lark.grammars import regex_grammar
+from relay.grammar.spec import Grammar
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from tools.simulator import Simulation
@@ -36,7 +37,11 @@ def test_streams_that_outgrow_the_cache_together_all_finish_exactly(speculation,
     sim = Simulation(
         stages=stages, speculation=SpeculationConfig.parse(speculation), capacity_pages=48, stall_s=3
     )
-    settings = [{"temperature": 0}, {"repetition_penalty": 1.3}, {"grammar": regex_grammar("([a-h]+and)+")}]
+    settings = [
+        {"temperature": 0},
+        {"repetition_penalty": 1.3},
+        {"grammar": Grammar(lark=regex_grammar("([a-h]+and)+"))},
+    ]
     for seed in range(6):
         sim.submit_job(job("ab"[seed % 2], seed, 8, max_tokens=300, **settings[seed % 3]))
 

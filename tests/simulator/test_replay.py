@@ -10,7 +10,12 @@ from hypothesis import strategies as st
 from llguidance.gbnf_to_lark import any_to_lark
 from msgspec.structs import fields
 
-from relay.backend.grammar import (
+from relay.backend.interface import Sampling
+from relay.backend.sampler import unpack_mask
+from relay.gateway.api.bodies import Function
+from relay.gateway.api.tools.grammars import after_reasoning, forced_calls, optional_calls
+from relay.gateway.api.tools.syntax import CallFormat
+from relay.grammar.lark.grammars import (
     GrammarError,
     GrammarState,
     choice_grammar,
@@ -18,11 +23,7 @@ from relay.backend.grammar import (
     json_grammar,
     regex_grammar,
 )
-from relay.backend.interface import Sampling
-from relay.backend.sampler import unpack_mask
-from relay.gateway.api.bodies import Function
-from relay.gateway.api.tools.grammars import after_reasoning, forced_calls, optional_calls
-from relay.gateway.api.tools.syntax import CallFormat
+from relay.grammar.spec import Grammar
 from relay.ring.messages import Job
 from relay.testbed.traffic.schemas import draw_schema
 from tools.simulator import Simulation
@@ -79,7 +80,7 @@ def test_no_sampling_option_is_left_out_of_these_tests():
 def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
     options = [*OPTIONS.values(), *([] if grammar else [NEVER_BESIDE_A_GRAMMAR])]
-    samplings = (Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(options))
+    samplings = (Sampling(seed, grammar=Grammar(lark=grammar), **each) for seed, each in enumerate(options))
     unbroken = {job: sim.unsplit(job) for job in (Job("a", PROMPT, TOKENS, each) for each in samplings)}
     for job, tokens in unbroken.items():
         for cut in range(TOKENS):

@@ -5,8 +5,8 @@ from itertools import groupby
 
 import pytest
 
-from relay.backend.constraint import Clocks, Constraints
 from relay.backend.interface import Sampling
+from relay.grammar.constraint import Clocks, Constraints
 from relay.ring.messages import Job
 from relay.testbed.profile import Profile
 from relay.worker.loading import Loaded

@@ -1,7 +1,8 @@
 """Steps are bounded in bytes, whatever a row or an opening weighs. Simulated links refuse a long frame."""
 
-from relay.backend.grammar import MAX_GRAMMAR_BYTES, regex_grammar
 from relay.backend.interface import Sampling
+from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES, regex_grammar
+from relay.grammar.spec import Grammar
 from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Job
 from relay.testbed.profile import Profile
@@ -41,5 +42,5 @@ def test_many_tiny_prompts_with_long_grammars_fit_their_frames():
     sim = Simulation(stages=3, profile=CHEAP_ROWS, capacity_pages=8192)
     sim.workers[sim.stage(0)].engine.stall(1)  # So that they are all waiting for one step.
     for seed in range(300):
-        sim.submit_job(Job("a", (1, 2), 1, Sampling(seed, grammar=grammar)))
+        sim.submit_job(Job("a", (1, 2), 1, Sampling(seed, grammar=Grammar(lark=grammar))))
     assert_exact_with_nothing_lost(sim)

@@ -4,8 +4,9 @@ from random import Random
 
 from msgspec.structs import replace
 
-from relay.backend.grammar import regex_grammar
 from relay.backend.interface import Sampling
+from relay.grammar.lark.grammars import regex_grammar
+from relay.grammar.spec import Grammar
 from relay.model.checkpoint import Checkpoint
 from relay.ring.messages import Job
 from tools.simulator.models import unsplit
@@ -47,6 +48,6 @@ class Jobs:
             logprobs=rng.choice([None, None, 2]),
         )
         if sampling.seed % 5 == 0:
-            sampling = replace(sampling, grammar=GRAMMAR)
+            sampling = replace(sampling, grammar=Grammar(lark=GRAMMAR))
         penalised = replace(sampling, frequency_penalty=0.4, presence_penalty=0.3, repetition_penalty=1.2)
         return penalised if rng.random() < 0.3 else sampling

@@ -6,9 +6,9 @@ import shutil
 import tempfile
 from pathlib import Path
 
-from relay.backend.constraint import Clocks, Constraints
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
+from relay.grammar.constraint import Clocks, Constraints
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.ring.messages import Job
 from tools.random_model import LayerKinds, write_random_checkpoint

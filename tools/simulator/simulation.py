@@ -15,12 +15,12 @@ import structlog
 from msgspec.structs import replace
 from structlog.typing import EventDict
 
-from relay.backend.constraint import Constraints
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.errors import UserError
+from relay.grammar.constraint import Constraints
 from relay.model.checkpoint import Checkpoint
 from relay.options import ServingOptions
 from relay.placement.timing import Timing

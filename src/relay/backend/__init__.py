@@ -6,8 +6,7 @@
 - `kernels` is the forward pass, in Numba. Its innermost loops are generated in `tiles`. The tests'
   `specification` says in plain NumPy what they must compute.
 - `formats`, `tensors`, `matrix`, `weights` and `weight_cache` load and pack quantized weights.
-- `sampler` draws tokens, and `grammar` and `constraint` mask them for structured output. A stage runs
-  grammars in the processes of a `grammar_pool`.
+- `sampler` draws tokens.
 - `draft_network` runs a head or a sibling, and `shortlist` reads out every learned drafter.
 - `reference` is the unsplit decoder that every other way of running a model must equal.
 """

@@ -15,6 +15,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from relay.grammar.spec import Grammar
+
 Floats = NDArray[np.float32]
 Ints = NDArray[np.int32]
 
@@ -45,7 +47,7 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
     logprobs: int | None = None  # How many of the likeliest tokens to report beside the drawn one.
     reports_states: bool = False  # Each of those reports also has the final hidden state.
     prompt_logprobs: int | None = None  # As `logprobs`, for each token of the prompt but its first.
-    grammar: str | None = None  # That the output must follow: see `relay.backend.grammar`.
+    grammar: Grammar | None = None
     # For `min_tokens`: these are not drawn before that position, unless the grammar allows nothing else.
     stop_tokens: tuple[int, ...] = ()
     stop_from: int = 0

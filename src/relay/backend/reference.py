@@ -12,10 +12,10 @@ import psutil
 
 from relay.backend.cores import cores
 from relay.backend.footprint import model_bytes, slot_bytes
-from relay.backend.grammar import grammars_of
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.probe import warm
+from relay.grammar.lark.grammars import grammars_of
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 
 PROCESS_BYTES = 300 * 2**20  # Besides the weights and the cache.
@@ -39,7 +39,7 @@ def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tok
     sequence, _ = model.open(len(prompt) + max_tokens, [])
     output: list[int] = []
     unread = prompt
-    grammar = None if sampling.grammar is None else grammars_of(model.checkpoint).start(sampling.grammar)
+    grammar = None if sampling.grammar is None else grammars_of(model.checkpoint).start(sampling.grammar.lark)
     while len(output) < max_tokens:
         position = len(prompt) + len(output)
         slots = np.arange(position - len(unread), position, dtype=np.int32)

@@ -10,9 +10,9 @@ from copy import copy
 from itertools import islice
 from typing import Literal
 
-from relay.backend.constraint import Constraints
 from relay.backend.interface import Ints
 from relay.fields import MAX_SECONDS
+from relay.grammar.constraint import Constraints
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.interface import Announce, Effect, Forward, GatewayId, Respond, Step
 from relay.ring.lanes import Lanes

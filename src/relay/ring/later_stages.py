@@ -9,8 +9,8 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from relay.backend.constraint import Constraints
 from relay.backend.interface import Floats
+from relay.grammar.constraint import Constraints
 from relay.ring.batch_queue import BatchQueue, MergedBatches
 from relay.ring.feedback import feed_back, with_taps
 from relay.ring.interface import Effect, Forward, Step

@@ -23,8 +23,8 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from relay.backend.constraint import Constraints
 from relay.backend.interface import PAGE_SLOTS
+from relay.grammar.constraint import Constraints
 from relay.ring.draft_delay import Carried
 from relay.ring.floor import Floor
 from relay.ring.interface import GatewayId, Respond

@@ -1,6 +1,6 @@
 """A ring of one stage, for a model on one machine: a first stage whose own output is verified on the spot."""
 
-from relay.backend.constraint import Constraints
+from relay.grammar.constraint import Constraints
 from relay.ring.first_stage import FirstStage
 from relay.ring.interface import Effect, Forward, Step
 from relay.ring.later_stages import answer

@@ -20,7 +20,7 @@ _MESSAGE_BYTES = 512
 
 def header_bytes(sampling: Sampling, text_tokens: int, keys: int) -> int:
     settings = _BIAS_BYTES * len(sampling.logit_bias) + _TOKEN_BYTES * len(sampling.stop_tokens)
-    grammar = len(sampling.grammar.encode()) if sampling.grammar else 0
+    grammar = sampling.grammar.size_bytes if sampling.grammar else 0
     return settings + grammar + _TOKEN_BYTES * text_tokens + _KEY_BYTES * keys
 
 

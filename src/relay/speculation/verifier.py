@@ -12,11 +12,11 @@ from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from relay.backend.constraint import Constraint, Constraints
-from relay.backend.grammar import GrammarError
 from relay.backend.interface import Draw, Floats, Layers, Logprobs, NonFiniteError, Sampling
 from relay.backend.nan_guard import NanGuard
 from relay.fields import Tokens
+from relay.grammar.constraint import Constraint, Constraints
+from relay.grammar.lark.grammars import GrammarError
 from relay.speculation.windows import SequenceHeader, Verdict, Verified, Window
 
 
@@ -112,7 +112,7 @@ class Verifier:
         before, grammar = self._progress.get(sequence), header.sampling.grammar
         constraint = before.constraint if before else self._followed(sequence)  # Keep the grammar's progress.
         if grammar is not None and not constraint:
-            constraint = Constraint(self._constraints, header.tenant, grammar, header.prompt_length)
+            constraint = Constraint(self._constraints, header.tenant, grammar.lark, header.prompt_length)
         self._progress[sequence] = _Progress(header, list(header.text), constraint)
 
     def _select_committed(self, progress: _Progress, window: Window, count: int) -> None:

@@ -19,9 +19,7 @@ from msgspec.structs import replace
 
 from relay import backend
 from relay.backend import weight_cache
-from relay.backend.constraint import Clocks, Constraints
 from relay.backend.cores import cores
-from relay.backend.grammar_pool import GrammarPool
 from relay.backend.layers import set_threads
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
@@ -29,6 +27,8 @@ from relay.control.joining.replica import open_replica
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import footprint_of
+from relay.grammar.constraint import Clocks, Constraints
+from relay.grammar.lark.pool import GrammarPool
 from relay.logs import pulse, report
 from relay.model.checkpoint import Checkpoint, Config, open_checkpoint
 from relay.model.draft_model import usable_draft_model

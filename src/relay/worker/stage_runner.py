@@ -10,9 +10,9 @@ import math
 from collections.abc import Callable
 from typing import Literal, NamedTuple
 
-from relay.backend.constraint import Constraints
 from relay.backend.nan_guard import NanGuard
 from relay.control.wire import ToStage
+from relay.grammar.constraint import Constraints
 from relay.processes import return_freed_memory
 from relay.ring.first_stage import FirstStage
 from relay.ring.interface import Effect, GatewayId, Respond, Stage

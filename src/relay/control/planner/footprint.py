@@ -14,8 +14,8 @@ from relay.backend.footprint import (
     slot_bytes,
     work_in_layers,
 )
-from relay.backend.grammar_memory import least_grammar_bytes, most_grammar_bytes
 from relay.backend.interface import PAGE_SLOTS
+from relay.grammar.lark.memory import least_grammar_bytes, most_grammar_bytes
 from relay.model.checkpoint import Checkpoint, Config
 from relay.model.draft_model import DraftModel
 

@@ -5,7 +5,6 @@ import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from relay.backend.grammar import GrammarError
 from relay.backend.interface import Sampling
 from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody, flatten
 from relay.gateway.api.detokenizer import StopCriteria
@@ -13,6 +12,8 @@ from relay.gateway.api.parsed_request import ParsedRequest, Prompt, ReplyOptions
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import OutputConstraint
 from relay.gateway.errors import bad_field, context_exceeded
+from relay.grammar.lark.grammars import GrammarError
+from relay.grammar.spec import Grammar
 from relay.ring.messages import Job
 
 MAX_PROMPT_LOGPROBS = 2**16  # For one prompt, top logprobs included. They reach the gateway in one message.
@@ -161,7 +162,7 @@ def _sampling(
         allowed_tokens=tuple(sorted(set(body.allowed_token_ids or ()))),
         logprobs=dialect.logprobs,
         prompt_logprobs=_prompt_logprobs(body, dialect, prompt_tokens),
-        grammar=dialect.constraint.grammar if dialect.constraint else None,
+        grammar=Grammar(lark=dialect.constraint.grammar) if dialect.constraint else None,
         stop_tokens=tuple(sorted(stop_criteria.stop_tokens)) if body.min_tokens else (),
         stop_from=prompt_tokens + body.min_tokens if body.min_tokens else 0,
     )

@@ -3,12 +3,12 @@
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from relay.backend.grammar import grammars_of
 from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.sampling_defaults import sampling_defaults
 from relay.gateway.api.special_tokens import SpecialTokens
 from relay.gateway.errors import ApiError, bad_field, context_exceeded
+from relay.grammar.lark.grammars import grammars_of
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import hidden_tokens, token_bytes_of
 

@@ -6,12 +6,12 @@ from typing import NamedTuple
 
 import pydantic_core
 
-from relay.backend.grammar import choice_grammar, json_grammar, regex_grammar
 from relay.gateway.api.bodies import GenerationBody, JsonObject, StructuredOutputs
 from relay.gateway.api.gbnf.lark import to_lark
 from relay.gateway.api.gbnf.syntax import is_gbnf
 from relay.gateway.api.tools.checks import flaw_in_schema
 from relay.gateway.errors import bad_field
+from relay.grammar.lark.grammars import choice_grammar, json_grammar, regex_grammar
 
 
 class OutputConstraint(NamedTuple):

@@ -12,9 +12,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.backend.constraint import Constraint, Constraints
 from relay.backend.interface import Draw, Floats, Ints, Sampling
 from relay.backend.kernels.jit import kernel
+from relay.grammar.constraint import Constraint, Constraints
 from relay.speculation.interface import Candidates
 from relay.speculation.tree import nodes
 from relay.speculation.tree.acceptance import MatchTable
@@ -93,7 +93,7 @@ class Forest:
         self._savings[sequence] = tree.state["saved_s"]
         if (grammar := info.sampling.grammar) is not None:
             assert self._constraints
-            constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
+            constraint = Constraint(self._constraints, info.tenant, grammar.lark, info.prompt_length)
             self._guides[sequence] = GrammarGuide(tree, constraint, info.text)
 
     def constraint_of(self, sequence: int) -> Constraint | None:

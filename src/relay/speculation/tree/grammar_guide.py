@@ -12,8 +12,8 @@ to wait for that one too.
 from collections.abc import Sequence
 from contextlib import suppress
 
-from relay.backend.constraint import Constraint, Place
-from relay.backend.grammar import GrammarError, GrammarState
+from relay.grammar.constraint import Constraint, Place
+from relay.grammar.lark.grammars import GrammarError, GrammarState
 from relay.speculation.interface import CANDIDATES
 from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Tree
 

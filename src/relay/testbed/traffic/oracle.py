@@ -15,7 +15,6 @@ from msgspec import Struct
 from rich.console import Console
 from rich.progress import track
 
-from relay.backend.grammar import grammars_of
 from relay.backend.probe import fingerprint
 from relay.backend.reference import Task, decode_all
 from relay.errors import UserError
@@ -23,6 +22,7 @@ from relay.gateway.api.bodies import Conversation
 from relay.gateway.api.conversation import render
 from relay.gateway.api.sampling_defaults import sampling_defaults
 from relay.gateway.api.served_model import ServedModel
+from relay.grammar.lark.grammars import grammars_of
 from relay.model.checkpoint import open_checkpoint
 from relay.model.disk_cache import cache_folder
 from relay.testbed.traffic.promises import Expected
@@ -94,7 +94,7 @@ class Oracle:
         forced = []
         for request in requests:
             if grammar := request.sampling.grammar:
-                state = grammars_of(self._checkpoint).start(grammar)
+                state = grammars_of(self._checkpoint).start(grammar.lark)
                 for token in self.expected(request).token_ids:
                     forced.append(bool(state.forced))
                     state = state.after([token])

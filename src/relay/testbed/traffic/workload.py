@@ -11,9 +11,10 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from relay.backend.grammar import json_grammar
 from relay.backend.interface import Sampling
 from relay.errors import UserError
+from relay.grammar.lark.grammars import json_grammar
+from relay.grammar.spec import Grammar
 
 _Line = TypeVar("_Line")
 
@@ -43,7 +44,7 @@ class Request(Struct, frozen=True, omit_defaults=True):
 
     @property
     def sampling(self) -> Sampling:
-        grammar = None if self.schema is None else json_grammar(json.loads(self.schema))
+        grammar = None if self.schema is None else Grammar(lark=json_grammar(json.loads(self.schema)))
         return Sampling(self.seed % 2**64, self.temperature, self.top_p, grammar=grammar)
 
     @property

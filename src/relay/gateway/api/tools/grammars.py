@@ -9,9 +9,6 @@ from typing import Any
 
 from llguidance import LLMatcher, regex_to_lark
 
-from relay.backend.grammar import MAX_GRAMMAR_BYTES, json_rule
-from relay.backend.schema_numbers import subschemas
-from relay.backend.schema_rules import MAX_RULES_BYTES, MAX_SPELLED, MAX_UNORDERED, Spellings, each_once
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools import lenient
 from relay.gateway.api.tools.checks import flaw_in_schema
@@ -40,6 +37,9 @@ from relay.gateway.api.tools.syntax import (
     around_thought,
 )
 from relay.gateway.errors import ApiError, bad_field
+from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES, json_rule
+from relay.grammar.lark.schema_numbers import subschemas
+from relay.grammar.lark.schema_rules import MAX_RULES_BYTES, MAX_SPELLED, MAX_UNORDERED, Spellings, each_once
 
 _ANY = "/(?s:.*)/"
 _SPACES = r"/[ \t\r\n]*/"

@@ -8,10 +8,10 @@ from typing import Any
 
 from llguidance import LLMatcher
 
-from relay.backend.grammar import json_grammar, json_rule
-from relay.backend.schema_numbers import copy_of, subschemas
-from relay.backend.schema_rules import Spellings
 from relay.gateway.api.tools.schemas import NOTES, Schema
+from relay.grammar.lark.grammars import json_grammar, json_rule
+from relay.grammar.lark.schema_numbers import copy_of, subschemas
+from relay.grammar.lark.schema_rules import Spellings
 
 MAX_TRIES = 48  # Compilations, in the search for what cannot be enforced. Each such keyword takes about ten.
 # These give a schema its shape, and are what a `$ref` points through.

@@ -22,10 +22,10 @@ from typing import IO, NamedTuple
 import msgspec
 import structlog
 
-from relay.backend import grammar_helper
-from relay.backend.grammar import GrammarError, GrammarState, Vocabulary
-from relay.backend.grammar_helper import LENGTH_BYTES, MAX_QUESTION_S, Answer, Question, framed, packed
-from relay.backend.grammar_memory import FULL, helpers_within
+from relay.grammar.lark import helper as helper_program
+from relay.grammar.lark.grammars import GrammarError, GrammarState, Vocabulary
+from relay.grammar.lark.helper import LENGTH_BYTES, MAX_QUESTION_S, Answer, Question, framed, packed
+from relay.grammar.lark.memory import FULL, helpers_within
 from relay.model.checkpoint import Checkpoint
 from relay.processes import PYTHON
 
@@ -123,7 +123,7 @@ class _Parent:
         self._connection.setblocking(False)
         with theirs:
             self._process = subprocess.Popen(
-                [*PYTHON, "-m", grammar_helper.__name__, str(theirs.fileno()), str(helper_bytes)],
+                [*PYTHON, "-m", helper_program.__name__, str(theirs.fileno()), str(helper_bytes)],
                 stdin=subprocess.PIPE,
                 pass_fds=[theirs.fileno()],
                 env={**os.environ, "TOKENIZERS_PARALLELISM": "false", "OPENBLAS_NUM_THREADS": "1"},

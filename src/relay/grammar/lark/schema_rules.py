@@ -15,8 +15,8 @@ from urllib.parse import unquote
 
 from llguidance import LLMatcher
 
-from relay.backend import number_spellings, string_spellings
-from relay.backend.schema_numbers import copy_of, subschemas, without_rounded_keywords
+from relay.grammar.lark import number_spellings, string_spellings
+from relay.grammar.lark.schema_numbers import copy_of, subschemas, without_rounded_keywords
 
 MAX_RULES_BYTES = 32 * 2**10  # A quarter of a grammar.
 MAX_SPELLED = 200  # Subschemas. With more, all their spellings would take too long to compile.

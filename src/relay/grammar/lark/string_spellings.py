@@ -9,7 +9,7 @@ import re
 from collections.abc import Mapping
 from typing import Any
 
-from relay.backend.schema_numbers import copy_of, subschemas
+from relay.grammar.lark.schema_numbers import copy_of, subschemas
 
 _ESCAPE = r'\\(["\\\/bfnrt]|u([0-9a-cefA-CEF]H|[dD][0-7]|[dD][89abAB]HH\\u[dD][c-fC-F])HH)'
 ANY = rf'/"([^"\\\x00-\x1f]|{_ESCAPE.replace("H", "[0-9a-fA-F]")})*"/'

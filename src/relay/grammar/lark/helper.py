@@ -22,8 +22,8 @@ from weakref import WeakValueDictionary
 import msgspec
 import psutil
 
-from relay.backend.grammar import GrammarError, Grammars, GrammarState, Vocabulary
-from relay.backend.grammar_memory import FULL, OVERFULL
+from relay.grammar.lark.grammars import GrammarError, Grammars, GrammarState, Vocabulary
+from relay.grammar.lark.memory import FULL, OVERFULL
 from relay.processes import return_freed_memory
 
 MAX_QUESTION_S = 1.0  # Of processor time, so that a busy machine does not make a grammar look costly.

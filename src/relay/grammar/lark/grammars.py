@@ -4,7 +4,7 @@ A grammar is text in llguidance's Lark dialect. What must always hold: what it a
 output so far, however that was replayed. A feature for which no test shows this is refused.
 
 Nothing here can be interrupted, so a client's grammar is run only in a process that can be killed: a stage's
-`grammar_pool`, or a gateway's process pool.
+`pool`, or a gateway's process pool.
 
 Gateways import this module, so it must not import Numba.
 """
@@ -21,16 +21,16 @@ import numpy as np
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper, regex_to_lark
 from tokenizers import Tokenizer
 
-from relay.backend.grammar_parser import Alphabet, Lookahead, Parser, matcher_of
-from relay.backend.grammar_parser import GrammarError as GrammarError
-from relay.backend.schema_numbers import (
+from relay.grammar.lark.parser import Alphabet, Lookahead, Parser, matcher_of
+from relay.grammar.lark.parser import GrammarError as GrammarError
+from relay.grammar.lark.schema_numbers import (
     rounded_keyword,
     with_bounds_kept,
     with_short_numbers,
     without_rounded_keywords,
 )
-from relay.backend.schema_rules import Spellings, with_spellings
-from relay.backend.string_spellings import with_whole_formats
+from relay.grammar.lark.schema_rules import Spellings, with_spellings
+from relay.grammar.lark.string_spellings import with_whole_formats
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 

@@ -15,7 +15,7 @@ from weakref import WeakKeyDictionary
 
 import structlog
 
-from relay.backend.grammar import (
+from relay.grammar.lark.grammars import (
     MAX_REPLAY_TOKENS,
     REPLAY_TOKENS,
     GrammarError,
@@ -23,9 +23,9 @@ from relay.backend.grammar import (
     grammars_of,
     next_run,
 )
-from relay.backend.grammar_memory import FULL, OVERFULL
-from relay.backend.grammar_pool import GrammarPool, HelperDied, MustWait, StateLost
-from relay.backend.grammar_turns import Turns
+from relay.grammar.lark.memory import FULL, OVERFULL
+from relay.grammar.lark.pool import GrammarPool, HelperDied, MustWait, StateLost
+from relay.grammar.lark.turns import Turns
 from relay.model.checkpoint import Checkpoint
 
 QUICK_S = 0.0003  # This much of each piece of work is quick, and the rest slow.

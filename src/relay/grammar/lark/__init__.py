@@ -1,0 +1,1 @@
+"""Lark grammars and regexes, by way of llguidance. A stage runs them in the helper processes of a `pool`."""
