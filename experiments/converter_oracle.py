@@ -20,9 +20,7 @@ from safetensors.torch import load_file, save_file
 
 from experiments.large_models.compare import is_healthy
 from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
-from tests.model.folders import save_in_mxfp4
-from tests.model.steps import some_tokens
-from tests.model.test_checkpoints import (
+from tests.model.checkpoints import (
     CONVERTED,
     CONVERTED_LENGTHS,
     CONVERTED_MODELS,
@@ -30,6 +28,8 @@ from tests.model.test_checkpoints import (
     YARN,
     random_model,
 )
+from tests.model.folders import save_in_mxfp4
+from tests.model.steps import some_tokens
 
 VOCABULARY = SHAPE["vocab_size"]
 # llama.cpp needs keys as wide as values.

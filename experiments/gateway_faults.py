@@ -20,7 +20,7 @@ from pathlib import Path
 import httpx
 import psutil
 
-from tests.agent.test_gateways import is_whole, power_off
+from tests.agent.machines import is_whole, power_off
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 

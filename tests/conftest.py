@@ -25,49 +25,6 @@ settings.register_profile("fresh", untimed, derandomize=False, print_blob=True) 
 settings.register_profile("fixed", untimed, derandomize=True, database=None)
 settings.load_profile("fixed")
 
-# What `make test-long` runs and `make test` does not, by the start of each test's id.
-LONG = (
-    # Random faults, sweeps and minutes of virtual time.
-    "simulator/test_seeds.py",
-    "simulator/test_hybrid.py::test_random_faults",
-    "simulator/test_long_prompts.py",
-    "simulator/test_grammars.py::test_schemas_give_valid_output",
-    "simulator/test_harmful_requests.py",
-    "simulator/test_many_rings.py",
-    "simulator/test_never_slower.py",
-    "simulator/test_overload.py",
-    "simulator/test_replay.py::test_a_stream_resumed_at_any_position",
-    "simulator/test_store.py",
-    "simulator/test_stories.py",
-    "simulator/test_twins.py",
-    # They start clusters of their own.
-    "agent/test_gateways.py",
-    "agent/test_habits.py",
-    "agent/test_hardships.py",
-    "agent/test_joining.py",
-    "agent/test_late_addresses.py",
-    "agent/test_one_copy.py",
-    "agent/test_serving_alone.py",
-    "agent/test_state_folder.py",
-    "control/test_etcd.py",
-    "experiments/test_scale.py",
-    "gateway/test_failover.py",
-    "gateway/test_fuzz.py",
-    "gateway/test_limits.py",
-    "known_issues/test_silence.py",
-    "speculation/test_distill_through_a_cluster.py",
-    "testbed/test_bad_hardware.py",
-    "testbed/test_bench.py",
-    "testbed/test_drills.py",
-    "testbed/test_hostile.py",
-    "testbed/test_stored_pages.py",
-    "testbed/test_up.py",
-    "testbed/test_wan.py",
-    # They compile the kernels again.
-    "model/test_invariance.py::test_an_avx2_build",
-    "model/test_kernels.py::test_layers_of_mixed_types",
-)
-
 
 @pytest.fixture(scope="session", autouse=True)
 def fixed_examples() -> Iterator[None]:
@@ -90,10 +47,8 @@ def pytest_xdist_auto_num_workers() -> int:
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
-    """Mark the long tests. Send every user of the shared cluster to one process, so that it starts once."""
+    """Send every user of the shared cluster to one process, so that it starts once."""
     for item in items:
-        if item.nodeid.removeprefix("tests/").startswith(LONG):
-            item.add_marker(pytest.mark.long)
         if "cluster" in item.fixturenames:
             item.add_marker(pytest.mark.xdist_group("cluster"))
 

@@ -20,7 +20,7 @@ blocked, and ends them itself. The home was mended with [H17](h17-keys-and-no-ho
 
 ## Test
 
-`tests/agent/test_last_words.py`, `tests/testbed/test_gateways.py`, `test_the_demonstration_works_with_a_certificate_that_nobody_trusts` and
+`tests/agent/test_exit_messages.py`, `tests/testbed/test_gateways.py`, `test_the_demonstration_works_with_a_certificate_that_nobody_trusts` and
 `test_ctrl_c_ends_it_and_its_stages_without_a_traceback`.
 
 ## Cost

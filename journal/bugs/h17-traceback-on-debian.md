@@ -17,7 +17,7 @@ The agent splits the group in a plain `except`. H17's third case was a joiner th
 
 ## Test
 
-`tests/agent/test_last_words.py`, which reads the source, since the tests may not have such a Python.
+`tests/agent/test_exit_messages.py`, which reads the source, since the tests may not have such a Python.
 
 ## Cost
 

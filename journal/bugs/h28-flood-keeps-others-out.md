@@ -22,7 +22,7 @@ not fit may go besides, for a tenant with none. A request that the limit holds b
 
 ## Test
 
-`test_a_light_tenant_starts_beside_any_number_of_hogs_and_beside_a_stream_of_its_own`, in `tests/simulator/test_slack.py`.
+`test_a_light_tenant_starts_beside_any_number_of_hogs_and_beside_a_stream_of_its_own`, in `tests/simulator/test_recovery_limit.py`.
 
 ## Cost
 

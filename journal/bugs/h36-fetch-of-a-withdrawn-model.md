@@ -16,7 +16,7 @@ Fetching is a task of its own (`agent/following.py`), which is given up once the
 
 ## Test
 
-The first two of `tests/agent/test_following.py`.
+The first two of `tests/agent/test_model_changes.py`.
 
 ## Cost
 

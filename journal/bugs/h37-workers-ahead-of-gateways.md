@@ -16,7 +16,7 @@ A worker goes back to an earlier spec once its gateway has known of no later one
 
 ## Test
 
-`test_a_worker_goes_back_to_the_last_spec_once_no_gateway_has_the_next`, in `tests/agent/test_following.py`.
+`test_a_worker_goes_back_to_the_last_spec_once_no_gateway_has_the_next`, in `tests/agent/test_model_changes.py`.
 
 ## Cost
 

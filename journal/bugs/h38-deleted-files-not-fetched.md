@@ -16,7 +16,7 @@ They are checked, and mended, whenever a node of that machine fails.
 
 ## Test
 
-`test_files_that_are_deleted_under_a_worker_are_fetched_again`, in `tests/agent/test_following.py`.
+`test_files_that_are_deleted_under_a_worker_are_fetched_again`, in `tests/agent/test_model_changes.py`.
 
 ## Cost
 

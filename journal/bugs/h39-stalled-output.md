@@ -16,7 +16,7 @@ A thread writes. The agent waits a quarter of a second for it, once, and lines b
 
 ## Test
 
-`test_an_agent_whose_output_nobody_reads_goes_on`, in `tests/agent/test_hardships.py`.
+`test_an_agent_whose_output_nobody_reads_goes_on`, in `tests/agent/test_node_resilience.py`.
 
 ## Cost
 

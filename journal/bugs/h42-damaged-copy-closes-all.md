@@ -16,7 +16,7 @@ A gateway that has run before starts its agent first. Only its nodes wait for th
 
 ## Test
 
-`test_a_gateway_that_lost_its_model_in_a_power_cut_keeps_no_other_closed`, in `tests/agent/test_following.py`.
+`test_a_gateway_that_lost_its_model_in_a_power_cut_keeps_no_other_closed`, in `tests/agent/test_model_changes.py`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ However `copy_latest` ends, it cancels its fetch and waits for it.
 
 ## Test
 
-`test_a_fetch_that_is_given_up_does_not_go_on_among_the_next_files` in `tests/agent/test_following.py`.
+`test_a_fetch_that_is_given_up_does_not_go_on_among_the_next_files` in `tests/agent/test_model_changes.py`.
 
 ## Cost
 

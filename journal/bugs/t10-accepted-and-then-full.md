@@ -29,7 +29,7 @@ The share of the accepted that ended with `full`, in virtual time, before the re
 | flood | before | after |
 |---|---|---|
 | the audit's with cold pages, its first 22 s, two seeds | 42 and 43 of about 100 | 1 of 59 each |
-| `test_slack.py`'s, at random times | 14 of 135 | 0 of 121 |
+| `test_recovery_limit.py`'s, at random times | 14 of 135 | 0 of 121 |
 | the same through three gateways | 33 of 192 | 4 of 150 |
 
 With pages on a spare it was 4 of 386, and 2 of 382 with the first of those two versions. On real processes, with seed 72, it was then 0 in `flood-kill`, and still 6% in `flood-cold`.
@@ -61,7 +61,7 @@ The second alone was worse through three gateways: few ended late, but the ring 
 
 ## Test
 
-`tests/simulator/test_refusals.py`, and `test_admission_counts_on_no_spare_that_has_died_though_its_lease_still_runs` in `tests/simulator/test_slack.py`.
+`tests/simulator/test_refusals.py`, and `test_admission_counts_on_no_spare_that_has_died_though_its_lease_still_runs` in `tests/simulator/test_recovery_limit.py`.
 The first thing left is expected to fail, in `tests/known_issues/test_time.py`.
 
 ## Cost

@@ -32,7 +32,7 @@ A pass looks at 32 tenants in turn, and then at 32 more: newcomers first, and ot
 
 ## Test
 
-`test_a_tenant_that_asks_every_ten_seconds_is_served_as_a_flood_begins` in `tests/simulator/test_refusals.py`, and the two tests with `strangers` in their names in `tests/simulator/test_slack.py`.
+`test_a_tenant_that_asks_every_ten_seconds_is_served_as_a_flood_begins` in `tests/simulator/test_refusals.py`, and the two tests with `strangers` in their names in `tests/simulator/test_recovery_limit.py`.
 
 ## Cost
 

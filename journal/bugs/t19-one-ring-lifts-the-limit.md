@@ -19,7 +19,7 @@ the forecast, unless all are so. The large ring now takes 305.
 
 ## Test
 
-`test_a_small_ring_that_has_no_limit_lets_no_flood_past_that_of_a_large_one`, in `tests/simulator/test_slack.py`.
+`test_a_small_ring_that_has_no_limit_lets_no_flood_past_that_of_a_large_one`, in `tests/simulator/test_recovery_limit.py`.
 
 ## Cost
 

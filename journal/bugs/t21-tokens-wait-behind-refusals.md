@@ -24,7 +24,7 @@ That leaves little slack for first tokens there. A request's choices still start
 
 ## Test
 
-`tests/simulator/test_wakes.py` counts passes of the loop, for a token and for another tenant's refusal.
+`tests/simulator/test_gateway_loop.py` counts passes of the loop, for a token and for another tenant's refusal.
 
 ## Cost
 

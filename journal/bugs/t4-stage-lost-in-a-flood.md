@@ -53,7 +53,7 @@ of the streams were hedged (P72), and a refusal took 1.05 s (P71). With the core
 
 ## Test
 
-`tests/simulator/test_slack.py`, and `tests/simulator/test_gaps.py` for twins. The first two things left are expected to fail, in `tests/known_issues/test_time.py`.
+`tests/simulator/test_recovery_limit.py`, and `tests/simulator/test_gaps.py` for twins. The first two things left are expected to fail, in `tests/known_issues/test_time.py`.
 
 ## Cost
 

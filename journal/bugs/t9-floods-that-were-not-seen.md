@@ -31,7 +31,7 @@ A smaller story of the kind is expected to fail in `tests/known_issues/test_time
 ## Test
 
 `test_a_flood_of_short_prompts_with_long_answers_is_an_overload_though_nothing_queues` and `test_a_flood_of_one_prompt_with_many_seeds_is_not_taken_for_one_client_that_asks_again`,
-in `tests/simulator/test_slack.py`.
+in `tests/simulator/test_recovery_limit.py`.
 
 ## Cost
 

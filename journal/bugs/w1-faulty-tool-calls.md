@@ -28,7 +28,7 @@ What opens like a call but never names a tool is still text.
 
 ## Test
 
-`tests/gateway/test_endings.py` cuts calls of all twelve formats at each character and each token, deletes each character, and inserts
+`tests/gateway/test_call_delivery.py` cuts calls of all twelve formats at each character and each token, deletes each character, and inserts
 `"`, `}` and `"}` before each. The official SDKs read each reply in three dialects, streamed and whole.
 
 ## Cost

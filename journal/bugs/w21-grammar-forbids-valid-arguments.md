@@ -17,7 +17,7 @@ Unless a call is forced, a tool that is not strict may have any parameters in an
 
 ## Test
 
-The first two tests of `tests/gateway/test_nothing_changed.py`.
+The first two tests of `tests/gateway/test_content_fidelity.py`.
 
 ## Cost
 

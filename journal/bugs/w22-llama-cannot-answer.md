@@ -16,7 +16,7 @@ The opening is written in JSON's own lexemes, so both stay possible until they d
 
 ## Test
 
-`test_a_model_whose_calls_have_no_tag_may_answer_in_json_beside_its_tools`, in `tests/gateway/test_nothing_changed.py`.
+`test_a_model_whose_calls_have_no_tag_may_answer_in_json_beside_its_tools`, in `tests/gateway/test_content_fidelity.py`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ schema is typed by `additionalProperties` and `patternProperties`.
 
 ## Test
 
-The tests of bare values and of white space, in `tests/gateway/test_nothing_changed.py`.
+The tests of bare values and of white space, in `tests/gateway/test_content_fidelity.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ under the key `arguments`. Only the note's own line is dropped. A namespace's fi
 
 ## Test
 
-The last four tests of `tests/gateway/test_nothing_changed.py`.
+The last four tests of `tests/gateway/test_content_fidelity.py`.
 
 ## Cost
 

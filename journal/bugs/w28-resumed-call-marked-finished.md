@@ -16,7 +16,7 @@ What follows the first call's end is set aside until the check has passed, as it
 
 ## Test
 
-`test_resuming_every_token_marks_no_call_finished_unless_all_keep_their_schemas`, in `tests/gateway/test_endings.py`.
+`test_resuming_every_token_marks_no_call_finished_unless_all_keep_their_schemas`, in `tests/gateway/test_call_delivery.py`.
 
 ## Cost
 

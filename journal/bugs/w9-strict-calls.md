@@ -23,7 +23,7 @@ The grammar and the parser were two readings of each format, and nothing compare
 
 ## Test
 
-The second half of `tests/gateway/test_endings.py`, and `test_a_call_that_breaks_a_keyword_which_no_grammar_keeps_is_raised_at_once`.
+The second half of `tests/gateway/test_call_delivery.py`, and `test_a_call_that_breaks_a_keyword_which_no_grammar_keeps_is_raised_at_once`.
 
 ## Cost
 

@@ -13,8 +13,7 @@ from relay.errors import UserError
 from relay.grammar.lark.grammars import Vocabulary
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.transport.tls import CredentialsError
-from tests.agent.test_gateways import power_off
-from tests.agent.test_users_files import relay
+from tests.agent.machines import power_off, relay
 from tools.machines import Machines
 
 

@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from relay.model.checkpoint import TOY
-from tests.agent.test_joining import takes_link
+from tests.agent.links import takes_link
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 

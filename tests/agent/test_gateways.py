@@ -3,53 +3,19 @@
 import shutil
 from contextlib import closing
 from pathlib import Path
-from typing import Any
 
 import httpx
-import psutil
 import pytest
 
 from experiments.own_etcd import Etcd, running_etcd
 from relay.control import keys
-from relay.control.joining.arrivals import VERSION
 from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.transport.tls import Credentials
-from tests.agent.test_keys_file import without
-from tests.agent.test_operators_etcd import is_in
+from tests.agent.machines import is_in, is_whole, keys_text, power_off, status_for, voters
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 
-
-def voters(machine: Machine) -> dict[str, int]:
-    """Each voter's id by its name, as this machine's member of etcd knows them."""
-    try:
-        commands = (each.cmdline() for each in psutil.Process(machine.process.pid).children())
-        (flag,) = [word for command in commands for word in command if word.startswith("--listen-peer-urls=")]
-        url = f"{flag.partition('=')[2]}/members"
-        members: list[dict[str, Any]] = httpx.get(
-            url, verify=machine.folder.registrar.client_context(), trust_env=False
-        ).json()
-    except (httpx.TransportError, psutil.Error, ValueError):
-        return {}
-    return {
-        member["name"]: member["id"] for member in members if "name" in member and "isLearner" not in member
-    }
-
-
-def is_whole(gateways: list[Machine]) -> bool:
-    return all(
-        each.is_serving() and voters(each).keys() == {each.name for each in gateways} for each in gateways
-    )
-
-
-def keys_text(machine: Machine) -> str:
-    return without(machine.folder.api_keys.read_text(), VERSION)
-
-
-def power_off(machines: Machines, machine: Machine) -> None:
-    children = psutil.Process(machine.process.pid).children(recursive=True)
-    machine.power_off()
-    machines.wait_until(lambda: not any(each.is_running() and each.status() != "zombie" for each in children))
+pytestmark = pytest.mark.long
 
 
 def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: Path) -> None:
@@ -106,14 +72,6 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
         assert lost in third.folder.roster.removed
 
 
-def status_for(machine: Machine, key: str) -> int | None:
-    """None while nothing listens."""
-    try:
-        return httpx.get(f"{machine.url}/v1/models", headers={"x-api-key": key}, trust_env=False).status_code
-    except httpx.TransportError:
-        return None
-
-
 def test_a_gateway_on_an_old_disk_catches_up_on_keys_before_it_answers(
     tmp_path: Path, credentials: Credentials
 ) -> None:
@@ -158,7 +116,6 @@ def is_registered(machine: Machine, etcd: Etcd) -> bool:
         return False
 
 
-@pytest.mark.long
 def test_a_joined_gateway_follows_serve_to_the_operators_etcd_and_back(
     tmp_path: Path, credentials: Credentials
 ) -> None:

@@ -1,7 +1,6 @@
 """`relay serve` and `relay join`, as real commands. The tests share one cluster, and leave it serving."""
 
 import asyncio
-import base64
 import os
 import shutil
 import socket
@@ -12,13 +11,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import httpx
-import msgspec
 import psutil
 import pytest
 from msgspec.structs import replace
 
 from relay.agent.model_files import copy_files
-from relay.control import keys, wire
+from relay.control import keys
 from relay.control.etcd.bodies import put
 from relay.control.joining.replica import Replica
 from relay.control.joining.token import parse_token
@@ -26,13 +24,13 @@ from relay.model.checkpoint import TOY, open_checkpoint
 from relay.terminal import Terminal
 from relay.testbed.cluster import probes
 from relay.transport import certificates
-from relay.transport.frames import header
 from relay.transport.tcp import split_address
-from relay.transport.tls import Credentials, trusting
+from relay.transport.tls import trusting
+from tests.agent.links import ask, entry, takes_link
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
 from tools.machines import Machine, Machines
 
-pytestmark = pytest.mark.xdist_group("joining")
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("joining")]
 
 TLS_HANDSHAKE = b"\x16"
 CERTIFICATE_LIFE_S = 45  # So that every test runs across renewals.
@@ -131,11 +129,6 @@ def test_a_bad_token_or_address_gets_a_clear_error_and_changes_nothing(joined: C
     assert first.folder.roster == roster
 
 
-def ask(credentials: Credentials, path: str, body: object) -> httpx.Response:
-    url, content = f"{credentials.registrar_urls()[0]}/{path}", msgspec.json.encode(body)
-    return httpx.post(url, content=content, verify=credentials.registrar_context(), trust_env=False)
-
-
 def test_a_machine_of_another_version_is_told_so_and_not_admitted(joined: Cluster) -> None:
     folder, request = joined.first.folder, certificates.signing_request(certificates.new_key())
     roster = folder.roster
@@ -144,11 +137,6 @@ def test_a_machine_of_another_version_is_told_so_and_not_admitted(joined: Cluste
 
     assert answer.status_code == 403 and "differs from the cluster in its protocol" in answer.text
     assert folder.roster == roster
-
-
-def entry(credentials: Credentials, key: bytes) -> tuple[bytes, int]:
-    (found,) = ask(credentials, "v3/kv/range", {"key": key}).json()["kvs"]
-    return base64.b64decode(found["value"]), int(found.get("lease", 0))
 
 
 def test_a_workers_certificate_writes_its_own_record_and_nothing_else(joined: Cluster) -> None:
@@ -225,20 +213,6 @@ def test_a_stranger_cannot_keep_a_connection_to_the_registrar(joined: Cluster) -
 
 def is_answered(cluster: Cluster, caller: Machine, role: str) -> bool:
     return takes_link(cluster.first, cluster.first, caller, role)
-
-
-def takes_link(gateway: Machine, callee: Machine, caller: Machine, role: str) -> bool:
-    """Whether the callee's worker takes a link from the caller's, in this role."""
-    value, _ = entry(gateway.folder.gateway, keys.member_key(callee.name))
-    stage = keys.decode(value, keys.Registration).member
-    hello = wire.Hello(replace(stage.peer, name=caller.name), role, stage.fingerprint, stage.peer)
-    plain = socket.create_connection(split_address(stage.peer.address), TIMEOUT_S)
-    with caller.folder.worker.client_context().wrap_socket(plain) as link:
-        link.sendall(b"".join(header(frame) + frame for frame in map(wire.encode, (hello, wire.Ping(1.0)))))
-        try:
-            return bool(link.recv(1))
-        except OSError:
-            return False
 
 
 def test_revoking_an_empty_token_is_an_error_and_makes_no_new_one(joined: Cluster) -> None:

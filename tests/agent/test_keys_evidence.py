@@ -11,23 +11,26 @@ from unittest.mock import Mock, patch
 
 import pytest
 
-from relay.agent.gossip import Gossiper
 from relay.agent.key_sharing import LACKED_S, Contents, WatchedKeys
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import CatchUp, Standing
 from relay.control.joining.keyring import Key, Keyring, digest_of, parse
 from relay.control.joining.keys_file import NOTE, Flaw, KeysFile, Kind
 from relay.control.joining.roster import Gateway, Roster
 from relay.gateway.keys import ensure_keys
 from relay.options import ApiOptions
-from tests.agent.test_keys_file import BOTH, Copy, folder_of_last_version, pair, without
+from tests.agent.keys_files import (
+    BOTH,
+    Copy,
+    folder_of_last_version,
+    gossiper_of,
+    pair,
+    start_among_others,
+    takes_a_key_deleted_after_its_return,
+    without,
+    write,
+)
 
 LINES = 60  # At three a second, these take far longer than `LACKED_S`.
-
-
-def gossiper_of(folder: StateFolder) -> Gossiper:
-    """It calls nobody."""
-    return Gossiper(folder, "a", CatchUp("a", is_new=True, needs_company=False), Mock(), Mock(), Mock())
 
 
 def start(folder: StateFolder, own: Path) -> tuple[set[str], list[str]]:
@@ -37,12 +40,6 @@ def start(folder: StateFolder, own: Path) -> tuple[set[str], list[str]]:
     for keys in [WatchedKeys(path, kind, folder, gossiper, said.append) for kind, path in files.items()]:
         keys.begin()
     return set(gossiper.roster.api_keys.shared), said
-
-
-def write(path: Path, text: str, at_s: float) -> Path:
-    path.write_text(text)
-    os.utime(path, (at_s, at_s))
-    return path
 
 
 def test_one_file_is_never_an_edit_of_another(tmp_path: Path) -> None:
@@ -320,14 +317,6 @@ def test_a_disk_from_before_the_upgrade_asks_whether_it_has_been_made(
     assert keys == {"first", "third"} | ({"second"} if was_upgraded else set())
 
 
-def start_among_others(folder: StateFolder, own: Path, theirs: Roster, kind: Kind = Kind.SERVE) -> set[str]:
-    keys = WatchedKeys(own, kind, folder, gossiper := gossiper_of(folder), print)
-    keys.begin()
-    gossiper.hear(Mock(roster=theirs, standing=Standing("b", has_listened=True)))
-    keys.look(time.monotonic())
-    return set(gossiper.roster.api_keys.shared)
-
-
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells of writers")
 @pytest.mark.parametrize("is_made_anew", [False, True])
 def test_a_slow_writer_of_another_users_file_deletes_only_what_it_leaves_out(
@@ -365,23 +354,6 @@ def test_a_writer_who_finishes_just_after_a_look_loses_no_key(
     keys.look(2)
 
     assert gossiper.roster.api_keys.shared == parse(BOTH)
-
-
-def takes_a_key_deleted_after_its_return(tmp_path: Path, kind: Kind) -> bool:
-    """The gateway whose file it is was off while the key was deleted and brought back."""
-    folder = StateFolder(tmp_path / "state")
-    own = folder.api_keys if kind == Kind.STATE else tmp_path / "own"
-    gossiper_of(folder).record(Roster(gateways={"b": Gateway(1, "b:1", "https://b:2")}))
-    WatchedKeys(write(own, BOTH, 1), kind, folder, gossiper_of(folder), print).begin()
-    theirs = Copy(Kind.SERVE)
-    for text in BOTH, "first alice\n", BOTH + "# Again.\n":
-        theirs.save(text)
-    assert "second" in theirs.keys.shared
-    write(own, without(own.read_text(), "second"), time.time())
-
-    return "second" in start_among_others(
-        folder, own, folder.roster.merge(Roster(api_keys=theirs.keys)), kind
-    )
 
 
 @pytest.mark.parametrize("kind", [Kind.STATE, Kind.SERVE])

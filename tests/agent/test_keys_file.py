@@ -1,57 +1,19 @@
 """Only a whole, new text of a keys file deletes a key, and no old one brings a key back."""
 
 import os
-from dataclasses import dataclass, field
 from pathlib import Path
 
-import msgspec
 import pytest
 
 from relay.agent.state_folder import StateFolder
 from relay.agent.writers import is_remote
 from relay.control.joining.arrivals import VERSION
-from relay.control.joining.keyring import Keyring, parse
-from relay.control.joining.keys_file import Flaw, KeysFile, Kind
+from relay.control.joining.keyring import parse
+from relay.control.joining.keys_file import Flaw, Kind
 from relay.control.joining.roster import Roster
 from relay.gateway.keys import ensure_keys
 from relay.options import ApiOptions
-
-BOTH = "first alice\nsecond bob\n"
-
-
-@dataclass
-class Copy:
-    """One gateway's."""
-
-    kind: Kind = Kind.STATE
-    taken: KeysFile = field(default_factory=KeysFile)
-    keys: Keyring = field(default_factory=Keyring)
-    now_ns: int = 1
-
-    def save(self, text: str, written_ns: int | None = None) -> Flaw | None:
-        self.now_ns += 1
-        edit = self.taken.edit(text, written_ns or self.now_ns, self.kind)
-        self.taken, self.keys = edit.taken, self.keys.merge(edit.change)
-        return edit.flaw
-
-    def hear(self, other: "Copy") -> str:
-        """Returns what its file then says."""
-        self.keys, taken = self.keys.merge(other.keys), self.taken
-        text = taken.rewritten(self.keys) if self.kind == Kind.STATE else taken.text + taken.notes(self.keys)
-        self.taken = taken.holding(text, self.now_ns, self.keys)
-        return text
-
-
-def without(text: str, start: str) -> str:
-    """As an operator deletes lines."""
-    return "".join(line for line in text.splitlines(keepends=True) if not line.startswith(start))
-
-
-def pair(kind: Kind = Kind.STATE) -> tuple[Copy, Copy]:
-    ours, theirs = Copy(kind), Copy()
-    ours.save(BOTH)
-    theirs.hear(ours)
-    return ours, theirs
+from tests.agent.keys_files import BOTH, Copy, folder_of_last_version, pair, without
 
 
 def test_edits_on_gateways_that_are_out_of_touch_both_hold() -> None:
@@ -235,13 +197,6 @@ def test_a_joiners_own_file_shares_its_deletions_and_no_key() -> None:
 
     assert theirs.hear(ours) == ""
     assert theirs.keys.record("second").is_deleted
-
-
-def folder_of_last_version(path: Path, stamp: int, text: str) -> Copy:
-    path.mkdir()
-    (path / "roster.json").write_bytes(msgspec.json.encode({"api_keys": {"stamp": stamp, "text": text}}))
-    folder = StateFolder(path)
-    return Copy(Kind.STATE, folder.keys_file(Kind.STATE), folder.roster.api_keys, now_ns=stamp * 10**6)
 
 
 def test_state_folders_of_the_last_version_keep_every_key_and_no_deleted_one(tmp_path: Path) -> None:

@@ -10,10 +10,13 @@ import pytest
 
 from relay.agent.state_folder import StateFolder
 from relay.processes import RELAY, Process, ProcessGroup, wait_until
-from tests.testbed.test_wan import has_namespaces
+from tests.support.namespaces import has_namespaces
 from tools.machines import WAIT_TIMEOUT_S
 
-pytestmark = pytest.mark.skipif(not has_namespaces(), reason="needs root, iproute2 and network namespaces")
+pytestmark = [
+    pytest.mark.long,
+    pytest.mark.skipif(not has_namespaces(), reason="needs root, iproute2 and network namespaces"),
+]
 
 SERVE = "serve", "toy", "--stages=2"
 IS_HEALTHY = "import httpx; httpx.get('http://127.0.0.1:8000/health', trust_env=False).raise_for_status()"

@@ -13,39 +13,14 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from relay.agent import model_files
-from relay.agent.cluster_spec import write_spec
-from relay.agent.model_files import ModelFiles, copy_files
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.messages import ClusterSpec, FileName, Layout
-from relay.control.joining.replica import Replica
+from relay.control.joining.messages import FileName
 from relay.errors import UserError
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
-from relay.options import ServingOptions
 from relay.terminal import Terminal
+from tests.agent.model_files import Gateway, contents, join
+from tests.agent.model_files import folder as folder
 from tools.random_model import write_random_checkpoint
-
-
-class Gateway:
-    """Stands in for the network: it sends the files of the model that it was last told to serve."""
-
-    def __init__(self) -> None:
-        self.replica: Replica
-        self.sent: list[str] = []
-        self.is_sound = True
-
-    def serve(self, model: Path) -> ClusterSpec:
-        layout = Layout(2, None, (), 8000, ())
-        self.replica = write_spec(open_checkpoint(model), ServingOptions(), layout, 0, Terminal())
-        self.sent = []
-        return self.replica.spec
-
-    def send(self, address: str, route: str, headers: dict[str, str]) -> bytes:
-        self.sent.append(name := route.removeprefix("files/"))
-        first, last = map(int, headers["Range"].removeprefix("bytes=").split("-"))
-        return self.replica.path(name).read_bytes()[first : last + 1] if self.is_sound else b""
-
-    def close(self) -> None:
-        pass
 
 
 @pytest.fixture
@@ -53,23 +28,6 @@ def gateway(monkeypatch: pytest.MonkeyPatch) -> Iterator[Gateway]:
     gateway = Gateway()
     monkeypatch.setattr(model_files, "Registrars", lambda _: gateway)
     yield gateway
-
-
-@pytest.fixture
-def folder(tmp_path: Path) -> StateFolder:
-    """A gateway's, which fetches every tensor."""
-    folder = StateFolder(tmp_path / "state")
-    folder.node_authority.mkdir(parents=True)
-    folder.worker.gateways = lambda: ["gateway:1"]
-    return folder
-
-
-def join(folder: StateFolder, spec: ClusterSpec) -> ModelFiles:
-    return ModelFiles(folder, asyncio.run(copy_files(folder, spec, None, Terminal())), is_origin=False)
-
-
-def contents(folder: Path) -> dict[str, bytes]:
-    return {file.name: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
 
 
 @settings(max_examples=1000)

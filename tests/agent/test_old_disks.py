@@ -2,8 +2,6 @@
 
 import resource
 import shutil
-from collections.abc import Iterator
-from contextlib import closing
 from pathlib import Path
 
 import httpx
@@ -15,19 +13,13 @@ from relay.control.joining.messages import Sealed
 from relay.control.joining.roster import Gateway, Roster
 from relay.control.joining.sealing import unseal
 from relay.transport.certificates import Authority
-from relay.transport.tls import Credentials
-from tests.agent.test_gateways import keys_text, power_off, status_for
+from tests.agent.machines import ask, keys_text, power_off, status_for
+from tests.agent.machines import machines as machines
 from tools.machines import Machine, Machines
 
 pytestmark = pytest.mark.long
 
 OPEN = "--host=0.0.0.0", "--no-worker"
-
-
-@pytest.fixture
-def machines(tmp_path: Path) -> Iterator[Machines]:
-    with closing(Machines(tmp_path)) as machines:
-        yield machines
 
 
 def copy_of(machine: Machine) -> Path:
@@ -41,14 +33,6 @@ def restore(machines: Machines, machine: Machine, copy: Path) -> None:
     machines.reboot(machine)
     # On one host, a machine that starts next could take its ports.
     machines.wait_until(lambda: ask(machine, machine.folder.worker, "authority"))
-
-
-def ask(gateway: Machine, caller: Credentials, path: str) -> int | None:
-    url = f"https://{gateway.folder.gateway.gateways()[0]}/{path}"
-    try:
-        return httpx.get(url, verify=caller.registrar_context(), trust_env=False).status_code
-    except httpx.TransportError:
-        return None
 
 
 def test_a_lost_file_deletes_no_key_and_a_full_disk_keeps_none(machines: Machines) -> None:

@@ -3,12 +3,16 @@
 import shutil
 from contextlib import closing
 
+import pytest
+
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
 from tests.gateway.readings import Reading, connect
 from tools.machines import Machines
 from tools.random_model import write_random_checkpoint
+
+pytestmark = pytest.mark.long
 
 
 def test_a_joiner_frees_what_it_has_packed_and_restarts_with_or_without_that(tmp_path):

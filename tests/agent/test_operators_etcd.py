@@ -2,7 +2,6 @@
 
 import asyncio
 import ssl
-from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import aclosing, closing
 from pathlib import Path
@@ -12,10 +11,11 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from experiments.own_etcd import Etcd, running_etcd
-from relay.agent.etcd_connection import EtcdConnection, prefix_of
+from relay.agent.etcd_connection import EtcdConnection
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError
 from relay.transport.tls import Credentials
+from tests.agent.machines import is_in
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 
@@ -31,12 +31,6 @@ def etcd(tmp_path: Path, credentials: Credentials) -> Iterator[Etcd]:
 @pytest.fixture
 def outside(etcd: Etcd, credentials: Credentials) -> list[str]:
     return [f"--etcd={','.join(etcd.endpoints)}", f"--etcd-tls-dir={credentials.directory}"]
-
-
-def is_in(etcd: Etcd, machine: Machine, key: bytes, member: int = 0) -> bool:
-    assert machine.folder.identity
-    query = {"key": b64encode(prefix_of(machine.folder.identity.pin) + key).decode()}
-    return "kvs" in etcd.ask(etcd.members[member], "kv/range", query)
 
 
 def stages(machine: Machine) -> int:

@@ -15,8 +15,7 @@ from relay.control.joining.messages import News
 from relay.disk import write_whole
 from relay.transport.certificates import Authority
 from relay.transport.tls import Credentials
-from tests.agent.test_gateways import power_off
-from tests.agent.test_old_disks import ask
+from tests.agent.machines import ask, power_off
 from tools.machines import Machine, Machines
 
 pytestmark = pytest.mark.long

@@ -20,10 +20,12 @@ from relay.control import keys
 from relay.model.checkpoint import TOY
 from relay.processes import LOOPBACK, RELAY
 from relay.transport.tls import Credentials, trusting
-from tests.agent.test_operators_etcd import is_in
+from tests.agent.machines import is_in
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
 from tools.certificates import issue
 from tools.machines import Machines
+
+pytestmark = pytest.mark.long
 
 REPOSITORY, COMMIT = "someone/toy", "c" * 40
 

@@ -8,8 +8,8 @@ import httpx
 import pytest
 
 from relay.model.checkpoint import TOY
-from tests.agent.test_gateways import power_off
-from tests.agent.test_old_disks import machines as machines
+from tests.agent.machines import machines as machines
+from tests.agent.machines import power_off
 from tools.machines import Machine, Machines
 
 pytestmark = pytest.mark.long

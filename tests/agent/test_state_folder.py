@@ -13,6 +13,8 @@ from relay.errors import UserError
 from relay.model.disk_cache import cache_folder
 from tools.machines import Machines
 
+pytestmark = pytest.mark.long
+
 
 def plant(*files: Path) -> tuple[Path, ...]:
     for file in files:

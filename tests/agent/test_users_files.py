@@ -8,20 +8,15 @@ import sys
 from pathlib import Path
 
 import pytest
-from typer.testing import CliRunner
 
-from relay.cli import build_app
 from relay.errors import UserError
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.processes import RELAY
 from relay.speculation.drafters.distilled.file import FILE_NAME, read_drafter
+from tests.agent.machines import relay
 from tools.random_model import write_random_checkpoint
 
 SCRIPT = (str(Path(sys.executable).with_name("relay")),)
-
-
-def relay(*words: object) -> str:
-    return CliRunner().invoke(build_app(), list(map(str, words)), catch_exceptions=False).stdout
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from relay.control.planner.footprint import End, Footprint
 from relay.control.planner.sizing import can_hold
 from relay.gateway.diagnosis import diagnose
 from relay.worker.assignment import Assignments
-from tests.control.test_planner import FIRST, SITES, Cluster
+from tests.control.planning import FIRST, SITES, Cluster
 
 GB = 10**9
 EVEN = Footprint((GB,) * 8, layer_slot_bytes=(1000,) * 8)

@@ -3,6 +3,7 @@
 from contextlib import closing
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from experiments.scale.mix import KINDS, Mix
@@ -12,6 +13,8 @@ from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.transport.certificates import Authority
 from tools.machines import Machines
+
+pytestmark = pytest.mark.long
 
 
 def test_the_judge_passes_every_kind_of_request_and_catches_a_wrong_token(tmp_path: Path) -> None:

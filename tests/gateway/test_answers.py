@@ -9,13 +9,12 @@ import anthropic
 import openai
 import pytest
 
-from relay.gateway.api.admission import AdmissionControl
-from relay.gateway.api.routes import ROUTES, Api, open_preprocessor
+from relay.gateway.api.routes import Api, open_preprocessor
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import schema_question
 from relay.gateway.errors import ApiError
+from tests.gateway.conversations import CHECKPOINT, HELLO, allows, check_room_in_a_cache_of_64, parse
 from tests.gateway.scripted import ScriptedGateway
-from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse
 
 SCHEMA = {"type": "object", "additionalProperties": {"type": "integer"}, "minProperties": 2}
 FORMAT = {"type": "json_schema", "schema": SCHEMA}
@@ -160,11 +159,6 @@ def test_a_valid_tool_that_is_not_strict_can_be_forced(gateway, parameters, argu
         return allows(gateway.model, grammar, f"<tool_call>\n{call}\n</tool_call>")
 
     assert is_allowed(arguments) and not is_allowed(arguments | {"invented": 1})
-
-
-def check_room_in_a_cache_of_64(gateway: ScriptedGateway, path: str, **body) -> None:
-    request = ROUTES[path].prepare(json.dumps(body).encode(), gateway.model, None)
-    AdmissionControl(SimpleNamespace(cache_slots=[64]), gateway.model.context).check_room(request)
 
 
 def test_a_completions_limit_must_fit_a_cache_that_is_smaller_than_the_models_context(gateway):

@@ -16,6 +16,7 @@ from relay.gateway.api.conversation import render
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.model.checkpoint import TOY, open_checkpoint
+from tests.gateway.conversations import EVERYWHERE, ORDINARY
 from tests.gateway.templates import CARELESS, LLAMA, QWEN, QWEN_CODER
 from tools.random_model import write_random_checkpoint
 
@@ -42,9 +43,6 @@ ALL = pytest.mark.parametrize("name", SOURCES)
 _TOKEN = re.compile(
     r"<\|\w+\|>|<\uff5c[^<>]+\uff5c>|</?(?:think|(?:minimax:)?tool_\w+|arg_\w+)>|\[/?[A-Z_]{4,}\]|\]~!?b[\[\]]|\[e~\["
 )
-EVERYWHERE = {"<|endoftext|>", "<|user|>", "<|system|>", "<tool_call>", "<tool_response>", "[INST]"}
-ORDINARY = ["    ", "\n\n\n", "<table>", "zebu"]
-ORDINARY += ["COVID-19", "C++", ".NET", "l'eau", "\u0939\u093f\u0902\u0926\u0940", "cafe\u0301"]
 
 
 def marks_of(name: str) -> list[str]:

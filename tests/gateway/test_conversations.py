@@ -15,59 +15,28 @@ from relay.errors import UserError
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.choice import make_choices
-from relay.gateway.api.dialects.chat import ChatBody, parse_chat
 from relay.gateway.api.dialects.messages import MessagesBody, parse_message
 from relay.gateway.api.dialects.responses import ResponsesBody, parse_response
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress
-from relay.grammar.spec import Grammar
 from relay.model.checkpoint import TOY, open_checkpoint
+from tests.gateway.conversations import (
+    CHECKPOINT,
+    HELLO,
+    OPEN,
+    PARAMETERS,
+    STRICT,
+    allows,
+    called,
+    parse,
+    prompt,
+)
+from tests.gateway.conversations import served as served
 from tests.gateway.templates import CARELESS, LLAMA, QWEN, QWEN_CODER
 
-CHECKPOINT = open_checkpoint()
 FAMILIES = pytest.mark.parametrize("source", [QWEN, QWEN_CODER, LLAMA], ids=["qwen", "qwen-coder", "llama"])
-PARAMETERS = {
-    "type": "object",
-    "properties": {
-        "path": {"type": "string", "minLength": 2, "maxLength": 12, "pattern": "^[a-z/]+$"},
-        "mode": {"enum": ["read", "write"]},
-        "lines": {"type": "array", "items": {"$ref": "#/$defs/line"}, "maxItems": 3},
-        "force": {"type": "boolean"},
-    },
-    "required": ["path", "mode", "lines"],
-    "$defs": {"line": {"type": "integer", "minimum": 1, "maximum": 99}},
-}
-OPEN = {"name": "open", "description": "Opens a file.", "parameters": PARAMETERS}
 TOOLS = [{"type": "function", "function": OPEN}]
-STRICT = [{"function": OPEN | {"strict": True}}]
-HELLO = [{"role": "user", "content": "hi"}]
-
-
-def called(call_id: str, arguments: object) -> dict:
-    return {"id": call_id, "type": "function", "function": {"name": "open", "arguments": arguments}}
-
-
-@pytest.fixture
-def served(tmp_path):
-    def serve(source: str) -> ServedModel:
-        (tmp_path / "template").write_text(source)
-        return ServedModel(CHECKPOINT, template=tmp_path / "template")
-
-    return serve
-
-
-def parse(model: ServedModel, **fields):
-    return parse_chat(ChatBody.of({"messages": HELLO, **fields}), model, None)
-
-
-def prompt(model: ServedModel, **fields) -> str:
-    return model.decode(parse(model, **fields).prompts[0].job.prompt)
-
-
-def allows(model: ServedModel, grammar: Grammar | str, text: str) -> bool:
-    matcher = model.grammars.matcher(grammar if isinstance(grammar, str) else grammar.lark)
-    return matcher.consume_tokens(model.encode(text)) and matcher.is_accepting()
 
 
 @FAMILIES

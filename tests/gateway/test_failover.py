@@ -24,7 +24,7 @@ from tests.gateway.readings import (
     start_together,
 )
 
-pytestmark = pytest.mark.xdist_group("gateway-failover")
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("gateway-failover")]
 
 KEY, OPERATORS_KEY = "open-sesame", "master-key"
 PHONE = {"width": 375, "height": 740}

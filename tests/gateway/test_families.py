@@ -3,8 +3,6 @@
 import json
 import re
 import shutil
-from functools import cache
-from pathlib import Path
 
 import jsonschema_rs
 import pytest
@@ -17,12 +15,11 @@ from relay.backend.reference import decode, whole_model
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import make_choices
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.syntax import CallFormat, Syntax
+from relay.gateway.api.tools.syntax import CallFormat
 from relay.gateway.interface import Progress
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.model.token_bytes import TAGS
-from tests.gateway.test_conversations import (
-    CHECKPOINT,
+from tests.gateway.conversations import (
     HELLO,
     PARAMETERS,
     STRICT,
@@ -31,26 +28,18 @@ from tests.gateway.test_conversations import (
     parse,
     prompt,
 )
-from tests.gateway.test_tool_parser import SCHEMA, deltas
+from tests.gateway.families import (
+    ALL,
+    FOLDER,
+    FORMATS,
+    GPT_OSS,
+    NEMO,
+    TOOLS,
+    blocks_of,
+    model_of,
+)
 from tools.random_model import write_random_checkpoint
 
-FOLDER = Path(__file__).parent / "real_templates"
-FORMATS = {
-    "GLM-4.6": CallFormat.GLM,
-    "GLM-4.7-Flash": CallFormat.GLM_4_7,
-    "MiniMax-M2": CallFormat.MINIMAX,
-    "deepseek-ai-DeepSeek-V3.1": CallFormat.DEEPSEEK,
-    "deepseek-ai-DeepSeek-R1-Distill-Llama-8B": CallFormat.DEEPSEEK_R1,
-    "moonshotai-Kimi-K2": CallFormat.KIMI,
-    "Kimi-K2-Instruct": CallFormat.KIMI,
-    "Kimi-K2-Thinking": CallFormat.KIMI,
-    "mistralai-Mistral-Nemo-Instruct-2407": CallFormat.MISTRAL_LIST,
-    "Mistral-Small-3.2-24B-Instruct-2506": CallFormat.MISTRAL,
-    "mistralai-Ministral-3-14B-Reasoning-2512": CallFormat.MISTRAL,
-    "openai-gpt-oss-120b": CallFormat.HARMONY,
-}
-ALL = pytest.mark.parametrize("name", FORMATS)
-GPT_OSS, NEMO = "openai-gpt-oss-120b", "mistralai-Mistral-Nemo-Instruct-2407"
 THOUGHTS = {  # As they follow the prompt.
     "GLM-4.6": "\n<think>Hm.</think>\n",
     "GLM-4.7-Flash": "Hm.</think>",
@@ -63,7 +52,6 @@ MOST_CALLS = {
     GPT_OSS: 1,
     "deepseek-ai-DeepSeek-R1-Distill-Llama-8B": 2,
 }  # Their templates end the turn there.
-TOOLS = [{"function": {"name": "f", "description": "Does it.", "parameters": SCHEMA | {"type": "object"}}}]
 END_OF_TURN = ("<|call|>", "<|endoftext|>", "<|im_end|>", "[e~[", "<\uff5cend")
 # What follows the prompt, in a reply that has calls alone.
 FIRST_MARKS = ("<tool_call>", "<minimax:", "<\uff5ctool", "<|tool_calls", "[TOOL_CALLS]", " to=")
@@ -79,11 +67,6 @@ arguments = st.fixed_dictionaries(
 )
 
 
-@cache
-def model_of(name: str) -> ServedModel:
-    return ServedModel(CHECKPOINT, template=FOLDER / f"{name}.jinja")
-
-
 def written(name: str, calls: list[dict], tools: list[dict] = TOOLS) -> str:
     """The template's own words for a reply that makes these calls."""
     tool = tools[0]["function"]["name"]
@@ -96,13 +79,6 @@ def written(name: str, calls: list[dict], tools: list[dict] = TOOLS) -> str:
     for end in END_OF_TURN:
         reply = reply[min(at for mark in FIRST_MARKS if (at := reply.find(mark)) >= 0) :].partition(end)[0]
     return reply
-
-
-def blocks_of(syntax: Syntax, text: str, cuts=()) -> list[tuple[str, str]]:
-    blocks = Blocks()
-    blocks.extend(deltas(syntax, text, cuts))
-    assert all(block.is_finished for block in blocks.of("call"))
-    return [(block.name or block.kind, block.content) for block in blocks.all]
 
 
 @ALL

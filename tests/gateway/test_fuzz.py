@@ -8,6 +8,8 @@ from hypothesis import strategies as st
 from relay.gateway.api.routes import ROUTES
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
 
+pytestmark = pytest.mark.long
+
 fuzz = settings(max_examples=60, deadline=None, suppress_health_check=list(HealthCheck))
 
 

@@ -2,18 +2,16 @@
 
 import random
 import re
-from functools import cache
 from itertools import product
 
 import pytest
 
 from relay.gateway.api.gbnf.lark import to_lark
-from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
-from tests.gateway.test_conversations import CHECKPOINT, allows, parse
+from tests.gateway.conversations import allows
+from tests.gateway.gbnf import SQL, grammar_of, model
 
 LETTERS, LONGEST = "abéè", 4
-SQL = 'root ::= "SELECT" ws (id | "(" root ")") ws "FROM" ws id\nid ::= [a-zA-Z_]+\nws ::= " "*'
 JSON = r"""
 root   ::= object
 value  ::= object | array | string | number | ("true" | "false" | "null") ws
@@ -25,15 +23,6 @@ string ::= "\"" ( [^"\\\x00-\x1F] | "\\" (["\\bfnrt] | "u" [0-9a-fA-F]{4}) )* "\
 number ::= "-"? ("0" | [1-9] [0-9]{0,15}) ("." [0-9]+)? ([eE] [-+]? [0-9]+)? ws
 ws     ::= | " " | "\n" [ \t]{0,20}
 """
-
-
-@cache
-def model() -> ServedModel:
-    return ServedModel(CHECKPOINT)
-
-
-def grammar_of(gbnf: str) -> str:
-    return parse(model(), grammar=gbnf).prompts[0].job.sampling.grammar.lark
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,7 @@ from tests.gateway.readings import HALF_CHARACTERS, TOKENIZER, Reading, connect,
 from tools.machines import Machines
 from tools.simulator.models import toy_checkpoint
 
-pytestmark = pytest.mark.xdist_group("gateway-limits")
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("gateway-limits")]
 
 
 @pytest.fixture(scope="module")

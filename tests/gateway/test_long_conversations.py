@@ -4,9 +4,9 @@ from itertools import product
 
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.served_model import ServedModel
-from tests.gateway.test_conversations import CHECKPOINT, prompt
-from tests.gateway.test_families import ALL, FOLDER, GPT_OSS, TOOLS
-from tests.ring.test_page_store import calls_made_by
+from tests.gateway.conversations import CHECKPOINT, prompt
+from tests.gateway.families import ALL, FOLDER, GPT_OSS, TOOLS
+from tests.support.profiling import calls_made_by
 
 CALL = {"id": "c", "type": "function", "function": {"name": "f", "arguments": {}}}
 ASKED, RESULT = {"role": "user", "content": "Go."}, {"role": "tool", "tool_call_id": "c", "content": "ok"}

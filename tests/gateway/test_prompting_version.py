@@ -8,9 +8,8 @@ from tokenizers import Tokenizer
 from relay.control.fingerprint import PROMPTING_VERSION
 from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import TOY, open_checkpoint
-from tests.gateway.test_control_tokens import EVERYWHERE, ORDINARY
-from tests.gateway.test_conversations import parse
-from tests.gateway.test_families import FOLDER, FORMATS
+from tests.gateway.conversations import EVERYWHERE, ORDINARY, parse
+from tests.gateway.families import FOLDER, FORMATS
 from tools.random_model import write_random_checkpoint
 
 # Add a line for each version. Never change one that has been released.

@@ -6,9 +6,9 @@ import json
 import pytest
 
 from relay.gateway.api.served_model import ServedModel
+from tests.gateway.conversations import CHECKPOINT, HELLO
 from tests.gateway.scripted import ScriptedGateway
 from tests.gateway.templates import QWEN
-from tests.gateway.test_conversations import CHECKPOINT, HELLO
 
 CALL = '<tool_call>\n{"name": "f", "arguments": {"a": "é"}}\n</tool_call>'
 SCRIPT = f"<think>\nOne.\n\nTwo.\n</think>\n\nA <tool is\n\n  near.\n\n{CALL}\n{CALL}"

@@ -3,10 +3,10 @@
 import pytest
 
 from relay.gateway.api.tools.syntax import CallFormat
+from tests.gateway.conversations import parse, prompt
+from tests.gateway.conversations import served as served
+from tests.gateway.families import ALL, FOLDER, FORMATS, GPT_OSS, TOOLS, model_of
 from tests.gateway.templates import QWEN, QWEN_CODER
-from tests.gateway.test_conversations import parse, prompt
-from tests.gateway.test_conversations import served as served
-from tests.gateway.test_families import ALL, FOLDER, FORMATS, GPT_OSS, TOOLS, model_of
 
 CALL = {"role": "assistant", "tool_calls": [{"id": "c", "function": {"name": "f", "arguments": "{}"}}]}
 TURNS = {

@@ -14,18 +14,15 @@ from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
 from relay.gateway.api.bodies import Function
-from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.grammars import optional_calls
 from relay.gateway.api.tools.syntax import MARKS, CallFormat, Syntax
 from relay.grammar.lark.grammars import json_grammar
-from tests.gateway.test_conversations import CHECKPOINT, allows, parse
-from tests.gateway.test_endings import gateway_for as gateway_for
-from tests.gateway.test_endings import written
-from tests.gateway.test_families import GPT_OSS, blocks_of, model_of
-from tests.gateway.test_nothing_changed import TEXT, WITH_TAGS, may_write, tool
+from tests.gateway.arguments import MODEL, NULL, ONLY_F, RATE, allowed, arguments_in, call_with
+from tests.gateway.calls import TEXT, WITH_TAGS, may_write, tool, written
+from tests.gateway.calls import gateway_for as gateway_for
+from tests.gateway.conversations import allows, parse
+from tests.gateway.families import GPT_OSS, blocks_of, model_of
 
-MODEL = ServedModel(CHECKPOINT)
-NULL, RATE = {"type": "null"}, {"type": "number", "exclusiveMinimum": 0, "maximum": 1}
 BOUNDS = [0, 1, 2, 10, 100, 1e6, 0.5, 0.25, 0.05, 0.95, 0.001, 1e-6, 2.5e-7, 1.05, 99.99, 273.15, 6.02e17]
 signed = st.sampled_from(sorted({*BOUNDS, *(-each for each in BOUNDS)}))
 ranges = st.builds(
@@ -50,12 +47,6 @@ leaves = st.sampled_from(
 )
 scalars = st.sampled_from([(NULL, st.none()), (RATE, st.just(1e-9)), (TEXT, texts)])
 DEFINITIONS = {"$defs": {"rate": RATE, "mode": {"enum": ["on"]}}}
-
-
-def allowed(schema: dict, documents: list[str]) -> list[str]:
-    start = MODEL.grammars.matcher(json_grammar(schema))
-    copies = ((each, start.deep_copy()) for each in documents)
-    return [each for each, copy in copies if copy.consume_tokens(MODEL.encode(each)) and copy.is_accepting()]
 
 
 def array_of(item, limits):
@@ -243,8 +234,6 @@ def test_many_strict_tools_with_ranges_still_fit_in_a_grammar():
     assert MODEL.grammars.start(grammar)
 
 
-SUBSET = {"mode": "auto", "tools": [{"type": "function", "function": {"name": "f"}}]}
-ONLY_F = {"tools": [tool("f"), tool("g")], "tool_choice": {"type": "allowed_tools", "allowed_tools": SUBSET}}
 OPTIONAL = {"type": ["string", "null"]}
 VALUES = [
     *((OPTIONAL | limit, None) for limit in ({"pattern": "^[0-9]+$"}, {"maxLength": 3}, {"minLength": 8})),
@@ -264,21 +253,6 @@ VALUES = [
     # Its twin is an array that has a line to itself.
     *(({"description": "Any."}, each) for each in ('["a"]\n', '\n["a"]\n')),
 ]
-
-
-def call_with(form: CallFormat, value: object, is_ascii: bool) -> str:
-    marks = MARKS[form]
-    is_bare = isinstance(value, str) or (form is CallFormat.XML and not isinstance(value, list | dict))
-    text = str(value) if is_bare else json.dumps(value, ensure_ascii=is_ascii)
-    before, between, after, then = marks.parameter
-    parameter = f"{before}p{between}{text}{after}{then}"
-    return f"{marks.begin}{marks.call}f{marks.named}{parameter}{marks.end_call}{marks.end}"
-
-
-def arguments_in(model: ServedModel, text: str, **fields) -> list[str]:
-    syntax = parse(model, **fields).syntax
-    found = blocks_of(syntax, "</think>" * (syntax.reasoning == "open") + text)
-    return [json.dumps(json.loads(content)) for _, content in found]
 
 
 @pytest.mark.parametrize("form", WITH_TAGS)

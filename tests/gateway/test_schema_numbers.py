@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
-from tests.gateway.test_conversations import CHECKPOINT, allows, parse
+from tests.gateway.conversations import CHECKPOINT, allows, parse
 
 MODEL = ServedModel(CHECKPOINT)
 ID = 1234567890123456789

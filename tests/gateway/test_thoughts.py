@@ -3,8 +3,8 @@
 import pytest
 
 from relay.gateway.api.dialects.messages import MessagesBody, parse_message
-from tests.gateway.test_conversations import HELLO, STRICT, allows, parse
-from tests.gateway.test_families import TOOLS, blocks_of, model_of
+from tests.gateway.conversations import HELLO, STRICT, allows, parse
+from tests.gateway.families import TOOLS, blocks_of, model_of
 
 KIMI, MINISTRAL = "Kimi-K2-Thinking", "mistralai-Ministral-3-14B-Reasoning-2512"
 CALL = "<|tool_call_begin|>functions.f:0<|tool_call_argument_begin|>{}<|tool_call_end|>"

@@ -1,28 +1,18 @@
 """The parser finds the calls that a model wrote, loses no text, and does not care how the text is cut."""
 
 import json
-from itertools import pairwise
 
 import pytest
 from hypothesis import example, given
 from hypothesis import strategies as st
 
 from relay.gateway.api.blocks import Blocks
-from relay.gateway.api.tools.parser import OutputParser, joined
+from relay.gateway.api.tools.parser import OutputParser
 from relay.gateway.api.tools.schemas import parameter_types
 from relay.gateway.api.tools.syntax import CallFormat, Syntax
+from tests.gateway.families import SCHEMA, deltas
 
 TAGGED, XML, BARE, *_ = CallFormat
-SCHEMA = {
-    "properties": {
-        "text": {"type": "string"},
-        "count": {"type": "integer"},
-        "maybe": {"anyOf": [{"type": "string"}, {"type": "null"}]},
-        "flag": {"$ref": "#/$defs/flag"},
-        "items": {"type": "array"},
-    },
-    "$defs": {"flag": {"type": "boolean"}},
-}
 TOOLS = {"f": parameter_types(SCHEMA)}
 FRAGMENTS = [
     *("<tool_call>", "</tool_call>", "<think>", "</think>", "<function=", "f>", "</function>", "<tool"),
@@ -38,12 +28,6 @@ FRAGMENTS = [
     ),
     *'{}[]"\\,:;<\n a1é',
 ]
-
-
-def deltas(syntax: Syntax, text: str, cuts=()):
-    parser, edges = OutputParser(syntax), [0, *sorted(cuts), len(text)]
-    found = [delta for start, stop in pairwise(edges) for delta in parser.feed(text[start:stop])]
-    return joined([*found, *parser.feed("", is_last=True)])
 
 
 def read(form: CallFormat | None, text: str, **options) -> list[tuple[str, str]]:

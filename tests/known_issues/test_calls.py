@@ -9,14 +9,12 @@ from relay.gateway.errors import ApiError
 from relay.grammar.constraint import Constraint
 from relay.grammar.lark.grammars import GrammarError, json_grammar
 from relay.grammar.lark.turns import Turns
-from tests.gateway.test_conversations import HELLO, parse
-from tests.gateway.test_endings import CALLS, TAGGED, finished, written
-from tests.gateway.test_endings import gateway_for as gateway_for
-from tests.gateway.test_nothing_changed import NUMBER, may_write, tool
-from tests.gateway.test_round_trips import ONLY_F, RATE, allowed, arguments_in, call_with
+from tests.gateway.arguments import ONLY_F, RATE, allowed, arguments_in, call_with
+from tests.gateway.calls import CALLS, NUMBER, TAGGED, finished, may_write, tool, written
+from tests.gateway.calls import gateway_for as gateway_for
+from tests.gateway.conversations import HELLO, parse
 from tests.known_issues.marks import known_issue
-from tests.ring.test_grammar_pool import Mortal, reached, rows
-from tests.ring.test_grammar_turns import Stream
+from tests.ring.grammars import Mortal, Stream, reached, rows
 
 
 @known_issue("W1")

@@ -1,7 +1,7 @@
 """Texts that a grammar in GBNF describes, and that are not allowed."""
 
-from tests.gateway.test_conversations import allows
-from tests.gateway.test_gbnf import SQL, grammar_of, model
+from tests.gateway.conversations import allows
+from tests.gateway.gbnf import SQL, grammar_of, model
 from tests.known_issues.marks import known_issue
 
 

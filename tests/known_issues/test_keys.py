@@ -4,8 +4,7 @@ from pathlib import Path
 
 from relay.control.joining.keyring import parse
 from relay.control.joining.keys_file import Kind
-from tests.agent.test_keys_evidence import takes_a_key_deleted_after_its_return
-from tests.agent.test_keys_file import BOTH, folder_of_last_version, pair
+from tests.agent.keys_files import BOTH, folder_of_last_version, pair, takes_a_key_deleted_after_its_return
 from tests.known_issues.marks import known_issue
 
 

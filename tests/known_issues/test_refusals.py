@@ -2,9 +2,8 @@
 
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
+from tests.gateway.conversations import CHECKPOINT, check_room_in_a_cache_of_64
 from tests.gateway.scripted import ScriptedGateway
-from tests.gateway.test_answers import check_room_in_a_cache_of_64
-from tests.gateway.test_conversations import CHECKPOINT
 from tests.known_issues.marks import known_issue
 
 

@@ -3,12 +3,15 @@
 from contextlib import suppress
 
 import httpx
+import pytest
 
 from relay.gateway.api.writers import KEEP_ALIVE_S
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from tests.gateway.readings import request
 from tests.known_issues.marks import known_issue
+
+pytestmark = pytest.mark.long
 
 
 @known_issue("T18")

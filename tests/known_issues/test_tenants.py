@@ -3,8 +3,8 @@
 import pytest
 
 from tests.known_issues.marks import known_issue
-from tests.simulator import test_progress as progress
-from tests.simulator.test_overload import cluster, job, wait_s
+from tests.simulator import chats as progress
+from tests.simulator.load import cluster, job, wait_s
 from tools.simulator.models import tiny_checkpoint
 
 pytestmark = pytest.mark.long

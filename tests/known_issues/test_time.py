@@ -4,10 +4,17 @@ import pytest
 
 from relay.testbed.profile import Profile
 from tests.known_issues.marks import known_issue
-from tests.simulator.test_gaps import twins_gap_s
-from tests.simulator.test_overload import cluster, completed_per_s, job
-from tests.simulator.test_refusals import assert_few_end_late, audits_flood, flood
-from tests.simulator.test_slack import CAPACITY, assert_recovers_in_time, cold_cluster, offer
+from tests.simulator.floods import (
+    CAPACITY,
+    assert_few_end_late,
+    assert_recovers_in_time,
+    audits_flood,
+    cold_cluster,
+    flood,
+    offer,
+)
+from tests.simulator.load import cluster, completed_per_s, job
+from tests.simulator.twins import twins_gap_s
 
 pytestmark = pytest.mark.long
 

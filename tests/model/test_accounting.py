@@ -17,9 +17,7 @@ from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.gguf_file import read_config as read_gguf_config
 from relay.model.gguf_header import read_header
 from relay.model.hugging_face import read_config
-from tests.model.gguf_writer import copy_gguf, write_gguf
-from tests.model.steps import some_tokens
-from tests.model.test_checkpoints import (
+from tests.model.checkpoints import (
     CONFIGS,
     CONVERTED,
     CONVERTED_MODELS,
@@ -29,6 +27,8 @@ from tests.model.test_checkpoints import (
     random_model,
     worst_error,
 )
+from tests.model.gguf_writer import copy_gguf, write_gguf
+from tests.model.steps import some_tokens
 
 PUBLISHED = json.loads((Path(__file__).parent / "published_configs.json").read_text())
 USUAL_GAIN = 1 + 0.1 * math.log(YARN["factor"])

@@ -16,10 +16,10 @@ from relay.backend.interface import NonFiniteError
 from relay.backend.layers import LayerRange
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.gguf_header import read_header
+from tests.model.checkpoints import CONVERTED, IN_GGUF, random_model
 from tests.model.folders import save_in_fp8, save_in_mxfp4
 from tests.model.gguf_writer import write_gguf
 from tests.model.steps import feed
-from tests.model.test_checkpoints import CONVERTED, IN_GGUF, random_model
 
 ODD_NUMBERS = [-(2**40), -1, 0, 1, 3, 16, 2**31, 2**62, 10**400, -0.5, 1e-300, 1e300, math.inf, math.nan]
 ODD_VALUES = [*ODD_NUMBERS, None, True, "", "16", [], [1], ["sliding_attention"] * 99, {}, {"factor": 0}]

@@ -204,6 +204,7 @@ def build_report(**environment):
     )
 
 
+@pytest.mark.long
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 is x86's")
 def test_an_avx2_build_has_the_bits_of_the_native_one(toy, pytestconfig):
     processor, avx2 = build_report(

@@ -111,6 +111,7 @@ def example(request):
     return checkpoint, states, specified(checkpoint, states)
 
 
+@pytest.mark.long
 def test_layers_of_mixed_types_have_the_specified_bits(example, processor):
     checkpoint, states, expected = example
 

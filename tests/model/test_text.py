@@ -13,8 +13,8 @@ from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.token_bytes import token_bytes_of
 from relay.options import ServingOptions
+from tests.model.checkpoints import CONFIGS, CONVERTED, change_config, random_model
 from tests.model.gguf_writer import PLAIN_TOKENIZER, copy_gguf
-from tests.model.test_checkpoints import CONFIGS, CONVERTED, change_config, random_model
 from tools.random_model import write_random_checkpoint
 
 CODE = "\ndef f(x):\n    if x:\n        return 'café ☃ 漢字 🦀'  # <think>\r\n\t\tpass\n" + " " * 40 + "end"

@@ -17,8 +17,8 @@ from relay.grammar.lark.pool import GrammarPool, MustWait
 from relay.processes import wait_until
 from relay.ring.messages import Cost
 from relay.worker.assignment import Assignments
-from tests.ring.test_grammar_pool import LIMIT_S, parents
-from tests.simulator.test_replay import TOY
+from tests.ring.grammars import LIMIT_S, parents
+from tests.support.toy import TOY
 
 MB = 10**6
 TOYS, LARGE = TOY.config.vocabulary, 262_144

@@ -1,31 +1,28 @@
 """A stage's grammars run where they can be killed. That changes no mask, and ends no other stream."""
 
 import itertools
-import json
 import subprocess
 import sys
-from contextlib import suppress
 from pathlib import Path
 from random import Random
 
 import httpx
-import psutil
 import pytest
 
 from relay.grammar.constraint import Clocks, Constraint, Constraints, Place
 from relay.grammar.lark.grammars import GrammarError, grammars_of, json_grammar, regex_grammar
 from relay.grammar.lark.memory import HELPERS
-from relay.grammar.lark.pool import GrammarPool, HelperDied
+from relay.grammar.lark.pool import GrammarPool
 from relay.processes import wait_until
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.schemas import draw_schema
 from tests.processes import have_ended
-from tests.simulator.test_replay import TOKENIZER, TOY, walk
+from tests.ring.grammars import LIMIT_S, Mortal, parents, reached, rows
+from tests.support.toy import TOKENIZER, TOY, walk
 
 pytestmark = pytest.mark.long
 
-LIMIT_S = 100
 DASHES = TOKENIZER.encode("QQQ" + "-" * 3200).ids
 AMBIGUOUS = "start: /[QZ]/ /[QZ]/ /[QZ]/ w*\nw: {}\nc: {}".format(
     *(" | ".join([x] * 640) for x in ("c", '"-"'))
@@ -51,19 +48,6 @@ def pool():
 def constraints(pool):
     wall_s = itertools.count(step=100)  # No debt lasts.
     return Constraints(TOY, Clocks(lambda: next(wall_s), lambda: 0), pool)
-
-
-def parents(of: int | None = None) -> list[psutil.Process]:
-    found = []
-    for each in psutil.Process(of).children():
-        with suppress(psutil.Error):
-            found += [each] * ("relay.grammar.lark.helper" in each.cmdline())
-    return found
-
-
-def reached(constraint: Constraint, text: list[int]) -> Place:
-    assert wait_until(lambda: constraint.at(text), LIMIT_S)
-    return constraint.at(text)
 
 
 class Innocent:
@@ -227,24 +211,6 @@ def test_helpers_import_nothing_from_the_current_folder_and_end_with_their_stage
         stage.kill()
 
     assert have_ended([parent, helper]) and not (tmp_path / "ran").exists()
-
-
-def rows(count: int) -> list[int]:
-    return TOKENIZER.encode(json.dumps({"rows": [{"id": n, "ok": True} for n in range(count)]})).ids
-
-
-class Mortal(Constraints):
-    """It counts its questions, and loses a helper with each of some."""
-
-    def __init__(self, fatal: set[int]) -> None:
-        super().__init__(TOY, Clocks(lambda: 0, lambda: 0))
-        self.questions, self._fatal = 0, fatal
-
-    def reach(self, constraint, work):
-        self.questions += 1
-        if self.questions in self._fatal:
-            raise HelperDied
-        return super().reach(constraint, work)
 
 
 @pytest.mark.parametrize("fatal", [1, 2, 6])

@@ -11,8 +11,8 @@ from relay.grammar.lark.memory import FULL, least_grammar_bytes
 from relay.grammar.lark.pool import GrammarPool
 from relay.grammar.lark.turns import TURN_WAIT_S, Turns
 from relay.processes import wait_until
-from tests.ring.test_grammar_pool import LIMIT_S, parents, reached
-from tests.simulator.test_replay import TOKENIZER, TOY
+from tests.ring.grammars import LIMIT_S, Stream, parents, reached
+from tests.support.toy import TOKENIZER, TOY
 
 with_glibc = pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="Only glibc tells what is free.")
 
@@ -74,11 +74,6 @@ def test_drafts_are_followed_again_once_the_streams_that_filled_a_helper_have_en
 
     assert wait_until(lambda: later.forget() or reached(later, TEXT).state.fullness < FULL / 2, LIMIT_S)
     assert wait_until(lambda: later.has_time_to_spare, LIMIT_S)
-
-
-class Stream:
-    def __init__(self, tenant: str = "a") -> None:
-        self.tenant = tenant
 
 
 def test_a_tenant_that_fills_a_helper_neither_holds_up_nor_evicts_one_with_few_streams():

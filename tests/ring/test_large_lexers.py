@@ -7,8 +7,8 @@ from relay.grammar.constraint import Clocks, Constraint, Constraints
 from relay.grammar.lark.grammars import GrammarState
 from relay.grammar.lark.pool import Bill, StateLost
 from relay.grammar.lark.turns import TURN_WAIT_S, Turns
-from tests.ring.test_grammar_turns import Stream
-from tests.simulator.test_replay import TOY
+from tests.ring.grammars import Stream
+from tests.support.toy import TOY
 
 
 class OneLargeLexer:

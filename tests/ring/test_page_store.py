@@ -1,11 +1,9 @@
 """How much of a ring the store may use, and what it does to a real folder."""
 
-import itertools
 import math
 import os
 import stat
-import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import numpy as np
 import pytest
@@ -20,6 +18,7 @@ from relay.store.outlets import LINK, PARCEL_BYTES
 from relay.store.page_store import PageStore
 from relay.worker.loading import time_one_layer
 from relay.worker.page_files import Folder, answer
+from tests.support.profiling import calls_made_by
 from tools.simulator.models import toy_checkpoint
 
 PAGES, SPAN = 3000, range(2, 4)
@@ -228,16 +227,6 @@ class HugeFolder:
 
     def room_bytes(self) -> int:
         return 2**40
-
-
-def calls_made_by(work: Callable[[], object]) -> int:
-    calls = itertools.count()
-    sys.setprofile(lambda *_: next(calls))
-    try:
-        work()
-    finally:
-        sys.setprofile(None)
-    return next(calls)
 
 
 def test_the_computing_thread_takes_over_a_huge_listing_without_going_through_it():

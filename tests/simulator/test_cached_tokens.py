@@ -1,28 +1,10 @@
 """A request's `cached_tokens` are those that no stage had to compute."""
 
-from contextlib import closing
-
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job
-from tests.simulator.test_long_prompts import text
+from tests.simulator.prompts import JOB, cached_tokens, text
 from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
-
-JOB = Job("tenant", text("prompt", 200), 1, Sampling(1), speculate=False)
-
-
-def cached_tokens(sim: Simulation, job: Job = JOB) -> int:
-    gateway = next(iter(sim.gateways.values()))
-
-    async def ask() -> int:
-        with closing(await gateway.start(job, ())) as stream:
-            while not (await stream.read(1)).tokens:
-                pass
-            return stream.cached_tokens
-
-    asking = gateway.process.loop.create_task(ask())
-    sim.run_until(asking.done)
-    return asking.result()
 
 
 def test_what_a_new_stage_must_compute_does_not_count_as_cached():

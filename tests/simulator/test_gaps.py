@@ -9,24 +9,13 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job, Verdicts
 from relay.speculation.windows import Verdict
 from relay.testbed.profile import Profile
+from tests.simulator.load import cluster, job, longest_gap_s
 from tests.simulator.stories import assert_unnoticed, pause
-from tests.simulator.test_overload import cluster, job, longest_gap_s
-from tests.simulator.test_twins import busy_twins, gateway
+from tests.simulator.twins import busy_twins, gateway, twins_gap_s
 from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint, toy_checkpoint
 
 pytestmark = pytest.mark.long
-
-
-def twins_gap_s(row_us: float) -> float:
-    """The longest among 300 streams, when a stage is lost."""
-    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=5, layer_row_us=row_us)
-    sim, rng = cluster(profile=profile, standby=True, capacity_pages=40_000, poison=False), Random(0)
-    streams = [sim.submit_job(job(rng, f"t{n % 40}", 100, 300), 4 * n / 300) for n in range(300)]
-    sim.run_for(10)
-    sim.crash(sim.stage(2))
-    sim.run_for(5)
-    return longest_gap_s(streams)
 
 
 def test_twins_keep_every_gap_of_300_streams_within_a_second():

@@ -53,6 +53,7 @@ def outputs(sim: Simulation, jobs: list[Job]) -> list[list[int]]:
     return [stream.tokens for stream in streams]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
 def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
     schemas = {seed: draw_schema(seed) for seed in range(first, first + SCHEMAS_A_TEST)}

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.ring.messages import Job
 from relay.speculation.tree.nodes import TREE_SLOTS
+from tests.simulator.stored_pages import KINDS, rows_computed
 from tests.simulator.stories import assert_exact_and_freed
-from tests.simulator.test_store import KINDS, rows_computed
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 from tools.simulator.models import tiny_checkpoint

@@ -13,6 +13,8 @@ from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
 from tools.simulator.simulation import RESTART_S
 
+pytestmark = pytest.mark.long
+
 FATAL_SEED, FATAL_POSITION = 666, 12
 
 

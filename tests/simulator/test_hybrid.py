@@ -15,6 +15,7 @@ SEEDS, SEEDS_A_TEST = 40, 10
 PROMPT = [token % 61 for token in range(200)]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kinds", ["hybrid", "windowed", "sinks", "latent"])
 @pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_A_TEST))
 def test_random_faults_break_no_promise(first, kinds):

@@ -25,7 +25,7 @@ from relay.worker.loading import load, time_one_layer
 from relay.worker.modelled_cost import ModelledCost
 from relay.worker.process import stopwatch_for
 from relay.worker.stage_runner import StageRunner
-from tests.simulator.test_never_slower import speed_after_a_long_prompt
+from tests.simulator.drafters import speed_after_a_long_prompt
 from tests.speculation.heads import _write_eagle3
 from tools.random_model import write_random_checkpoint
 from tools.simulator import Simulation, simulation

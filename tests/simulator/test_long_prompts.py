@@ -1,7 +1,6 @@
 """Long prompts keep every stage busy, finish in turn, and hold nobody up. Rows here are dear."""
 
 from itertools import pairwise
-from random import Random
 from statistics import mean
 
 import pytest
@@ -11,12 +10,14 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
+from tests.simulator.prompts import LAYER_ROW_S, LAYERS_A_STAGE, TOKENS, text
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
 from tools.simulator.random_run import RandomRun
 
-TOKENS, LAYERS_A_STAGE, LAYER_ROW_S = 3000, 6, 400e-6
+pytestmark = pytest.mark.long
+
 STAGE_S = TOKENS * LAYERS_A_STAGE * LAYER_ROW_S  # One stage's work on one prompt.
 
 
@@ -27,10 +28,6 @@ def dear(stages=4, kinds="attention"):
         profile=load_profile(f"harbourline,layer_step_ms=3,layer_row_us={LAYER_ROW_S * 1e6:.0f}"),
         speculation=SpeculationConfig(),
     )
-
-
-def text(name, tokens=TOKENS):
-    return tuple(Random(name).choices(range(tiny_checkpoint().config.vocabulary), k=tokens))
 
 
 def ask(sim, tenant, prompt, max_tokens=2, after_s=0):

@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
@@ -9,6 +10,8 @@ from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
 from tools.simulator import Simulation
+
+pytestmark = pytest.mark.long
 
 
 def test_the_first_rings_back_after_a_lost_city_are_not_given_every_stream():

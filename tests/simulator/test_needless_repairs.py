@@ -7,9 +7,9 @@ import pytest
 
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import CITIES
+from tests.simulator.load import cluster, job
 from tests.simulator.stories import assert_unnoticed
-from tests.simulator.test_overload import cluster, job
-from tests.simulator.test_twins import slow_down
+from tests.simulator.twins import slow_down
 from tools.simulator import Simulation
 from tools.simulator.liveness import LivenessRun
 

@@ -2,7 +2,6 @@
 
 from functools import partial
 from itertools import chain, pairwise
-from random import Random
 from statistics import median
 
 import pytest
@@ -12,44 +11,32 @@ from relay.gateway.rings import WAKES_A_PASS
 from relay.placement.placements import Send
 from relay.placement.record import Reason
 from relay.ring.messages import Job, Submit
-from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
+from tests.simulator.load import (
+    OUTPUT_TOKENS,
+    PROMPT_TOKENS,
+    ROW_S,
+    cluster,
+    completed_per_s,
+    job,
+    longest_gap_s,
+    wait_s,
+)
 from tests.simulator.stories import assert_unnoticed
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 from tools.simulator.models import tiny_checkpoint
 
-PROMPT_TOKENS, OUTPUT_TOKENS, ROW_S = 40, 16, 0.002
+pytestmark = pytest.mark.long
+
 CAPACITY = 1 / ((PROMPT_TOKENS + OUTPUT_TOKENS) * ROW_S)  # Completions a second, if steps cost nothing.
-
-
-def cluster(row_s: float = ROW_S, **settings) -> Simulation:
-    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=3, layer_row_us=row_s * 1e6)
-    return Simulation(**{"profile": profile, "speculation": SpeculationConfig("off")} | settings)
-
-
-def job(rng: Random, tenant: str, prompt_tokens: int = PROMPT_TOKENS, max_tokens: int = OUTPUT_TOKENS) -> Job:
-    prompt = tuple(rng.choices(range(1, 60), k=prompt_tokens))
-    return Job(tenant, prompt, max_tokens, Sampling(rng.getrandbits(64)))
 
 
 def offer(sim: Simulation, per_s: float, for_s: float, tenants: int = 1) -> list[Stream]:
     """Low-numbered tenants send the most. A client that is refused does not ask again."""
     names = (f"t{int(tenants * sim.rng.random() ** 3)}" for _ in range(int(per_s * for_s)))
     return [sim.submit_job(job(sim.rng, name), n / per_s, retries=False) for n, name in enumerate(names)]
-
-
-def wait_s(stream: Stream) -> float:
-    return stream.arrivals_s[0] - stream.sent_s
-
-
-def longest_gap_s(streams: list[Stream]) -> float:
-    return max(b - a for stream in streams for a, b in pairwise(stream.arrivals_s))
-
-
-def completed_per_s(sim: Simulation, start_s: float, stop_s: float) -> float:
-    return sum(start_s < s.arrivals_s[-1] < stop_s for s in sim.streams if s.tokens) / (stop_s - start_s)
 
 
 @pytest.mark.parametrize(("standby", "tenants"), [(False, 1), (False, 20), (False, 10**6), (True, 20)])

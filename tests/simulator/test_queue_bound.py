@@ -6,18 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.placement.record import Reason
-from tests.simulator.test_overload import cluster, job, wait_s
-from tools.simulator.client import Stream
+from tests.simulator.load import cluster, ended_after_s, job, wait_s
 from tools.simulator.models import tiny_checkpoint
 
 pytestmark = pytest.mark.long
-
-
-def ended_after_s(streams: list[Stream]) -> list[float]:
-    """For those that were accepted, and then failed."""
-    assert all(not each.tokens and each.failures[0][1] is Reason.FULL for each in streams if each.failures)
-    return [after_s for each in streams for at_s, _ in each.failures if (after_s := at_s - each.sent_s)]
 
 
 def test_a_request_that_is_accepted_behind_long_answers_waits_no_longer_than_the_bound():

@@ -1,29 +1,12 @@
 """A request that the limit for recovery will hold back too long is refused at once, and not after its 200."""
 
-from random import Random
-
 import pytest
 
-from tests.simulator.test_overload import cluster, job
-from tests.simulator.test_queue_bound import ended_after_s
-from tests.simulator.test_slack import cold_cluster, under_way
-from tools.simulator import Simulation
+from tests.simulator.floods import assert_few_end_late, audits_flood, cold_cluster, flood, under_way
+from tests.simulator.load import cluster, job
 from tools.simulator.models import tiny_checkpoint
 
 pytestmark = pytest.mark.long
-
-
-def assert_few_end_late(sim: Simulation, least_served: int) -> None:
-    served, late = sum(bool(each.tokens) for each in sim.streams), len(ended_after_s(sim.streams))
-    assert late <= 0.01 * (served + late) and served >= least_served
-
-
-def flood(sim: Simulation, prompt_tokens: int, output_tokens: int) -> None:
-    rng = Random(0)
-    for number in range(400):
-        tenant = f"t{int(40 * rng.random() ** 3)}"
-        sim.submit_job(job(rng, tenant, prompt_tokens, output_tokens), number / 13, retries=False)
-    sim.run_for(31)
 
 
 def test_a_flood_of_a_ring_with_no_pages_kept_is_refused_at_once():
@@ -36,22 +19,6 @@ def test_requests_that_are_accepted_just_before_the_limit_comes_are_served():
     flood(sim := cold_cluster(gateway_count=3), 20, 200)
 
     assert_few_end_late(sim, 0)
-
-
-def audits_flood(seed: int, for_s: float, *, until_begun: bool = True, **settings) -> Simulation:
-    """As the audit's `flood-cold`. By default it returns when every request has begun or ended."""
-    usual = {"max_queue_s": 10, "capacity_pages": 20_000, "spares": 0, "disk_bytes": 0, "poison": False}
-    sim, rng = cluster(0.0004, seed=seed, **usual | settings), Random(seed)
-    at_s = quiet_s = 0.0
-    while (at_s := at_s + rng.expovariate(24)) < for_s:
-        (rank,) = rng.choices(range(40), [1 / (rank + 1) for rank in range(40)])
-        sim.submit_job(job(rng, f"t{rank}", 238, 128), at_s, retries=False)
-        if at_s >= quiet_s:
-            sim.submit_job(job(rng, "quiet", 238, 128), at_s, retries=False)
-            quiet_s += 10
-    if until_begun:
-        sim.run_until(lambda: all(each.tokens or each.failures for each in sim.streams))
-    return sim
 
 
 def test_a_request_that_had_a_place_as_it_came_does_not_lose_it_to_the_reserve():

@@ -6,7 +6,7 @@ import pytest
 
 from relay.gateway.api.admission import AdmissionControl
 from relay.placement.record import Reason
-from tests.simulator.test_overload import cluster, job
+from tests.simulator.load import cluster, job
 
 
 def test_a_dead_stage_is_replaced_although_the_gateways_own_links_keep_dropping():

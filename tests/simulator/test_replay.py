@@ -3,7 +3,6 @@
 import json
 from random import Random
 
-import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -11,13 +10,11 @@ from llguidance.gbnf_to_lark import any_to_lark
 from msgspec.structs import fields
 
 from relay.backend.interface import Sampling
-from relay.backend.sampler import unpack_mask
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools.grammars import after_reasoning, forced_calls, optional_calls
 from relay.gateway.api.tools.syntax import CallFormat
 from relay.grammar.lark.grammars import (
     GrammarError,
-    GrammarState,
     choice_grammar,
     grammars_of,
     json_grammar,
@@ -26,14 +23,11 @@ from relay.grammar.lark.grammars import (
 from relay.grammar.spec import Grammar
 from relay.ring.messages import Job
 from relay.testbed.traffic.schemas import draw_schema
+from tests.support.toy import TOKENIZER, TOKENS, TOY, walk
 from tools.simulator import Simulation
-from tools.simulator.models import toy_checkpoint
 
-TOY = toy_checkpoint()
-TOKENIZER = TOY.tokenizer()
 PROMPT = tuple(TOKENIZER.encode("config = ").ids)
 (END,) = TOY.config.end_of_text
-TOKENS = 40
 
 RECORD = {
     "type": "object",
@@ -76,6 +70,7 @@ def test_no_sampling_option_is_left_out_of_these_tests():
     assert tested == {field.name for field in fields(Sampling)}
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("grammar", GRAMMARS.values(), ids=GRAMMARS)
 def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
@@ -89,16 +84,6 @@ def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     sim.finish()
 
     assert [stream.tokens for stream in sim.streams] == [unbroken[stream.job] for stream in sim.streams]
-
-
-def walk(state: GrammarState, rng: Random) -> tuple[list[int], list[bytes]]:
-    """Random tokens that the grammar allows, and the mask before each."""
-    tokens, masks = [], []
-    for _ in range(2 * TOKENS):
-        masks.append(state.mask)
-        tokens.append(int(rng.choice(np.flatnonzero(unpack_mask(state.mask, TOY.config.vocabulary)))))
-        state = state.after(tokens[-1:])
-    return tokens, masks
 
 
 @settings(max_examples=200)

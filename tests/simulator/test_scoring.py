@@ -10,8 +10,8 @@ from relay.grammar.constraint import Clocks, Constraints
 from relay.ring.messages import Job
 from relay.testbed.profile import Profile
 from relay.worker.loading import Loaded
+from tests.simulator.prompts import text
 from tests.simulator.stories import assert_exact_and_freed
-from tests.simulator.test_long_prompts import text
 from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
 

@@ -13,6 +13,8 @@ from relay.worker.warm import warm
 from tools.simulator.random_run import FIRST_SCARCE_SEED
 from tools.simulator.seeds import try_seed
 
+pytestmark = pytest.mark.long
+
 SEEDS, SEEDS_A_TEST = 200, 10
 
 # The file, the text that is right, and what to put in its place.

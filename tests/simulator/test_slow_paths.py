@@ -7,9 +7,9 @@ import pytest
 from relay.ring.messages import Cost
 from relay.testbed.profile import CITIES, Profile
 from relay.worker.modelled_cost import ModelledCost
+from tests.simulator.load import cluster, job
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
-from tests.simulator.test_overload import cluster, job
-from tests.simulator.test_twins import busy_twins, generations, placed
+from tests.simulator.twins import busy_twins, generations, placed
 from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
 

@@ -10,7 +10,7 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import Profile
-from tests.simulator.test_never_slower import Drafter
+from tests.simulator.drafters import Drafter
 from tools.simulator import Simulation
 from tools.simulator.oracle_drafter import Answers
 

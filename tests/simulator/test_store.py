@@ -8,27 +8,21 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.speculation.config import SpeculationConfig
 from relay.store.files import EXPIRY_S
 from relay.store.loads import PATIENCE_S
 from relay.store.page_store import OFFERED_FOR_S
 from relay.testbed.profile import Profile
 from tests.known_issues.marks import known_issue
+from tests.simulator.stored_pages import KINDS, ROW_S, cluster, restart, rows_computed
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 from tools.simulator.models import tiny_checkpoint
 
-ROW_S = 0.02
+pytestmark = pytest.mark.long
+
 PROMPT = tuple(Random(0).choices(range(1, 60), k=400))
 COLD_S = len(PROMPT) * ROW_S  # For one stage.
-KINDS = ["attention", "hybrid", "windowed", "sinks", "latent"]
-
-
-def cluster(kinds: str = "attention", **settings) -> Simulation:
-    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=3, layer_row_us=ROW_S * 1e6)
-    usual = {"profile": profile, "speculation": SpeculationConfig("off"), "spares": 0}
-    return Simulation(**usual | {"checkpoint": tiny_checkpoint(kinds=kinds)} | settings)
 
 
 def after_a_turn(kinds: str = "attention", **settings) -> Simulation:
@@ -39,16 +33,6 @@ def after_a_turn(kinds: str = "attention", **settings) -> Simulation:
     return sim
 
 
-def restart(sim: Simulation, *names: str, power_loss: bool = False) -> None:
-    """By default, every worker."""
-    generation = sim.plans[0].generation
-    for name in names or list(sim.workers):
-        sim.crash(name, power_loss=power_loss)
-        sim.restart(name)
-    sim.run_until(lambda: 0 in sim.plans and sim.plans[0].generation > generation and sim.is_whole)
-    sim.run_for(10)
-
-
 def next_turn(sim: Simulation, tenant: str = "tenant") -> Stream:
     stream = sim.submit_job(replace(sim.streams[0].job, prompt=(*PROMPT, 7, 7), tenant=tenant))
     assert_exact_and_freed(sim)
@@ -57,11 +41,6 @@ def next_turn(sim: Simulation, tenant: str = "tenant") -> Stream:
 
 def wait_s(stream: Stream) -> float:
     return stream.arrivals_s[0] - stream.sent_s
-
-
-def rows_computed(sim: Simulation) -> list[int]:
-    """By each stage, in the latest generation."""
-    return [load.work.rows for load in max(sim.statuses, key=lambda status: status.generation).loads]
 
 
 @pytest.mark.parametrize("kinds", KINDS)

@@ -7,38 +7,17 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.placement.placer import Placer
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import CITIES, DEFAULT_PROFILE, load_profile
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed, isolate, pause
+from tests.simulator.twins import busy_twins, gateway, generations, placed, slow_down
 from tools.simulator import Simulation
 
+pytestmark = pytest.mark.long
+
 TRIP_S = 0.2
-
-
-def busy_twins(streams: int = 8, max_tokens: int = 60, **settings) -> Simulation:
-    """With speculation off, so that a stream gets a token a trip, and lasts."""
-    sim = Simulation(standby=True, speculation=SpeculationConfig("off"), **settings)
-    sim.run_for(6)
-    for first in range(streams):
-        sim.submit([first, *range(1, 40)], max_tokens)
-    sim.run_until(lambda: all(len(stream.tokens) >= 5 for stream in sim.streams))
-    assert all(placed(sim))
-    return sim
-
-
-def gateway(sim: Simulation) -> Placer:
-    return sim.gateways["gateway-0"].placer
-
-
-def placed(sim: Simulation) -> list[int]:
-    return [len(ring.placements) for _, ring in sorted(gateway(sim).monitor.rings.items())]
-
-
-def generations(sim: Simulation) -> list[int]:
-    return [plan.generation for plan in sim.plans.values()]
 
 
 def cities(sim: Simulation) -> list[tuple[str, ...]]:
@@ -196,13 +175,6 @@ def test_a_stage_that_grows_slow_is_replaced_although_it_answers_pings_in_time(s
     sim.run_for(9)
     assert sim.stage(stage) != name
     assert_exact_and_freed(sim)
-
-
-def slow_down(sim: Simulation, name: str, for_s: float, when=lambda: True) -> None:
-    """Its steps take several times as long, but it answers pings in time."""
-    engine = sim.workers[name].engine
-    for step in range(round(for_s / 0.05)):
-        sim.clock.after(0.05 * step, lambda: when() and engine.stall(0.049))
 
 
 @pytest.mark.parametrize("stage", [1, 3])

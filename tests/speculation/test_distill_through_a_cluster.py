@@ -20,7 +20,7 @@ from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from tools.random_model import write_random_checkpoint
 
-pytestmark = pytest.mark.xdist_group("distill")
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("distill")]
 WAIT_S = 600
 PROMPT = [5, 6, 7, 5, 6, 7]
 

@@ -24,8 +24,6 @@ from relay.speculation.drafters.distilled.drafter import DistilledDrafter
 from relay.speculation.drafters.distilled.file import (
     WEIGHT_LIMIT,
     DrafterFile,
-    Label,
-    Shape,
     default_path,
     read_drafter,
 )
@@ -36,6 +34,7 @@ from relay.speculation.interface import CANDIDATES, Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.speculation.tree import acceptance
 from relay.speculation.tree.acceptance import MatchTable
+from tests.speculation.drafters import random_drafter
 from tools.random_model import write_random_checkpoint
 
 TOY = open_checkpoint()
@@ -152,16 +151,6 @@ def assert_served_as_trained(bench: Bench, agreement: float = 0.99, probability_
 def test_the_served_drafter_drafts_what_the_trained_one_does(bench: Bench) -> None:
     # The toy's readout rounds its input to eight bits, which makes much of the least difference.
     assert_served_as_trained(bench, agreement=0.98, probability_error=0.006)
-
-
-def random_drafter(model: Checkpoint, readout_tokens: int) -> DrafterFile:
-    shape, rng = Shape(1, (16, 48), readout_tokens, 20, 3, 5), np.random.default_rng(0)
-    tensors = {
-        name: rng.standard_normal(size, np.float32) / np.float32(size[-1] ** 0.5) + name.endswith("_scale")
-        for name, size in shape.tensors(model.config).items()
-    }
-    tokens = rng.permutation(model.config.vocabulary)[:readout_tokens].astype(np.int32)
-    return DrafterFile(Label(model.digest(), shape, 0.5, 1), tokens, tensors)
 
 
 @pytest.mark.parametrize("width", [48, 192, 288])

@@ -6,8 +6,8 @@ from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
 from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.worker.loading import load, newly_distilled
+from tests.speculation.drafters import random_drafter
 from tests.speculation.heads import write_pair
-from tests.speculation.test_drafter import random_drafter
 
 FIRST_LAYERS = range(1)
 

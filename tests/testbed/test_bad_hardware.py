@@ -3,9 +3,12 @@
 from pathlib import Path
 
 import httpx
+import pytest
 
 from relay.testbed.cluster.local import WAIT_TIMEOUT_S, local_cluster
 from relay.testbed.cluster.options import Options
+
+pytestmark = pytest.mark.long
 
 # Stands in for bad hardware: each worker looks for a file named after its process and a fault.
 HARDWARE = """

@@ -4,6 +4,7 @@ import json
 import re
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
@@ -14,6 +15,8 @@ from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import resized
 from tools.__main__ import app as tools
+
+pytestmark = pytest.mark.long
 
 SMALL = ["--workload=storm", "--streams=3", "--concurrency=2", "--max-tokens=40"]
 

@@ -11,6 +11,8 @@ from relay.testbed.traffic.workload import Request
 from tools.chaos.drills import find_drill
 from tools.chaos.runs import Chaos
 
+pytestmark = pytest.mark.long
+
 STAGES = 2
 # Hot enough that drafts are mostly wrong, so a stream lasts many trips however quick the machine.
 REQUESTS = [

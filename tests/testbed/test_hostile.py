@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 import httpx
+import pytest
 from msgspec.structs import replace
 
 from relay.control import keys, wire
@@ -33,6 +34,8 @@ from tools.certificates import NODE_LIFE
 from tools.chaos.findings import tracebacks
 from tools.chaos.forged_messages import Forger
 from tools.random_model import write_random_checkpoint
+
+pytestmark = pytest.mark.long
 
 SEED = 0
 BURSTS = 40

@@ -3,12 +3,15 @@
 from dataclasses import replace
 
 import httpx
+import pytest
 
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
+
+pytestmark = pytest.mark.long
 
 PAGES = 20
 PROMPT = list(range(5, 5 + 16 * PAGES + 1))

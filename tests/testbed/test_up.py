@@ -27,6 +27,8 @@ from relay.testbed.traffic.gateways import Gateways
 from tools.certificates import issue
 from tools.chaos.targets import Targets
 
+pytestmark = pytest.mark.long
+
 WAIT_S = 120
 PROMPT = [5, 6, 7, 5, 6, 7]
 SMALLEST = Options(profile="lan", stages=1, spares=0)

@@ -1,7 +1,5 @@
 """A cluster on real packets, where this machine allows network namespaces."""
 
-import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -16,14 +14,12 @@ from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.workload import Request
 from relay.testbed.wan.network import packet_cluster
+from tests.support.namespaces import has_namespaces
 
-
-def has_namespaces() -> bool:
-    tools = all(map(shutil.which, ("ip", "unshare"))) and os.access("/dev/net/tun", os.W_OK)
-    return tools and os.geteuid() == 0 and subprocess.run(["unshare", "-mn", "true"]).returncode == 0
-
-
-pytestmark = pytest.mark.skipif(not has_namespaces(), reason="needs root, iproute2 and network namespaces")
+pytestmark = [
+    pytest.mark.long,
+    pytest.mark.skipif(not has_namespaces(), reason="needs root, iproute2 and network namespaces"),
+]
 
 HOLD_A_WAN = """
 from relay.testbed.profile import load_profile

@@ -18,9 +18,9 @@ from relay.control.joining.client import NoAnswerError
 from relay.control.joining.messages import ClusterSpec, News
 from relay.processes import wait_until
 from relay.terminal import Terminal
-from tests.agent.test_gateways import power_off
-from tests.agent.test_model_files import Gateway, contents, join
-from tests.agent.test_model_files import folder as folder
+from tests.agent.machines import power_off
+from tests.agent.model_files import Gateway, contents, join
+from tests.agent.model_files import folder as folder
 from tools.machines import Machines
 from tools.random_model import write_random_checkpoint
 

@@ -14,6 +14,8 @@ from tools.simulator.client import Stream
 from tools.simulator.models import toy_checkpoint
 from tools.simulator.network import End
 
+pytestmark = pytest.mark.long
+
 PROMPT = range(1, 50)
 
 

@@ -6,10 +6,9 @@ from msgspec.structs import replace
 from relay.backend.interface import Sampling
 from relay.placement.inquiry import LONGEST_WAIT_S
 from relay.ring.messages import Job
+from tests.simulator.prompts import cached_tokens, text
+from tests.simulator.stored_pages import cluster, restart
 from tests.simulator.stories import assert_exact_and_freed
-from tests.simulator.test_cached_tokens import cached_tokens
-from tests.simulator.test_long_prompts import text
-from tests.simulator.test_store import cluster, restart
 from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
 

@@ -23,6 +23,8 @@ from relay.testbed.cluster.options import Options
 from tests.gateway.readings import TIMEOUT_S
 from tools.machines import WAIT_TIMEOUT_S
 
+pytestmark = pytest.mark.long
+
 
 def relay(*arguments: str, **environment: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run([*RELAY, *arguments], env=os.environ | environment, capture_output=True, text=True)

@@ -2,7 +2,6 @@
 
 import json
 from collections.abc import Iterator
-from functools import cache
 from itertools import product
 from typing import NamedTuple
 
@@ -12,20 +11,15 @@ import openai
 import pytest
 from openai.lib.streaming.chat import ChatCompletionStreamState
 
-from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.parser import Call, OutputParser
+from relay.gateway.api.tools.parser import OutputParser
 from relay.gateway.api.tools.syntax import MARKS, CallFormat, Syntax
 from relay.gateway.errors import ApiError
+from tests.gateway.calls import BARE, CALLS, TAGGED, XML, finished, written
+from tests.gateway.calls import gateway_for as gateway_for
+from tests.gateway.conversations import HELLO, allows, parse
 from tests.gateway.scripted import ScriptedGateway
-from tests.gateway.templates import LLAMA, QWEN, QWEN_CODER
-from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse
-from tests.gateway.test_families import FOLDER, FORMATS
 
-TAGGED, XML, BARE, *_ = CallFormat
-TEMPLATES = {form: (FOLDER / f"{name}.jinja").read_text() for name, form in FORMATS.items()}
-TEMPLATES |= {TAGGED: QWEN, XML: QWEN_CODER, BARE: LLAMA}
 SCHEMA = {"type": "object", "properties": {"cmd": {"type": "string"}, "env": {"type": "object"}, "n": {}}}
-CALLS = [("sh", {"cmd": "rm a/b", "env": {"x": 1}, "n": 25}), ("sh", {"cmd": "pwd"})]
 MODE = {"type": "object", "properties": {"mode": {"enum": ["read"]}}, "required": ["mode"]}
 MOST_TOKENS = 999
 THINKING = {"chat_template_kwargs": {"enable_thinking": True}}
@@ -35,35 +29,6 @@ TOLD = None  # In place of an `Answer`: the SDK raised, or the reply is marked a
 class Answer(NamedTuple):
     calls: list[tuple[str, dict]]
     text: str  # With any reasoning.
-
-
-@pytest.fixture(scope="module")
-def gateway_for(tmp_path_factory):
-    @cache
-    def gateway(form: CallFormat) -> ScriptedGateway:
-        (file := tmp_path_factory.mktemp("template") / "template").write_text(TEMPLATES[form])
-        return ScriptedGateway(ServedModel(CHECKPOINT, template=file))
-
-    return gateway
-
-
-def written(form: CallFormat, calls: list[tuple[str, dict]]) -> str:
-    marks = MARKS[form]
-
-    def call(name: str, arguments: dict) -> str:
-        if marks.named is None:
-            return json.dumps({"name": name, "arguments": arguments})
-        head = marks.namespace + name + marks.named.replace("#", "0")
-        if not marks.parameter:
-            return head + json.dumps(arguments)
-        before, between, after, then = marks.parameter
-        values = (
-            (key, each if isinstance(each, str) else json.dumps(each)) for key, each in arguments.items()
-        )
-        return head + "".join(before + key + between + value + after + then for key, value in values)
-
-    whole = (marks.call + call(*each) + marks.end_call for each in calls)
-    return marks.begin + ("; " if marks.between is None else marks.between).join(whole) + marks.end
 
 
 def chat(gateway: ScriptedGateway, stream: bool, limit: int) -> Answer | None:
@@ -284,11 +249,6 @@ def test_no_call_is_marked_finished_if_a_later_one_is_faulty(gateway_for, betwee
 @pytest.mark.parametrize("form", [f for f, marks in MARKS.items() if marks.end_call and not marks.parameter])
 def test_paired_braces_in_later_prose_do_not_fail_a_call(form, prose):
     assert len(finished(Syntax(calls=form), written(form, [("f", {"a": "b"})]) + f"\nSee {prose}")) == 1
-
-
-def finished(syntax: Syntax, text: str) -> list[Call]:
-    (parser := OutputParser(syntax)).feed(text, is_last=True)
-    return parser.finished
 
 
 @pytest.mark.parametrize(

@@ -6,43 +6,22 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
+from tests.simulator.floods import (
+    OUTPUT_TOKENS,
+    PROMPT_TOKENS,
+    ROW_S,
+    assert_recovers_in_time,
+    cold_cluster,
+    offer,
+    under_way,
+)
+from tests.simulator.load import cluster, job, longest_gap_s, wait_s
 from tests.simulator.stories import pause
-from tests.simulator.test_overload import cluster, job, longest_gap_s, wait_s
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 from tools.simulator.models import tiny_checkpoint
 
 pytestmark = pytest.mark.long
-
-ROW_S, PROMPT_TOKENS, OUTPUT_TOKENS = 0.003, 60, 40
-CAPACITY = 1 / (ROW_S * (PROMPT_TOKENS + OUTPUT_TOKENS))  # Completions a second, if steps cost nothing.
-
-
-def cold_cluster(**settings) -> Simulation:
-    """No page survives a stage, as with a model whose pages are cheaper to compute than to keep."""
-    usual = {"max_queue_s": 10, "capacity_pages": 8000, "spares": 0, "disk_bytes": 0, "poison": False}
-    return cluster(ROW_S, **usual | settings)
-
-
-def offer(sim: Simulation, multiple: float, for_s: float, *, retries: bool = False) -> list[Stream]:
-    per_s, rng = multiple * CAPACITY, sim.rng
-    tenants = (f"t{int(40 * rng.random() ** 3)}" for _ in range(int(per_s * for_s)))
-    jobs = (job(rng, tenant, PROMPT_TOKENS, OUTPUT_TOKENS) for tenant in tenants)
-    return [sim.submit_job(each, number / per_s, retries=retries) for number, each in enumerate(jobs)]
-
-
-def under_way(sim: Simulation) -> list[Stream]:
-    return [each for each in sim.streams if each.tokens and not each.ended()]
-
-
-def assert_recovers_in_time(sim: Simulation) -> None:
-    lengths = {each: len(each.tokens) for each in under_way(sim)}
-    sim.crash(name := sim.stage(2))
-    sim.restart(name)
-    sim.run_for(12)
-
-    assert lengths
-    assert all(each.ended() or len(each.tokens) > before + 1 for each, before in lengths.items())
 
 
 def test_a_stage_lost_in_a_flood_stalls_streams_no_longer_than_at_another_time():

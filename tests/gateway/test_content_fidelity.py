@@ -7,26 +7,12 @@ import pytest
 
 from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.syntax import MARKS, CallFormat
+from relay.gateway.api.tools.syntax import CallFormat
 from relay.gateway.errors import ApiError
-from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse, prompt
-from tests.gateway.test_endings import gateway_for as gateway_for
-from tests.gateway.test_endings import written
-from tests.gateway.test_families import FOLDER
-
-TEXT, NUMBER = {"type": "string"}, {"type": "integer"}
-WITH_TAGS = [form for form, marks in MARKS.items() if marks.parameter]
-
-
-def tool(name: str = "f", strict: bool = False, **parameters) -> dict:
-    schema = {"type": "object", **parameters}
-    return {"type": "function", "function": {"name": name, "strict": strict, "parameters": schema}}
-
-
-def may_write(model: ServedModel, text: str, **fields) -> bool:
-    """After an empty thought, if the template has opened one."""
-    grammar = parse(model, reasoning_effort="none", **fields).prompts[0].job.sampling.grammar
-    return allows(model, grammar, "</think>\n\n" * grammar.startswith("start: thought") + text)
+from tests.gateway.calls import NUMBER, TEXT, WITH_TAGS, may_write, tool, written
+from tests.gateway.calls import gateway_for as gateway_for
+from tests.gateway.conversations import CHECKPOINT, HELLO, prompt
+from tests.gateway.families import FOLDER
 
 
 @pytest.mark.parametrize("fields", [{}, {"guided_json": {"type": "array"}}], ids=str)

@@ -1,0 +1,84 @@
+"""Real machines, and what a test asks of them."""
+
+from base64 import b64encode
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import httpx
+import psutil
+import pytest
+from typer.testing import CliRunner
+
+from experiments.own_etcd import Etcd
+from relay.agent.etcd_connection import prefix_of
+from relay.cli import build_app
+from relay.control.joining.arrivals import VERSION
+from relay.transport.tls import Credentials
+from tests.agent.keys_files import without
+from tools.machines import Machine, Machines
+
+
+def voters(machine: Machine) -> dict[str, int]:
+    """Each voter's id by its name, as this machine's member of etcd knows them."""
+    try:
+        commands = (each.cmdline() for each in psutil.Process(machine.process.pid).children())
+        (flag,) = [word for command in commands for word in command if word.startswith("--listen-peer-urls=")]
+        url = f"{flag.partition('=')[2]}/members"
+        members: list[dict[str, Any]] = httpx.get(
+            url, verify=machine.folder.registrar.client_context(), trust_env=False
+        ).json()
+    except (httpx.TransportError, psutil.Error, ValueError):
+        return {}
+    return {
+        member["name"]: member["id"] for member in members if "name" in member and "isLearner" not in member
+    }
+
+
+def is_whole(gateways: list[Machine]) -> bool:
+    return all(
+        each.is_serving() and voters(each).keys() == {each.name for each in gateways} for each in gateways
+    )
+
+
+def keys_text(machine: Machine) -> str:
+    return without(machine.folder.api_keys.read_text(), VERSION)
+
+
+def power_off(machines: Machines, machine: Machine) -> None:
+    children = psutil.Process(machine.process.pid).children(recursive=True)
+    machine.power_off()
+    machines.wait_until(lambda: not any(each.is_running() and each.status() != "zombie" for each in children))
+
+
+def status_for(machine: Machine, key: str) -> int | None:
+    """None while nothing listens."""
+    try:
+        return httpx.get(f"{machine.url}/v1/models", headers={"x-api-key": key}, trust_env=False).status_code
+    except httpx.TransportError:
+        return None
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    with closing(Machines(tmp_path)) as machines:
+        yield machines
+
+
+def ask(gateway: Machine, caller: Credentials, path: str) -> int | None:
+    url = f"https://{gateway.folder.gateway.gateways()[0]}/{path}"
+    try:
+        return httpx.get(url, verify=caller.registrar_context(), trust_env=False).status_code
+    except httpx.TransportError:
+        return None
+
+
+def is_in(etcd: Etcd, machine: Machine, key: bytes, member: int = 0) -> bool:
+    assert machine.folder.identity
+    query = {"key": b64encode(prefix_of(machine.folder.identity.pin) + key).decode()}
+    return "kvs" in etcd.ask(etcd.members[member], "kv/range", query)
+
+
+def relay(*words: object) -> str:
+    return CliRunner().invoke(build_app(), list(map(str, words)), catch_exceptions=False).stdout

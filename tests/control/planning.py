@@ -1,0 +1,88 @@
+"""A cluster whose planner's every decision is committed at once."""
+
+from itertools import count
+
+from msgspec.structs import replace
+
+from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.planner.planner import Planner
+from relay.control.planner.settings import Settings
+from relay.placement.monitor import Observation
+from relay.placement.states import State
+
+SITES = ("syd", "mel", "per", "bri")
+ONE_WAY_MS = {"syd mel": 20, "mel per": 50, "per bri": 60, "bri syd": 30, "syd per": 60, "mel bri": 60}
+FIRST = ["syd0", "mel0", "per0", "bri0"]
+
+
+def round_trips_ms(site: str) -> dict[str, float]:
+    return {pair.replace(site, "").strip(): 2.0 * ms for pair, ms in ONE_WAY_MS.items() if site in pair}
+
+
+class Cluster:
+    def __init__(self, each_city: int = 0, **settings) -> None:
+        defaults = {"layers": 8, "fingerprint": "ours", "sites": SITES, "rings": 1}
+        self.planner = Planner(Settings(**defaults | settings))
+        self.members: dict[str, Member] = {}
+        self.plans: dict[int, Plan] = {}
+        self.now_s = 0.0
+        self.seen = Observation()
+        self._incarnations = count()
+        self.join("syd-gateway", role="gateway")
+        self.join(*(f"{site}{number}" for site in SITES for number in range(each_city)))
+        self.decide()
+
+    def join(self, *names: str, **fields) -> None:
+        for name in names:
+            peer = Peer(name, next(self._incarnations), name[:3], "nowhere:1")
+            member = Member(peer, "worker", 0, "ours", round_trips_ms=round_trips_ms(peer.site))
+            self.members[name] = replace(member, **fields)
+
+    def say(self, name: str, **fields) -> None:
+        self.members[name] = replace(self.members[name], **fields)
+
+    def accuse(self, stage: int, ring: int = 0, by: str | None = None) -> None:
+        plan = self.plans[ring]
+        accuser = by or plan.stages[(stage + 1) % len(plan.stages)].worker.name
+        if accuser in self.members:
+            self.say(accuser, suspicions=(Suspicion(plan.generation, plan.stages[stage].worker),))
+
+    def decide(self, after_s: float = 0.0) -> list[Plan]:
+        self.now_s += after_s
+        changes = self.planner.decide(View(dict(self.members), dict(self.plans)), self.seen, self.now_s)
+        self.plans |= {plan.ring: plan for plan in changes}
+        return changes
+
+    def workers(self, ring: int = 0) -> list[str]:
+        return [spec.worker.name for spec in self.plans[ring].stages]
+
+    def twins(self, ring: int = 0) -> list[str | None]:
+        return [spec.twin and spec.twin.name for spec in self.plans[ring].stages]
+
+    def see(self, *, answering=(), idle=(), unheard=(), stragglers=()) -> None:
+        """What the planner's gateway observes, of rings by number and of workers by name."""
+        self.seen = Observation(
+            unheard_s={self.members[name].peer: 1.0 for name in unheard},
+            states={self.plans[ring].generation: State.SERVING for ring in (*answering, *idle)},
+            idle={self.plans[ring].generation for ring in idle},
+            stragglers={self.members[name].peer for name in stragglers},
+        )
+
+    def accuse_perth(self) -> None:
+        """The gateway still hears it."""
+        for ring in self.plans:
+            self.accuse(2, ring)
+
+    def lose_perth(self) -> None:
+        """Its leases have yet to lapse."""
+        self.see(unheard=[name for name in self.members if name.startswith("per")])
+        for ring in self.plans:
+            self.accuse(2, ring)
+            self.accuse(2, ring, by=self.workers(ring)[1])
+
+    def layers(self) -> list[int]:
+        return [len(spec.layers) for spec in self.plans[0].stages]
+
+    @property
+    def rings(self) -> int:
+        return sum(bool(plan.stages) for plan in self.plans.values())

@@ -1,0 +1,23 @@
+"""A test file can be changed, renamed or deleted without breaking another."""
+
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+
+
+def imports_a_test_file(source: str) -> bool:
+    return bool(re.search(r"^\s*(from|import) tests\.[\w.]*(\.| import .*)\btest_", source, re.MULTILINE))
+
+
+def test_nothing_imports_a_test_file():
+    """What is shared belongs in a module beside the tests, or in `tests/support/`."""
+    files = [*ROOT.glob("tests/**/*.py"), *ROOT.glob("experiments/**/*.py")]
+
+    assert [str(file.relative_to(ROOT)) for file in files if imports_a_test_file(file.read_text())] == []
+
+
+def test_such_an_import_is_noticed():
+    assert imports_a_test_file("from tests.ring.test_mirror import page")
+    assert imports_a_test_file("from tests.ring import test_mirror as mirror")
+    assert not imports_a_test_file("from tests.ring.grammars import rows")

@@ -1,0 +1,68 @@
+"""Tool calls as each format writes them, and gateways that serve those formats."""
+
+import json
+from functools import cache
+
+import pytest
+
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.parser import Call, OutputParser
+from relay.gateway.api.tools.syntax import MARKS, CallFormat, Syntax
+from tests.gateway.conversations import CHECKPOINT, allows, parse
+from tests.gateway.families import FOLDER, FORMATS
+from tests.gateway.scripted import ScriptedGateway
+from tests.gateway.templates import LLAMA, QWEN, QWEN_CODER
+
+TAGGED, XML, BARE, *_ = CallFormat
+TEMPLATES = {form: (FOLDER / f"{name}.jinja").read_text() for name, form in FORMATS.items()}
+TEMPLATES |= {TAGGED: QWEN, XML: QWEN_CODER, BARE: LLAMA}
+CALLS = [("sh", {"cmd": "rm a/b", "env": {"x": 1}, "n": 25}), ("sh", {"cmd": "pwd"})]
+
+
+@pytest.fixture(scope="module")
+def gateway_for(tmp_path_factory):
+    @cache
+    def gateway(form: CallFormat) -> ScriptedGateway:
+        (file := tmp_path_factory.mktemp("template") / "template").write_text(TEMPLATES[form])
+        return ScriptedGateway(ServedModel(CHECKPOINT, template=file))
+
+    return gateway
+
+
+def written(form: CallFormat, calls: list[tuple[str, dict]]) -> str:
+    marks = MARKS[form]
+
+    def call(name: str, arguments: dict) -> str:
+        if marks.named is None:
+            return json.dumps({"name": name, "arguments": arguments})
+        head = marks.namespace + name + marks.named.replace("#", "0")
+        if not marks.parameter:
+            return head + json.dumps(arguments)
+        before, between, after, then = marks.parameter
+        values = (
+            (key, each if isinstance(each, str) else json.dumps(each)) for key, each in arguments.items()
+        )
+        return head + "".join(before + key + between + value + after + then for key, value in values)
+
+    whole = (marks.call + call(*each) + marks.end_call for each in calls)
+    return marks.begin + ("; " if marks.between is None else marks.between).join(whole) + marks.end
+
+
+def finished(syntax: Syntax, text: str) -> list[Call]:
+    (parser := OutputParser(syntax)).feed(text, is_last=True)
+    return parser.finished
+
+
+TEXT, NUMBER = {"type": "string"}, {"type": "integer"}
+WITH_TAGS = [form for form, marks in MARKS.items() if marks.parameter]
+
+
+def tool(name: str = "f", strict: bool = False, **parameters) -> dict:
+    schema = {"type": "object", **parameters}
+    return {"type": "function", "function": {"name": name, "strict": strict, "parameters": schema}}
+
+
+def may_write(model: ServedModel, text: str, **fields) -> bool:
+    """After an empty thought, if the template has opened one."""
+    grammar = parse(model, reasoning_effort="none", **fields).prompts[0].job.sampling.grammar
+    return allows(model, grammar, "</think>\n\n" * grammar.startswith("start: thought") + text)

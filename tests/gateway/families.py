@@ -1,0 +1,62 @@
+"""The model families' real chat templates, and what their output is parsed into."""
+
+from functools import cache
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from relay.gateway.api.blocks import Blocks
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.parser import OutputParser, joined
+from relay.gateway.api.tools.syntax import CallFormat, Syntax
+from tests.gateway.conversations import CHECKPOINT
+
+SCHEMA = {
+    "properties": {
+        "text": {"type": "string"},
+        "count": {"type": "integer"},
+        "maybe": {"anyOf": [{"type": "string"}, {"type": "null"}]},
+        "flag": {"$ref": "#/$defs/flag"},
+        "items": {"type": "array"},
+    },
+    "$defs": {"flag": {"type": "boolean"}},
+}
+
+
+def deltas(syntax: Syntax, text: str, cuts=()):
+    parser, edges = OutputParser(syntax), [0, *sorted(cuts), len(text)]
+    found = [delta for start, stop in pairwise(edges) for delta in parser.feed(text[start:stop])]
+    return joined([*found, *parser.feed("", is_last=True)])
+
+
+FOLDER = Path(__file__).parent / "real_templates"
+FORMATS = {
+    "GLM-4.6": CallFormat.GLM,
+    "GLM-4.7-Flash": CallFormat.GLM_4_7,
+    "MiniMax-M2": CallFormat.MINIMAX,
+    "deepseek-ai-DeepSeek-V3.1": CallFormat.DEEPSEEK,
+    "deepseek-ai-DeepSeek-R1-Distill-Llama-8B": CallFormat.DEEPSEEK_R1,
+    "moonshotai-Kimi-K2": CallFormat.KIMI,
+    "Kimi-K2-Instruct": CallFormat.KIMI,
+    "Kimi-K2-Thinking": CallFormat.KIMI,
+    "mistralai-Mistral-Nemo-Instruct-2407": CallFormat.MISTRAL_LIST,
+    "Mistral-Small-3.2-24B-Instruct-2506": CallFormat.MISTRAL,
+    "mistralai-Ministral-3-14B-Reasoning-2512": CallFormat.MISTRAL,
+    "openai-gpt-oss-120b": CallFormat.HARMONY,
+}
+ALL = pytest.mark.parametrize("name", FORMATS)
+GPT_OSS, NEMO = "openai-gpt-oss-120b", "mistralai-Mistral-Nemo-Instruct-2407"
+TOOLS = [{"function": {"name": "f", "description": "Does it.", "parameters": SCHEMA | {"type": "object"}}}]
+
+
+@cache
+def model_of(name: str) -> ServedModel:
+    return ServedModel(CHECKPOINT, template=FOLDER / f"{name}.jinja")
+
+
+def blocks_of(syntax: Syntax, text: str, cuts=()) -> list[tuple[str, str]]:
+    blocks = Blocks()
+    blocks.extend(deltas(syntax, text, cuts))
+    assert all(block.is_finished for block in blocks.of("call"))
+    return [(block.name or block.kind, block.content) for block in blocks.all]
