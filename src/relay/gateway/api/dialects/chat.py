@@ -17,18 +17,14 @@ from relay.gateway.api.bodies import (
     flatten,
 )
 from relay.gateway.api.choice import Choice, Piece
-from relay.gateway.api.conversation import Rendered, render
+from relay.gateway.api.conversation import render
 from relay.gateway.api.dialects.chunks import ChunkedReply
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.structured_output import OutputConstraint, constraint_of
-from relay.gateway.api.tools import checks, grammars, schemas
-from relay.gateway.api.tools.syntax import MARKS, THOUGHTS, Syntax, around_thought
+from relay.gateway.api.tool_use import ToolUse, constraint_of_chat, syntax_of_chat
 from relay.gateway.errors import bad_field
-
-MAX_TOOLS_BYTES = 8 * 2**20  # As the parser keeps them. A `$ref` can repeat a long list any number of times.
 
 
 class ToolReference(Body):
@@ -65,13 +61,16 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
     if body.top_logprobs and not body.logprobs:
         raise bad_field("top_logprobs", "needs logprobs to be true")
     model.check_name(body.model)
-    tools, rendered = _callable(body), render(body, model)
+    use, rendered = _tool_use(body), render(body, model)
+    constraint = constraint_of_chat(body, use, rendered)
+    if constraint and body.continue_final_message and flatten(body.messages[-1].content):
+        raise bad_field("continue_final_message", f"cannot go with the constraint in {constraint.field}")
     dialect = DialectFields(
         [rendered.tokens],
         "messages",
         max_tokens=body.max_completion_tokens or body.max_tokens,
         logprobs=body.top_logprobs if body.logprobs else None,
-        constraint=_constraint(body, tools, rendered),
+        constraint=constraint,
         cuts_to_fit=True,
     )
     request = parse_generation(body, dialect, model, tenant)
@@ -80,8 +79,19 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
     return replace(
         request.with_options(include_reasoning=body.include_reasoning),
         prompts=(replace(request.prompts[0], echo=echo),),
-        syntax=_syntax(body, tools, rendered, dialect.constraint),
+        syntax=syntax_of_chat(use, rendered, constraint),
         call_salt=hashlib.sha256(encode(rendered.tokens)).digest(),
+    )
+
+
+def _tool_use(body: ChatBody) -> ToolUse:
+    tools = _callable(body)
+    return ToolUse(
+        tools,
+        barred=frozenset(tool.function.name for tool in body.tools) - {tool.name for tool in tools},
+        must_call=_must_call(body),
+        is_parallel=body.parallel_tool_calls,
+        is_named=isinstance(body.tool_choice, NamedTool),
     )
 
 
@@ -106,72 +116,6 @@ def _must_call(body: ChatBody) -> bool:
     if isinstance(body.tool_choice, AllowedTools):
         return body.tool_choice.allowed_tools.mode == "required"
     return body.tool_choice not in ("none", "auto")
-
-
-def _is_restricted(body: ChatBody, tools: Sequence[Function]) -> bool:
-    return any(tool.strict for tool in tools) or _bars_some(body, tools)
-
-
-def _bars_some(body: ChatBody, tools: Sequence[Function]) -> bool:
-    return 0 < len(tools) < len({tool.function.name for tool in body.tools})
-
-
-def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> OutputConstraint | None:
-    form, answer = rendered.call_format, constraint_of(body)
-    reasoning = rendered.before_forced if answer or _must_call(body) else rendered.reasoning
-    answer = answer and answer._replace(grammar=grammars.as_answer(answer.grammar, rendered.reasoning))
-    if tools and (answer or _must_call(body)):
-        one = not body.parallel_tool_calls or isinstance(body.tool_choice, NamedTool)
-        instead = answer.grammar if answer and not _must_call(body) else None
-        grammar = grammars.forced_calls(form, tools, one=one, instead=instead)
-        answer = (answer if answer and instead else OutputConstraint("tools", ""))._replace(grammar=grammar)
-    elif _is_restricted(body, tools):
-        answer = OutputConstraint(
-            "tools", grammars.optional_calls(form, tools, bars_others=_bars_some(body, tools))
-        )
-    if answer and body.continue_final_message and flatten(body.messages[-1].content):
-        raise bad_field("continue_final_message", f"cannot go with the constraint in {answer.field}")
-    return answer and answer._replace(grammar=grammars.after_reasoning(answer.grammar, reasoning, form))
-
-
-def _syntax(
-    body: ChatBody, tools: Sequence[Function], rendered: Rendered, constraint: OutputConstraint | None
-) -> Syntax | None:
-    if not tools and rendered.reasoning == "none":
-        return None
-    is_xml = MARKS[rendered.call_format].parameter
-    types = {tool.name: schemas.parameter_types(tool.parameters) if is_xml else {} for tool in tools}
-    tools_bytes = sum(len(name) + each.size_bytes for tool in types.values() for name, each in tool.items())
-    if tools_bytes > MAX_TOOLS_BYTES:
-        raise bad_field("tools", "their schemas unfold into too many parameters and values")
-    form = rendered.call_format if tools else None
-    must_call, thought = _must_call(body), THOUGHTS.get(rendered.reasoning)
-    is_answer_forced = constraint is not None and constraint.field != "tools"
-    return Syntax(
-        rendered.reasoning,
-        form,
-        types,
-        only_known_tools=must_call or _is_restricted(body, tools),
-        may_start_over=_bars_some(body, tools) and not (must_call or is_answer_forced),
-        must_call=must_call,
-        calls_or_answer=bool(constraint and constraint.is_json),  # A client's own grammar may write calls.
-        answer_is_any_object=bool(constraint and constraint.is_any_object),
-        schemas={tool.name: encode(tool.parameters) for tool in tools if _is_checked(tool, must_call)},
-        one_call=not body.parallel_tool_calls,
-        after_thought=around_thought(thought, rendered.call_format)[1]
-        if thought and is_answer_forced
-        else None,
-        tools_bytes=tools_bytes,
-    )
-
-
-def _is_checked(tool: Function, must_call: bool) -> bool:
-    """Whether its calls are held to its schema. Only a strict tool is refused for one that is invalid."""
-    if not (tool.strict or must_call):
-        return False
-    if (flaw := checks.flaw_in_schema(tool.parameters)) and tool.strict:
-        raise bad_field("tools", f"the schema of '{tool.name}' is invalid: {flaw}")
-    return flaw is None
 
 
 class ChatReply(ChunkedReply):
