@@ -91,7 +91,9 @@ class ServingOptions:
     ] = None
     chat_template: Annotated[
         Path | None,
-        Option(exists=True, dir_okay=False, help="A Jinja chat template.", show_default="the model's"),
+        Option(
+            exists=True, dir_okay=False, help="A chat template, in Jinja or JSON.", show_default="the model's"
+        ),
     ] = None
 
 

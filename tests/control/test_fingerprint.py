@@ -17,7 +17,7 @@ from relay.model.checkpoint import TOY, open_checkpoint
 
 def fingerprint(folder):
     checkpoint = open_checkpoint(folder)
-    return gateway_fingerprint(checkpoint, checkpoint.chat_template)
+    return gateway_fingerprint(checkpoint, checkpoint.chat_templates.get("default"))
 
 
 @pytest.mark.parametrize(

@@ -4,14 +4,13 @@ import json
 import shutil
 from pathlib import Path
 
-import gguf
 import pytest
 from typer.testing import CliRunner
 
 from relay.cli import build_app
 from relay.errors import UserError
 from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.sampling_defaults import sampling_defaults
+from relay.gateway.api.sampling_defaults import generation_defaults
 from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.testbed.cluster.local import local_cluster
@@ -19,6 +18,7 @@ from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.workload import read_workload
 from tests.gateway.readings import PROMPT, connect, reference
+from tests.model.gguf_writer import copy_gguf
 
 OWN = {"temperature": 0.6, "top_k": 2, "repetition_penalty": 1.3}
 HELLO = [{"role": "user", "content": "hi"}]
@@ -34,7 +34,7 @@ BODIES = {
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory):
     folder = shutil.copytree(TOY, tmp_path_factory.mktemp("defaults") / "model")
-    useless = {"top_p": 0, "min_p": "high", "do_sample": True, "seed": 3}
+    useless = {"top_p": 2, "min_p": "high", "do_sample": True, "seed": 3, "num_beams": 1, "pad_token_id": 1}
     (folder / "generation_config.json").write_text(json.dumps(OWN | useless))
     return folder
 
@@ -52,9 +52,71 @@ def test_every_dialect_takes_each_setting_from_the_first_who_gives_it(overridden
     assert (sampling.temperature, sampling.top_k, sampling.repetition_penalty) == (1, 9, 1.3)
 
 
-def test_the_toy_has_none_and_a_value_that_makes_no_sense_is_passed_over(folder):
-    assert sampling_defaults(open_checkpoint()) == {}
-    assert sampling_defaults(open_checkpoint(folder)) == OWN
+def test_the_toy_has_none_and_what_is_passed_over_is_named(folder):
+    ignored = ["the value 2 for top_p", "the value 'high' for min_p", "seed"]
+
+    assert generation_defaults(open_checkpoint()) == ({}, None, [])
+    assert generation_defaults(open_checkpoint(folder)) == (OWN, None, ignored)
+
+
+def model_with(tmp_path, generation, override=None, in_config=()):
+    folder = shutil.copytree(TOY, tmp_path / "model", dirs_exist_ok=True)
+    if generation is not None:
+        (folder / "generation_config.json").write_text(json.dumps(generation))
+    config = json.loads((TOY / "config.json").read_text())
+    (folder / "config.json").write_text(json.dumps(config | dict(in_config)))
+    return ServedModel(open_checkpoint(folder), sampling_override=override)
+
+
+def job_for(model, path, **fields):
+    return ROUTES[path].prepare(json.dumps(BODIES[path] | fields).encode(), model, None).prompts[0].job
+
+
+@pytest.mark.parametrize(
+    ("generation", "override", "asked", "temperature"),
+    [
+        ({"do_sample": False, "temperature": 0.6}, None, None, 0),
+        ({"do_sample": "false"}, None, None, 0),
+        ({"do_sample": False}, None, 0.8, 0.8),
+        ({"do_sample": False}, '{"temperature": 0.3}', None, 0.3),
+        ({"do_sample": False, "temperature": 0.6}, '{"do_sample": true}', None, 0.6),
+        ({"do_sample": True, "temperature": "0.6"}, None, None, 0.6),
+        ({"temperature": 0.6}, '{"do_sample": false}', None, 0),
+    ],
+)
+def test_a_model_that_does_not_sample_is_greedy_unless_someone_gives_a_temperature(
+    tmp_path, generation, override, asked, temperature
+):
+    model = model_with(tmp_path, generation, override)
+
+    assert {job_for(model, path, temperature=asked).sampling.temperature for path in BODIES} == {temperature}
+
+
+@pytest.mark.parametrize("path", ["/v1/completions", "/v1/chat/completions", "/v1/responses", "/completion"])
+def test_max_new_tokens_is_the_limit_of_a_request_that_gives_none(tmp_path, path):
+    limit = "max_output_tokens" if path == "/v1/responses" else "max_tokens"
+    model = model_with(tmp_path, {"max_new_tokens": 20})
+    beyond = model_with(tmp_path, {"max_new_tokens": 10**6})
+
+    assert job_for(model, path).max_tokens == 20
+    assert job_for(model, path, **{limit: 30}).max_tokens == 30
+    assert job_for(model, path, min_tokens=25).max_tokens == 25
+    assert job_for(beyond, path).max_tokens == beyond.context - len(job_for(beyond, path).prompt)
+    assert model.system_fingerprint != beyond.system_fingerprint
+
+
+def test_the_operator_can_change_or_lift_that_limit(tmp_path):
+    overrides = '{"max_new_tokens": 7}', '{"max_new_tokens": null}'
+
+    limits = [model_with(tmp_path, {"max_new_tokens": 20}, each).default_max_tokens for each in overrides]
+
+    assert limits == [7, None]
+
+
+def test_without_that_file_config_json_counts_where_it_differs_from_the_librarys_defaults(tmp_path):
+    in_config = {"temperature": 0.6, "top_k": 50, "top_p": 1.0, "do_sample": False}
+
+    assert model_with(tmp_path, None, in_config=in_config).sampling_defaults == {"temperature": 0.6}
 
 
 def test_they_are_part_of_the_fingerprint(folder, overridden):
@@ -66,26 +128,15 @@ def test_they_are_part_of_the_fingerprint(folder, overridden):
 @pytest.mark.parametrize("override", ["hot", '{"top_p": 2}', '{"seed": 1}', '{"heat": 1}'])
 def test_a_bad_override_gets_one_line_of_advice(override):
     with pytest.raises(UserError, match="--override-generation-config"):
-        sampling_defaults(open_checkpoint(), override)
+        generation_defaults(open_checkpoint(), override)
 
 
 def test_a_gguf_file_has_them_too_and_is_found_in_its_folder(tmp_path):
-    reader = gguf.GGUFReader(min((Path(__file__).parents[1] / "model/converted").rglob("*.gguf")))
-    fields = {name: field for name, field in reader.fields.items() if not name.startswith("GGUF.")}
-    writer = gguf.GGUFWriter(tmp_path / "a.gguf", fields.pop("general.architecture").contents())
-    for name, field in fields.items():
-        writer.add_key_value(name, field.contents(), *field.types[:2])
-    writer.add_sampling_temp(0.6)
-    writer.add_sampling_top_k(2)
-    writer.add_sampling_penalty_repeat(1.3)
-    for tensor in reader.tensors:
-        writer.add_tensor(tensor.name, tensor.data, raw_dtype=tensor.tensor_type)
-    writer.write_header_to_file()
-    writer.write_kv_data_to_file()
-    writer.write_tensors_to_file()
-    writer.close()
+    own = {"temp": 0.6, "top_k": 2, "penalty_repeat": 1.3}
+    converted = min((Path(__file__).parents[1] / "model/converted").rglob("*.gguf"))
+    copy_gguf(converted, tmp_path / "a.gguf", {f"general.sampling.{name}": own[name] for name in own})
 
-    assert sampling_defaults(open_checkpoint(tmp_path)) == OWN
+    assert generation_defaults(open_checkpoint(tmp_path)).sampling == OWN
     shutil.copy(tmp_path / "a.gguf", tmp_path / "b.gguf")
     with pytest.raises(CheckpointError, match=r"several models \(a, b\)"):
         open_checkpoint(tmp_path)

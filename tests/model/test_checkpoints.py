@@ -87,7 +87,7 @@ def test_a_gguf_file_gives_the_logits_of_transformers(name, tmp_path):
     checkpoint = open_checkpoint(tmp_path / "small.gguf")
 
     assert worst_error(checkpoint.path, oracle, some_tokens(200, vocabulary=101)) < 1e-3
-    assert (checkpoint.name, checkpoint.chat_template) == ("small", "{{ eos_token }}")
+    assert (checkpoint.name, checkpoint.chat_templates) == ("small", {"default": "{{ eos_token }}"})
     assert (checkpoint.config.end_of_text, checkpoint.special_tokens) == ((2,), {"eos_token": "t2"})
 
 

@@ -1,17 +1,21 @@
-"""`owner/name:QUANTIZATION` opens that quantization, whatever else the cache holds."""
+"""A Hub id opens that model, revision and quantization, whatever else the cache holds or lacks."""
 
 import json
-import shutil
-from fnmatch import fnmatch
+import threading
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from huggingface_hub import constants
+from huggingface_hub import constants, hf_api, hf_hub_download, snapshot_download
 
-from relay.model import hub
+from relay.model.checkpoint import TOY
 from relay.model.errors import CheckpointError
-from relay.model.hub import fetch_from_hub, open_from_hub
-from tools.random_model import write_random_checkpoint
+from relay.model.hub import HubId, fetch_from_hub, open_from_hub
+from tests.model.hub_server import REPOSITORY, Hub
+
+MODEL = HubId(REPOSITORY)
+WEIGHTS = {name: (TOY / name).read_bytes() for name in ("config.json", "model.safetensors", "tokenizer.json")}
+UNREAD = dict.fromkeys(("vocab.json", "onnx/config.json", "added_tokens.json", "chat_template.json"), b"{}")
 
 
 @pytest.mark.parametrize(
@@ -38,7 +42,7 @@ def test_a_cached_file_of_another_quantization_is_never_opened(
         file.write_text(commit)
 
     with pytest.raises(CheckpointError) as error:  # They are no models, and the error names the one tried.
-        open_from_hub("someone/m", asked)
+        open_from_hub(HubId("someone/m", asked))
 
     assert (opened or "someone/m ") in str(error.value)
 
@@ -61,7 +65,7 @@ def test_a_quantization_that_several_models_have_is_refused(snapshot: Path, othe
         (snapshot / name).touch()
 
     with pytest.raises(CheckpointError, match="holds several models in Q8_0"):
-        open_from_hub("someone/m", "Q8_0")
+        open_from_hub(HubId("someone/m", "Q8_0"))
 
 
 def test_a_head_beside_its_model_is_taken_only_as_a_drafter(snapshot: Path) -> None:
@@ -69,27 +73,135 @@ def test_a_head_beside_its_model_is_taken_only_as_a_drafter(snapshot: Path) -> N
         (snapshot / name).touch()
 
     with pytest.raises(CheckpointError, match="Big-Q8_0-00001-of-00002"):
-        open_from_hub("someone/m", "Q8_0")
-    assert fetch_from_hub("someone/m", "Q8_0").name == "mtp-Big-Q8_0.gguf"
+        open_from_hub(HubId("someone/m", "Q8_0"))
+    assert fetch_from_hub(HubId("someone/m", "Q8_0")).name == "mtp-Big-Q8_0.gguf"
 
 
-def test_the_shards_that_the_index_names_are_fetched_and_no_others(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    published, cache = write_random_checkpoint(tmp_path / "published"), tmp_path / "cache"
-    (published / "model.safetensors").rename(published / "layers-0.safetensors")
-    (published / "consolidated.safetensors").touch()
-    index = {"weight_map": {"model.norm.weight": "layers-0.safetensors"}}
-    (published / "model.safetensors.index.json").write_text(json.dumps(index))
-    cache.mkdir()
+def with_template(template: str) -> dict[str, bytes]:
+    settings = json.dumps({"chat_template": template, "added_tokens_decoder": {}})
+    return WEIGHTS | {"tokenizer_config.json": settings.encode()}
 
-    def download(repository: str, allow_patterns: list[str], local_files_only: bool) -> Path:
-        for file in () if local_files_only else published.iterdir():
-            if any(fnmatch(file.name, pattern) for pattern in allow_patterns):
-                shutil.copy(file, cache)
-        return cache
 
-    monkeypatch.setattr(hub, "snapshot_download", download)
+@pytest.fixture
+def hub(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Hub]:
+    with Hub() as server:
+        settings = {
+            "ENDPOINT": server.url,
+            "HUGGINGFACE_CO_URL_TEMPLATE": server.url + "/{repo_id}/resolve/{revision}/{filename}",
+            "HF_HUB_CACHE": str(tmp_path),
+            "HF_HUB_OFFLINE": False,
+            "HF_HUB_DISABLE_IMPLICIT_TOKEN": True,
+            "HF_HUB_DISABLE_TELEMETRY": True,
+            "HF_HUB_ETAG_TIMEOUT": 10,
+        }
+        for name, value in settings.items():
+            monkeypatch.setattr(constants, name, value)
+        monkeypatch.setattr(hf_api.api, "endpoint", server.url)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        server.publish(with_template("first") | UNREAD)
+        yield server
+        server.shutdown()
 
-    assert open_from_hub("someone/m", None).path == cache
-    assert [file.name for file in cache.glob("*.safetensors")] == ["layers-0.safetensors"]
+
+def test_the_shards_that_the_index_names_are_fetched_and_no_others(hub: Hub) -> None:
+    index = json.dumps({"weight_map": {"model.norm.weight": "layers-0.safetensors"}}).encode()
+    files = with_template("a") | {"model.safetensors.index.json": index, "consolidated.safetensors": b"other"}
+    files["layers-0.safetensors"] = files.pop("model.safetensors")
+    hub.publish(files)
+
+    folder = open_from_hub(MODEL).path
+
+    assert [file.name for file in folder.glob("*.safetensors")] == ["layers-0.safetensors"]
+
+
+def test_what_another_program_left_out_is_fetched_and_nothing_else(hub: Hub) -> None:
+    for name in WEIGHTS:
+        hf_hub_download(REPOSITORY, name)
+    hub.downloads.clear()
+
+    assert open_from_hub(MODEL).chat_templates == {"default": "first"}
+    assert hub.downloads == ["tokenizer_config.json"]
+
+
+def test_templates_are_fetched_from_wherever_the_model_keeps_them(hub: Hub) -> None:
+    templates = {
+        "chat_template.json": b'{"chat_template": "a"}',
+        "additional_chat_templates/tool_use.jinja": b"b",
+    }
+    hub.publish(WEIGHTS | templates)
+
+    assert open_from_hub(MODEL).chat_templates == {"default": "a", "tool_use": "b"}
+
+
+def leave_in_cache(names: list[str], *, with_listing: bool) -> None:
+    if with_listing:
+        snapshot_download(REPOSITORY, allow_patterns=names)
+    for name in names:
+        hf_hub_download(REPOSITORY, name)
+
+
+@pytest.mark.parametrize("with_listing", [True, False])
+def test_a_cache_with_all_that_is_read_needs_no_hub(hub: Hub, with_listing: bool) -> None:
+    leave_in_cache([*with_template("")], with_listing=with_listing)
+    hub.is_down = True
+
+    assert open_from_hub(MODEL).chat_templates == {"default": "first"}
+
+
+@pytest.mark.parametrize("with_listing", [True, False])
+@pytest.mark.parametrize("missing", with_template(""))
+def test_without_the_hub_a_missing_file_is_named(hub: Hub, missing: str, with_listing: bool) -> None:
+    leave_in_cache([*with_template("").keys() - {missing}], with_listing=with_listing)
+    hub.is_down = True
+
+    with pytest.raises(CheckpointError, match=f"has no {missing}"):
+        open_from_hub(MODEL)
+
+
+def test_a_revision_stays_while_the_main_branch_moves(hub: Hub) -> None:
+    first = open_from_hub(MODEL).path.name
+    hub.publish(with_template("second"))
+    hub.publish(with_template("proposed"), "refs/pr/1")
+    expected = {"": "second", f"@{first}": "first", "@refs/pr/1": "proposed"}
+
+    for hub.is_down in (False, True):
+        opened = {each: open_from_hub(HubId.parse(REPOSITORY + each)) for each in expected}
+        assert {each: model.chat_templates["default"] for each, model in opened.items()} == expected
+
+
+@pytest.mark.parametrize("text", ["a/b:Q8_0@v1.0", "a/b@v1.0:Q8_0"])
+def test_a_revision_goes_before_or_after_a_quantization_and_is_no_part_of_the_name(text: str) -> None:
+    assert HubId.parse(text) == ("a/b", "Q8_0", "v1.0")
+    assert HubId.parse(text).name == "a/b:Q8_0"
+
+
+def test_of_gguf_files_only_the_one_is_fetched(hub: Hub) -> None:
+    hub.publish({name: name.encode() for name in ("m-F16.gguf", "m-BF16.gguf", "mmproj-F16.gguf")})
+
+    for hub.is_down in (False, True):
+        assert fetch_from_hub(HubId(REPOSITORY, "F16")).read_text() == "m-F16.gguf"
+    assert hub.downloads == ["m-F16.gguf"]
+
+
+@pytest.mark.parametrize(
+    ("text", "state", "cause"),
+    [
+        ("someone/other", "", "check its name"),
+        (f"{REPOSITORY}@v9", "", "no such branch, tag or commit"),
+        (f"{REPOSITORY}:Q8_0", "", "has no GGUF file in exactly Q8_0"),
+        (REPOSITORY, "is_gated", "set HF_TOKEN"),
+        (REPOSITORY, "is_down", "disconnected"),
+    ],
+)
+def test_a_failure_is_one_line_that_names_the_cause(hub: Hub, text: str, state: str, cause: str) -> None:
+    setattr(hub, state, True)
+
+    with pytest.raises(CheckpointError, match=rf"\A.*{cause}.*\Z"):
+        open_from_hub(HubId.parse(text))
+
+
+def test_so_is_a_timeout_that_no_socket_takes(hub: Hub, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(constants, "HF_HUB_ETAG_TIMEOUT", 10**30)
+
+    with pytest.raises(CheckpointError, match=r"\A.*OverflowError.*HF_HUB_ETAG_TIMEOUT.*\Z"):
+        open_from_hub(MODEL)

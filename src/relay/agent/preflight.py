@@ -7,8 +7,9 @@ from pathlib import Path
 
 from relay.errors import UserError
 from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.api.sampling_defaults import sampling_defaults
+from relay.gateway.api.sampling_defaults import Defaults, generation_defaults
 from relay.gateway.keys import read_keys
+from relay.model.chat_templates import templates_in
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model, usable_draft_model
 from relay.model.stored import WIDENED_TO
@@ -22,15 +23,17 @@ _WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculat
 
 
 def find_model(model: str, terminal: Terminal) -> tuple[Checkpoint, str | None]:
-    """And its Hub id, if that is how it was named."""
+    """And its Hub id without a revision, if that is how it was named."""
     if model == "toy":
         return open_checkpoint(), None
     if not (path := Path(model).expanduser()).exists() and path.suffix != ".gguf":
-        from relay.model.hub import HUB_ID, open_from_hub
+        from relay.model.hub import HubId, open_from_hub
 
-        if found := HUB_ID.fullmatch(model):
-            terminal.wait(f"Fetching {model} from the Hub, unless it is in the cache")
-            return open_from_hub(found["repository"], found["quantization"]), model
+        if found := HubId.parse(model):
+            terminal.wait(f"Fetching what the cache lacks of {model} from the Hub")
+            checkpoint = open_from_hub(found)
+            terminal.say(f"Model: {checkpoint.path}")
+            return checkpoint, found.name
     return open_checkpoint(path), None
 
 
@@ -38,12 +41,12 @@ def find_draft_model(path: Path | None, terminal: Terminal) -> Path | None:
     """The path itself, unless it is a Hub id."""
     if path is None or path.expanduser().exists() or path.suffix == ".gguf":
         return path
-    from relay.model.hub import HUB_ID, fetch_from_hub
+    from relay.model.hub import HubId, fetch_from_hub
 
-    if not (found := HUB_ID.fullmatch(str(path))):
+    if not (found := HubId.parse(str(path))):
         return path
-    terminal.wait(f"Fetching {path} from the Hub, unless it is in the cache")
-    return fetch_from_hub(found["repository"], found["quantization"])
+    terminal.wait(f"Fetching what the cache lacks of {path} from the Hub")
+    return fetch_from_hub(found)
 
 
 def check_serving(
@@ -55,7 +58,7 @@ def check_serving(
     if (serving.max_model_len or 0) > (context := checkpoint.config.context):
         raise UserError(f"the model's context is {context:,} tokens, so --max-model-len can be no more")
     token_bytes_of(checkpoint.tokenizer(), checkpoint.config.vocabulary)  # Or nodes would fail at each start.
-    _tell_defaults(sampling_defaults(checkpoint, serving.override_generation_config), tell)
+    _tell_defaults(generation_defaults(checkpoint, serving.override_generation_config), tell)
     speculation = SpeculationConfig.parse(serving.speculation)
     for option in (field.name for field in fields(ServingOptions)):
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
@@ -81,17 +84,15 @@ def check_serving(
 
 
 def _check_template(checkpoint: Checkpoint, file: Path | None) -> None:
-    try:
-        source = file.read_text(encoding="utf-8") if file else checkpoint.chat_template
-    except (OSError, UnicodeDecodeError):
-        raise UserError(f"cannot read {file} as text; check --chat-template") from None
-    if source:
+    for source in (templates_in(file) if file else checkpoint.chat_templates).values():
         ChatTemplate(source, checkpoint.special_tokens)
 
 
-def _tell_defaults(defaults: dict[str, float], tell: Callable[[str], None]) -> None:
-    if defaults:
-        tell(f"Sampling defaults: {', '.join(f'{name} {value:g}' for name, value in defaults.items())}.")
+def _tell_defaults(defaults: Defaults, tell: Callable[[str], None]) -> None:
+    if settings := defaults.settings.items():
+        tell(f"Sampling defaults: {', '.join(f'{name} {value:.10g}' for name, value in settings)}.")
+    if defaults.ignored:
+        tell(f"Of the model's generation config, Relay ignores {', '.join(defaults.ignored)}.")
 
 
 def _about_the_drafter(checkpoint: Checkpoint, path: Path | None) -> str:

@@ -72,7 +72,7 @@ class RandomCheckpoint(Checkpoint):
             tensors[name] = StoredTensor(kind, shape, (Extent(Path(), 0, size_bytes),))
         recipe = hashlib.sha256(Path(__file__).read_bytes()).hexdigest()
         digests = {name: f"{recipe} {name} {tensor}" for name, tensor in tensors.items()}
-        super().__init__(Path("random"), Source(config, tensors, (), _no_tokenizer, None, {}), digests)
+        super().__init__(Path("random"), Source(config, tensors, (), _no_tokenizer, {}, {}), digests)
 
     def read_pieces(self, name: str, count: int) -> Iterator[memoryview]:
         rows = random_rows(self.tensors[name].kind, self.tensors[name].shape, name)

@@ -174,11 +174,12 @@ def _check_writable(out: Path) -> None:
 def _chat_turn(checkpoint: "Checkpoint") -> str | None:
     """A user's request as the model's chat template lays it out, if it has one."""
     from relay.gateway.api.chat_template import ChatTemplate
+    from relay.model.chat_templates import DEFAULT
     from relay.speculation.drafters.distilled.training.corpus import REQUEST
 
-    if checkpoint.chat_template is None:
+    if DEFAULT not in checkpoint.chat_templates:
         return None
-    template = ChatTemplate(checkpoint.chat_template, checkpoint.special_tokens)
+    template = ChatTemplate(checkpoint.chat_templates[DEFAULT], checkpoint.special_tokens)
     return template.render([{"role": "user", "content": REQUEST}], add_generation_prompt=True)
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 from tokenizers import Tokenizer
 
+from relay.errors import UserError
 from relay.model.config import Config
 from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
@@ -29,7 +30,7 @@ class Checkpoint:
         self.config = source.config
         self.tensors = source.tensors
         self.header_extents = source.header_extents
-        self.chat_template, self.generation = source.chat_template, source.generation
+        self.chat_templates, self.generation = source.chat_templates, source.generation
         self.special_tokens, self.has_head = source.special_tokens, source.has_head
         # Called before tensors are read. A joiner, whose files have holes, sets it to fetch them.
         self.supply: Callable[[Sequence[Extent]], None] = lambda _: None
@@ -44,8 +45,6 @@ class Checkpoint:
                 raise CheckpointError(
                     f"the rows of {name} in {path} cannot be blocks of {self.tensors[name].kind}"
                 )
-        if not isinstance(self.chat_template, str | None):
-            raise CheckpointError(f"the chat template in {path} is not text")
         if digests is not None and digests.keys() != self.tensors.keys():
             raise CheckpointError(f"{path} has other tensors than the model that was expected")
 
@@ -119,6 +118,8 @@ def reading(path: Path) -> Iterator[None]:
         yield
     except CheckpointError:
         raise
+    except UserError as error:
+        raise CheckpointError(str(error)) from None
     except Exception as error:  # A field of the wrong type can raise almost anything.
         raise CheckpointError(f"cannot read the model at {path}: {error!r}") from error
 

@@ -20,10 +20,10 @@ from relay.model.architectures.llama import LLAMA
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, reading
 from relay.model.config import EMBEDDING, OUTPUT, OUTPUT_NORM, Config, Shapes
 from relay.model.errors import CONVERT_A_HEAD
-from relay.model.folder_tokenizer import read_json
 from relay.model.fused import Tensors, unfuse
 from relay.model.ledger import harmless
 from relay.model.stored import TOKEN_IDS, Source
+from relay.user_files import read_json
 
 # Members of one family may name a few special tokens differently. That costs only the drafts of those.
 MIN_SHARED_VOCABULARY = 0.99
@@ -230,7 +230,7 @@ def _head(path: Path, served: Checkpoint, config: Config, tensors: Tensors, need
     unused = tensors.keys() - shapes.keys()  # Such a tensor means arithmetic that we do not have.
     _require(not unused, f"Relay has no use for its {min(unused, default=None)}")
     config = replace(config, context=model.context, tied=False)
-    return Checkpoint(path, Source(config, tensors | _in_eight_bits(tensors), (), served.tokenizer, None, {}))
+    return Checkpoint(path, Source(config, tensors | _in_eight_bits(tensors), (), served.tokenizer, {}, {}))
 
 
 def _in_eight_bits(tensors: Tensors) -> Tensors:

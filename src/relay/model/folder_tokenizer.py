@@ -1,6 +1,5 @@
 """A Hugging Face folder's tokenizer: `tokenizer.json`, with the tokens that the files beside it declare."""
 
-import json
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -9,14 +8,23 @@ import msgspec
 from msgspec import Struct
 from tokenizers import AddedToken, Tokenizer
 
+from relay.model.chat_templates import (
+    DEFAULT,
+    JINJA_FILES,
+    PROCESSOR_FILES,
+    Templates,
+    folders_templates,
+    tokenizers_templates,
+)
 from relay.model.end_tokens import end_tokens
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.gguf_tokenizer import from_tiktoken
+from relay.user_files import read_json, read_text
 
 TOKENIZER, TIKTOKEN = "tokenizer.json", "tiktoken.model"
 SETTINGS, OLD_NAMES, OLD_ADDED = "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"
-TEMPLATE = "chat_template.jinja"
-TOKENIZER_FILES = TOKENIZER, SETTINGS, OLD_NAMES, OLD_ADDED, TEMPLATE, TIKTOKEN
+TOKENIZER_FILES = TOKENIZER, SETTINGS, *JINJA_FILES
+FALLBACK_FILES = OLD_NAMES, OLD_ADDED, TIKTOKEN, *PROCESSOR_FILES  # Read only for what the others lack.
 TOKEN_OPTIONS = ("single_word", "lstrip", "rstrip", "normalized", "special")
 # `tokenizer.json` says all of how a text is split. Only these settings would overrule it.
 OVERRULING_SETTINGS = ("split_special_tokens", "do_lower_case", "remove_space")
@@ -53,13 +61,8 @@ class FolderTokenizer:
         return {name: _text(value) for name, value in given if isinstance(value, str | dict) and value}
 
     @property
-    def chat_template(self) -> str | None:
-        if (file := self._folder / TEMPLATE).is_file():
-            return file.read_text(encoding="utf-8")
-        template = self._settings.get("chat_template")
-        if isinstance(template, list):
-            return next((entry["template"] for entry in template if entry["name"] == "default"), None)
-        return template
+    def chat_templates(self) -> Templates:
+        return folders_templates(self._folder, self._folder / SETTINGS)
 
     def end_tokens(self, listed: list[int], vocabulary: int) -> tuple[int, ...]:
         outline = self._outline()
@@ -80,7 +83,7 @@ class FolderTokenizer:
     def build(self, vocabulary: int) -> Tokenizer:
         if self.file_name == TIKTOKEN:
             return from_tiktoken((self._folder / TIKTOKEN).read_bytes(), self._declared, vocabulary)
-        tokenizer = Tokenizer.from_file(str(self._folder / TOKENIZER))
+        tokenizer = Tokenizer.from_str(read_text(self._folder / TOKENIZER))
         # A fine-tuned model's tokenizer may keep these from training, and would silently change prompts.
         tokenizer.no_truncation()
         tokenizer.no_padding()
@@ -123,13 +126,21 @@ class FolderTokenizer:
         if self.file_name == TIKTOKEN:
             return _Outline()
         try:
-            return msgspec.json.decode((self._folder / TOKENIZER).read_bytes(), type=_Outline)
+            return msgspec.json.decode(read_text(self._folder / TOKENIZER), type=_Outline)
         except msgspec.DecodeError as error:
-            raise CheckpointError(f"cannot read the tokenizer in {self._folder}: {error}") from None
+            raise CheckpointError(
+                f"cannot read the tokenizer in {self._folder / TOKENIZER}: {error}"
+            ) from None
 
 
-def read_json(file: Path) -> dict[str, Any]:
-    return dict(json.loads(file.read_bytes())) if file.is_file() else {}
+def fallbacks_wanted(folder: Path) -> Iterator[str]:
+    """Those of `FALLBACK_FILES` that would be read, given the folder's `TOKENIZER_FILES`."""
+    if not (folder / TOKENIZER).is_file():
+        yield TIKTOKEN
+    if read_json(folder / SETTINGS).get("added_tokens_decoder") is None:
+        yield from (OLD_NAMES, OLD_ADDED)
+    if DEFAULT not in tokenizers_templates(folder, folder / SETTINGS):
+        yield from PROCESSOR_FILES
 
 
 def _text(token: str | dict[str, str]) -> str:

@@ -11,6 +11,7 @@ from tokenizers import Tokenizer
 from relay.model.architectures import for_gguf
 from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.architectures.yarn import with_gguf_yarn
+from relay.model.chat_templates import DEFAULT, by_name
 from relay.model.config import OUTPUT, Config, Rope
 from relay.model.end_tokens import end_tokens
 from relay.model.errors import CheckpointError, unsupported
@@ -65,8 +66,11 @@ def read_gguf(path: Path) -> Source:
         # Read again: a vocabulary is tens of megabytes of strings, and workers never need it.
         return build_tokenizer(under("tokenizer.ggml.", read_header(header_extents[0].file).fields))
 
-    template, specials = fields.get("tokenizer.chat_template"), special_tokens(tokenizer_fields)
-    return Source(config, tensors, header_extents, tokenizer, template, specials, has_head, _sampling(fields))
+    named = {DEFAULT: fields.get("tokenizer.chat_template"), **under("tokenizer.chat_template.", fields)}
+    templates, specials = by_name(named, path), special_tokens(tokenizer_fields)
+    return Source(
+        config, tensors, header_extents, tokenizer, templates, specials, has_head, _sampling(fields)
+    )
 
 
 def _sampling(fields: Fields) -> Fields:

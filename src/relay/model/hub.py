@@ -1,79 +1,167 @@
-"""Finds a model on the Hugging Face Hub, or in that library's cache, which is tried first."""
+"""Finds a model on the Hugging Face Hub, or in that library's cache if the Hub does not answer.
+
+Files are asked for by name, and only those that Relay will read. So the cache need hold no others.
+"""
 
 import glob
 import re
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import NamedTuple
 
-from huggingface_hub import snapshot_download
-from huggingface_hub.errors import HfHubHTTPError, LocalEntryNotFoundError
+from huggingface_hub import constants, model_info, snapshot_download
+from huggingface_hub.errors import (
+    GatedRepoError,
+    IncompleteSnapshotError,
+    LocalEntryNotFoundError,
+    RepositoryNotFoundError,
+    RevisionNotFoundError,
+)
 
 from relay.model.checkpoint import Checkpoint, open_checkpoint, reading
 from relay.model.errors import CONVERT_A_HEAD, CheckpointError
-from relay.model.folder_tokenizer import TIKTOKEN
+from relay.model.folder_tokenizer import SETTINGS, fallbacks_wanted
 from relay.model.gguf_file import model_name
-from relay.model.hugging_face import UNSHARDED, shards_of
+from relay.model.hugging_face import SMALL_FILES, shards_of
 
-HUB_ID = re.compile(r"(?P<repository>\w[\w.-]*/\w[\w.-]*)(:(?P<quantization>[\w.-]+))?")
-FOLDER_FILES = ["*.json", "*.jinja", UNSHARDED, TIKTOKEN]  # And then the shards that the index names.
+ANSWER_S = 10.0  # The library would wait for ever for a Hub that is silent.
 HEAD_PREFIXES = ("mtp-", "eagle3-", "dflash-", "dspark-")  # As llama.cpp's converter names drafting heads.
+_HUB_ID = re.compile(r"(\w[\w.-]*/\w[\w.-]*)(?::([\w.-]+))?(?:@([\w./+-]+))?")
 _QUANTIZATION = re.compile(r"(?<![A-Z0-9])(?:UD-)?(?:[IT]?Q\d|B?FP?\d\d|[A-Z]{2}FP\d)\w*")
+_ADVICE: dict[type[Exception], str] = {  # The first that fits.
+    GatedRepoError: "it is gated: accept its terms on the Hub, and set HF_TOKEN",
+    RepositoryNotFoundError: "check its name, and for a private model HF_TOKEN",
+    RevisionNotFoundError: "it has no such branch, tag or commit",
+    OverflowError: "lower HF_HUB_ETAG_TIMEOUT or HF_HUB_DOWNLOAD_TIMEOUT, which are in seconds",
+}
 
 
-def open_from_hub(repository: str, quantization: str | None) -> Checkpoint:
-    """With a quantization, as in `owner/name:Q4_K_M`, that GGUF file. Raises CheckpointError."""
-    with suppress(CheckpointError):  # An interrupted download leaves part of a model in the cache.
-        return open_checkpoint(_fetch(repository, quantization, offline=True))
-    return open_checkpoint(_fetch(repository, quantization, offline=False))
+class HubId(NamedTuple):
+    """Written `owner/name`, and then perhaps `:Q4_K_M` for that GGUF file, and `@REVISION`."""
+
+    repository: str
+    quantization: str | None = None
+    revision: str | None = None
+
+    @classmethod
+    def parse(cls, text: str) -> "HubId | None":
+        found = _HUB_ID.fullmatch(re.sub(r"(@[^:]*)(:.*)", r"\2\1", text))  # In either order.
+        return cls(*found.groups()) if found else None
+
+    @property
+    def name(self) -> str:
+        return ":".join(filter(None, (self.repository, self.quantization)))
 
 
-def fetch_from_hub(repository: str, quantization: str | None) -> Path:
-    """For a drafter, which need not be a whole model. The Hub is asked first, and then its cache."""
-    return _fetch(repository, quantization, offline=False, wants_head=True)
+def open_from_hub(model: HubId) -> Checkpoint:
+    """Raises CheckpointError."""
+    snapshot = _Snapshot(model)
+    if model.quantization:
+        return open_checkpoint(_fetch_gguf(snapshot, model.quantization, wants_head=False))
+    folder = _fetch_folder(snapshot)
+    if snapshot.silence and SETTINGS not in snapshot.names:  # Another program's cache may have no listing.
+        raise snapshot.lacks(SETTINGS)
+    return open_checkpoint(folder)
 
 
-def _fetch(repository: str, quantization: str | None, *, offline: bool, wants_head: bool = False) -> Path:
-    if quantization is None:
-        return _fetch_folder(repository, offline)
-    spellings = {quantization, quantization.lower(), quantization.upper()}
-    folder = _download(repository, [f"*{each}[.-]*gguf" for each in spellings], offline)
-    files = sorted(file for file in folder.rglob("*.gguf") if _is_in(quantization, file.name))
+def fetch_from_hub(model: HubId) -> Path:
+    """For a drafter, which need not be a whole model."""
+    snapshot = _Snapshot(model)
+    if model.quantization:
+        return _fetch_gguf(snapshot, model.quantization, wants_head=True)
+    return _fetch_folder(snapshot)
+
+
+class _Snapshot:
+    """One revision of a repository. Its `names` are of the Hub's files, or else of the cache's."""
+
+    def __init__(self, model: HubId) -> None:
+        self.model = model
+        self.silence: Exception | None = None  # Why the Hub gave no listing.
+        try:
+            listing = model_info(model.repository, revision=model.revision, timeout=ANSWER_S).siblings
+            self.names = [file.rfilename for file in listing or ()]
+        except Exception as error:  # The library lets its HTTP client's errors through.
+            self.silence = error
+            folder = self.fetch([])
+            self.names = [str(file.relative_to(folder)) for file in folder.rglob("*") if file.is_file()]
+
+    def fetch(self, names: list[str]) -> Path:
+        """Those of them that the repository has. Returns its folder."""
+        with self._explaining():
+            folder = snapshot_download(
+                self.model.repository,
+                revision=self.model.revision,
+                allow_patterns=[*map(glob.escape, names)],
+                local_files_only=self.silence is not None,
+            )
+        return Path(folder)
+
+    def lacks(self, what: str) -> CheckpointError:
+        if self.silence is None:
+            return CheckpointError(f"{self.model.repository} has no {what}")
+        return CheckpointError(
+            f"{self.model.repository} has no {what} in {constants.HF_HUB_CACHE}, "
+            f"and cannot be had from the Hub: {_cause(self.silence)}"
+        )
+
+    @contextmanager
+    def _explaining(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            if self.silence and isinstance(error, IncompleteSnapshotError):
+                missing = re.search(r"missing \((.*?)\)\.", str(error))
+                raise self.lacks(missing[1] if missing else "whole model") from None
+            is_uncached = isinstance(error, LocalEntryNotFoundError)
+            cause = _cause((is_uncached and self.silence) or error)
+            raise CheckpointError(
+                f"{self.model.repository} is no file here, and cannot be had from the Hub: {cause}"
+            ) from None
+
+
+def _cause(error: BaseException) -> str:
+    """In one line."""
+    if isinstance(error, LocalEntryNotFoundError) and error.__cause__:
+        error = error.__cause__
+    first_line = str(error).strip().partition("\n")[0]
+    advice = next((f"; {words}" for kind, words in _ADVICE.items() if isinstance(error, kind)), "")
+    return f"{type(error).__name__} ({first_line}){advice}"
+
+
+def _fetch_gguf(snapshot: _Snapshot, quantization: str, *, wants_head: bool) -> Path:
+    files = sorted(file for file in map(Path, snapshot.names) if _is_in(quantization, file.name))
     if not files:
-        raise CheckpointError(f"{repository} has no GGUF file in exactly {quantization}; check its name")
+        raise snapshot.lacks(f"GGUF file in exactly {quantization}")
     files = [file for file in files if file.name.startswith(HEAD_PREFIXES) == wants_head] or files
-    models = sorted({str(file.relative_to(folder).with_name(model_name(file))) for file in files})
+    models = sorted({str(file.with_name(model_name(file))) for file in files})
     if len(models) > 1:
         raise CheckpointError(
-            f"{repository} holds several models in {quantization} ({', '.join(models)}); "
-            f"name one's file in {folder}"
+            f"{snapshot.model.repository} holds several models in {quantization} ({', '.join(models)}); "
+            "fetch one with `hf download`, and name its file"
         )
-    return min(files, key=lambda file: len(file.name))  # The whole file, or else the first part.
+    first = min(files, key=lambda file: len(file.name))  # The whole file, or else the first part.
+    is_whole = first.name == f"{model_name(first)}.gguf"
+    return snapshot.fetch([*map(str, [first] if is_whole else files)]) / first
 
 
-def _fetch_folder(repository: str, offline: bool) -> Path:
-    folder = _download(repository, FOLDER_FILES, offline)
-    with reading(folder):
-        shards = shards_of(folder)
-    if shards != [UNSHARDED]:
-        return _download(repository, [*FOLDER_FILES, *map(glob.escape, shards)], offline)
-    if not (folder / UNSHARDED).is_file():
+def _fetch_folder(snapshot: _Snapshot) -> Path:
+    repository = snapshot.model.repository
+    if snapshot.silence is None and not any(name.endswith(".safetensors") for name in snapshot.names):
         raise CheckpointError(
             f"{repository} has no safetensors; if it has GGUF files, say {repository}:Q4_K_M"
             + ("" if "eagle" not in repository.lower() else f". {CONVERT_A_HEAD}")
         )
-    return folder
-
-
-def _download(repository: str, patterns: list[str], offline: bool) -> Path:
-    try:
-        return Path(snapshot_download(repository, allow_patterns=patterns, local_files_only=offline))
-    except (HfHubHTTPError, LocalEntryNotFoundError, OSError, ValueError) as error:
-        raise CheckpointError(
-            f"{repository} is no file here, and cannot be had from the Hub or its cache "
-            f"({type(error).__name__}); check the name and the network, and for a gated model set HF_TOKEN"
-        ) from None
+    folder = snapshot.fetch([*SMALL_FILES])
+    with reading(folder):
+        shards, fallbacks = shards_of(folder), [*fallbacks_wanted(folder)]
+    if missing := [shard for shard in shards if shard not in snapshot.names]:
+        raise snapshot.lacks(missing[0])
+    return snapshot.fetch([*SMALL_FILES, *fallbacks, *shards])
 
 
 def _is_in(quantization: str, name: str) -> bool:
     """The last that a name mentions is the file's. Q6_K is not Q6_K_L, nor is F16 BF16."""
-    return "mmproj" not in name and _QUANTIZATION.findall(name.upper())[-1:] == [quantization.upper()]
+    is_model = name.endswith(".gguf") and "mmproj" not in name
+    return is_model and _QUANTIZATION.findall(name.upper())[-1:] == [quantization.upper()]

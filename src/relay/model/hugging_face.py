@@ -14,7 +14,7 @@ from relay.model.architectures.architecture import ROPE, Architecture, Fields, r
 from relay.model.architectures.yarn import with_folders_yarn
 from relay.model.config import Config
 from relay.model.errors import CheckpointError, unsupported
-from relay.model.folder_tokenizer import TOKENIZER_FILES, FolderTokenizer, read_json
+from relay.model.folder_tokenizer import FALLBACK_FILES, TOKENIZER_FILES, FolderTokenizer
 from relay.model.fused import Tensors, fusions, unfuse
 from relay.model.known import CONFIG_FIELDS, FOLDER_TENSORS
 from relay.model.ledger import Known, Ledger, harmless
@@ -28,9 +28,13 @@ from relay.model.stored import (
     cut_short,
     stored_at,
 )
+from relay.user_files import read_json
 
 INDEX, UNSHARDED = "model.safetensors.index.json", "model.safetensors"
-SMALL_FILES = ("config.json", "generation_config.json", *TOKENIZER_FILES, INDEX)
+GENERATION = "generation_config.json"
+SMALL_FILES = ("config.json", GENERATION, *TOKENIZER_FILES, INDEX)
+# Old versions of `transformers` wrote their own defaults into `config.json`, whatever its maker meant.
+LIBRARY_DEFAULTS = {"temperature": 1, "top_k": 50, "top_p": 1, "repetition_penalty": 1}
 MTP_LAYER = re.compile(r"model\.layers\.(\d+)\.eh_proj\.weight")
 MAX_HEADER_BYTES = 100 * 2**20
 QUANTIZATIONS = {"fp8", "float-quantized", "mxfp4"}
@@ -44,24 +48,31 @@ def read_folder(folder: Path) -> Source:
     architecture, config = for_hugging_face(fields.get("model_type")), read_config(fields, ())
     tokenizer = FolderTokenizer(folder, may_be_tiktoken=fields["model_type"] == "kimi_k2")
     listing = list_folder(folder, tokenizer.file_name)
-    generation = read_json(folder / "generation_config.json")
+    generation = read_json(folder / GENERATION) or _generation_in_config(fields)
     listed = _end_of_text(fields, fields.get("text_config", {}), generation)
     config = replace(
         config,
         end_of_text=tokenizer.end_tokens(listed, config.vocabulary),
         tied=config.tied and "lm_head.weight" not in listing,  # Merged fine-tunes have their own after all.
     )
-    small = [Extent.whole(folder / name) for name in SMALL_FILES if (folder / name).is_file()]
+    small = [Extent.whole(f) for name in (*SMALL_FILES, *FALLBACK_FILES) if (f := folder / name).is_file()]
     return Source(
         config,
         _all_tensors(listing, architecture, config),
         (*small, *sorted({header for header, _ in listing.values()})),
         lambda: tokenizer.build(config.vocabulary),
-        tokenizer.chat_template,
+        tokenizer.chat_templates,
         tokenizer.special_tokens,
         has_head="mtp.fc.weight" in listing or f"model.layers.{config.layers}.eh_proj.weight" in listing,
         generation=generation,
     )
+
+
+def _generation_in_config(fields: Fields) -> Fields:
+    """Where it was kept before it had a file of its own."""
+    return {
+        name: fields[name] for name, usual in LIBRARY_DEFAULTS.items() if fields.get(name, usual) != usual
+    }
 
 
 def _all_tensors(listing: Listing, architecture: Architecture, config: Config) -> Tensors:

@@ -22,7 +22,7 @@ CONFIG_FIELDS: Known = {
     # Training.
     **harmless("initializer_range", "*dropout", "*aux_loss*", "seq_aux", "router_jitter_noise"),
     **harmless("gradient_checkpointing", "tf_legacy_loss", "finetuning_task"),
-    # Old files repeat the settings of `generation_config.json`, which is where we take them from.
+    # Old files repeat the settings of `generation_config.json`, or stand in for it.
     **harmless("do_sample", "temperature", "top_k", "top_p", "typical_p", "*_penalty", "early_stopping"),
     **harmless("max_length", "min_length", "num_beam*", "num_return_sequences", "*no_repeat_ngram_size"),
     **harmless("remove_invalid_values"),

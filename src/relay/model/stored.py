@@ -155,7 +155,7 @@ class Source(NamedTuple):
     tensors: dict[str, StoredTensor]  # Each of `config.shapes`.
     header_extents: tuple[Extent, ...]  # The bytes that opening it, and its tokenizer, read.
     tokenizer: Callable[[], Tokenizer]
-    chat_template: str | None
+    chat_templates: dict[str, str]  # By name: see `chat_templates`.
     special_tokens: dict[str, str]  # Such as `eos_token`: the variables that a chat template expects.
     has_head: bool = False  # Its files also hold an MTP head: see `draft_model`.
     generation: Mapping[str, object] = {}  # Its `generation_config.json`, or the like. Not yet checked.

@@ -47,9 +47,10 @@ def parse_generation(
     prompts: list[Prompt] = []
     for whole in dialect.prompts:
         tokens = _truncated(whole, body, dialect, model.context)
-        stop_criteria = _stop_criteria(
-            body, dialect.ends, _token_limit(len(tokens), dialect, model.context), model
-        )
+        limit = _token_limit(len(tokens), dialect, model.context)
+        if dialect.max_tokens is None and model.default_max_tokens:
+            limit = min(limit, max(model.default_max_tokens, body.min_tokens))
+        stop_criteria = _stop_criteria(body, dialect.ends, limit, model)
         job = Job(
             tenant=body.user if tenant is None else tenant,
             prompt=tokens,

@@ -1,25 +1,87 @@
-"""The sampling settings of a request that gives none: the operator's, or else the model's own."""
+"""The settings of a request that gives none: the operator's, or else those in `generation_config.json`."""
 
-from contextlib import suppress
+from collections.abc import Mapping
+from fnmatch import fnmatch
+from typing import Annotated, NamedTuple
+
+import msgspec
 
 from relay.errors import UserError
 from relay.gateway.api.bodies import JsonObject, SamplingBody
 from relay.gateway.errors import ApiError
 from relay.model.checkpoint import Checkpoint
+from relay.user_files import parse_json
 
+OPTION = "--override-generation-config"
 SETTINGS = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty", "presence_penalty")
+_KINDS: dict[str, object] = {
+    **dict.fromkeys(SETTINGS, float),
+    "top_k": int,
+    "do_sample": bool,
+    "max_new_tokens": Annotated[int, msgspec.Meta(ge=1)],
+}
+# These decide no token, or are read with the model.
+_NOTES = ("_*", "*_version", "[bpe]??_token_id", "*cache*", "output_*", "return_*", "trust_remote_code")
+_OFF_AT_ONE = ("num_beam*", "num_return_sequences", "typical_p", "*_penalty")
+
+
+class Defaults(NamedTuple):
+    sampling: JsonObject  # By the names that both the API and `Sampling` use.
+    max_tokens: int | None
+    ignored: list[str]  # What else the model's files ask for, in words.
+
+    @property
+    def settings(self) -> JsonObject:
+        return self.sampling | ({"max_tokens": self.max_tokens} if self.max_tokens else {})
 
 
 def sampling_defaults(checkpoint: Checkpoint, override: str | None = None) -> JsonObject:
-    """By the names that both the API and `Sampling` use. Raises UserError for a bad `override`."""
-    settings: JsonObject = {}
-    for name in SETTINGS:
-        with suppress(ApiError):  # A value that no request could have is no reason to refuse the model.
-            settings |= SamplingBody.of({name: checkpoint.generation.get(name)}).asked()
-    try:
-        settings |= SamplingBody.parse((override or "{}").encode()).asked()
-    except ApiError as error:
-        raise UserError(f"check --override-generation-config: {error}") from None
-    if others := settings.keys() - SETTINGS:
-        raise UserError(f"--override-generation-config takes {', '.join(SETTINGS)}; not {min(others)}")
-    return {name: max(value, 0) if name == "top_k" else value for name, value in sorted(settings.items())}
+    return generation_defaults(checkpoint, override).sampling
+
+
+def generation_defaults(checkpoint: Checkpoint, override: str | None = None) -> Defaults:
+    """Raises UserError for a bad `override`. A bad value of the model's is no reason to refuse the model."""
+    if not isinstance(given := parse_json(override or "{}", OPTION), dict):
+        raise UserError(f"{OPTION} takes a JSON object")
+    operators, refused = _read(given)
+    if refused:
+        raise UserError(f"{OPTION} cannot take {next(iter(refused.values()))}; it takes {', '.join(_KINDS)}")
+    own, unused = _read({name: value for name, value in checkpoint.generation.items() if name not in given})
+    if "temperature" in operators:
+        own.pop("do_sample", None)
+    settings = own | operators
+    if settings.get("do_sample") is False:
+        settings["temperature"] = 0.0
+    ignored = [
+        words for name, words in unused.items() if _asks_for_something(name, checkpoint.generation[name])
+    ]
+    sampling = {name: settings[name] for name in sorted(SETTINGS) if name in settings}
+    return Defaults(sampling, settings.get("max_new_tokens"), ignored)
+
+
+def _read(fields: Mapping[str, object]) -> tuple[JsonObject, dict[str, str]]:
+    """The settings, and in words each field that is none. A null sets nothing."""
+    settings, others = {}, {}
+    for name, value in fields.items():
+        if name not in _KINDS:
+            others[name] = name
+        elif value is not None:
+            try:
+                settings[name] = _checked(name, value)
+            except (ApiError, msgspec.ValidationError):
+                others[name] = f"the value {value!r} for {name}"
+    return settings, others
+
+
+def _checked(name: str, written: object) -> object:
+    value = msgspec.convert(written, _KINDS[name], strict=False)  # As people type them: "0.7", or 40.0.
+    if name in SETTINGS:
+        SamplingBody.of({name: value})
+    return max(value, 0) if name == "top_k" else value
+
+
+def _asks_for_something(name: str, value: object) -> bool:
+    if name in _KINDS:
+        return True
+    is_off = not value or (value == 1 and any(fnmatch(name, each) for each in _OFF_AT_ONE))
+    return not is_off and not any(fnmatch(name, each) for each in _NOTES)

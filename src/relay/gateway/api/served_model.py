@@ -5,10 +5,11 @@ from pathlib import Path
 
 from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
 from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.api.sampling_defaults import sampling_defaults
+from relay.gateway.api.sampling_defaults import generation_defaults
 from relay.gateway.api.special_tokens import SpecialTokens
 from relay.gateway.errors import ApiError, bad_field, context_exceeded
 from relay.grammar.lark.grammars import grammars_of
+from relay.model.chat_templates import DEFAULT, TOOL_USE, templates_in
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import hidden_tokens, token_bytes_of
 
@@ -31,20 +32,24 @@ class ServedModel:
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
         self._tokenizer = checkpoint.tokenizer()
         self.token_bytes = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
-        source = template.read_text(encoding="utf-8") if template else checkpoint.chat_template
-        self.chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
-        literals = self.chat_template.literals if self.chat_template else []
+        sources = templates_in(template) if template else checkpoint.chat_templates
+        templates = {name: ChatTemplate(each, checkpoint.special_tokens) for name, each in sources.items()}
+        self.chat_template = templates.get(DEFAULT)
+        self.tools_template = templates.get(TOOL_USE, self.chat_template)  # For a chat that has tools.
+        literals = [literal for each in templates.values() for literal in each.literals]
         self.escaped = SpecialTokens(
-            self._tokenizer, " ".join([source or "", *checkpoint.special_tokens.values()]), literals
+            self._tokenizer, " ".join([*sources.values(), *checkpoint.special_tokens.values()]), literals
         ).escaped
         hidden = hidden_tokens(self._tokenizer)
         self.plain_token_bytes = [
             b"" if token in hidden else each for token, each in enumerate(self.token_bytes)
         ]
         self.grammars = grammars_of(checkpoint)
-        self.template_source, self.special_tokens = source, checkpoint.special_tokens
-        self.sampling_defaults = sampling_defaults(checkpoint, sampling_override)
-        self.fingerprint = gateway_fingerprint(checkpoint, source, self.sampling_defaults, self.context)
+        self.template_source, self.special_tokens = sources.get(DEFAULT), checkpoint.special_tokens
+        defaults = generation_defaults(checkpoint, sampling_override)
+        self.sampling_defaults, self.default_max_tokens = defaults.sampling, defaults.max_tokens
+        both = "\0".join(sources.get(name, "") for name in (DEFAULT, TOOL_USE)).rstrip("\0") or None
+        self.fingerprint = gateway_fingerprint(checkpoint, both, defaults.settings, self.context)
         self.system_fingerprint = system_fingerprint(self.fingerprint)
 
     def check_name(self, name: str | None) -> None:

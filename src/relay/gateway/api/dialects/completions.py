@@ -47,8 +47,10 @@ def parse_completion(body: CompletionBody, model: ServedModel, tenant: str | Non
     echoes_logprobs = body.echo and body.logprobs is not None
     fim_tokens = fim.fim_tokens_of(model) if any(_has_gap(each, body, model) for each in prompts) else None
     ends = fim.ends_of_gap(fim_tokens, model) if fim_tokens else frozenset()
+    is_own = "max_tokens" in body.model_fields_set or body.return_hidden_states
+    limit = body.max_tokens if is_own or not model.default_max_tokens else None
     dialect = DialectFields(
-        encoded, "prompt", body.max_tokens, body.logprobs, constraint_of(body), echoes_logprobs, ends=ends
+        encoded, "prompt", limit, body.logprobs, constraint_of(body), echoes_logprobs, ends=ends
     )
     request = parse_generation(body, dialect, model, tenant)
     if body.return_hidden_states:
