@@ -1,0 +1,155 @@
+"""The shapes of arrays and objects, and the policy for keys.
+
+- No undeclared key may come while a required one is due, or a model that has not seen the schema wanders.
+- A key is usual if the declared order leaves it next.
+- Once an object could close, no further key is usual: a model that meant another would invent a value.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import Protocol
+
+from relay.grammar.schema.keywords import Part, Parts, Shape, counts, is_writable, listed, named
+from relay.grammar.schema.patterns import Patterns, finds
+from relay.grammar.schema.strings import StringShape
+from relay.grammar.work import Cache, attempt, spend
+
+BARRED_KEYS_UNITS = 20_000
+MAX_KEY_PATTERNS = 16  # Of a closed object. With more, any key may be begun.
+
+Seen = frozenset[str]
+
+
+class Context(Protocol):
+    keeps_order: bool
+    cache: Cache
+    patterns: Patterns
+
+    def shapes(self, schemas: Sequence[object]) -> tuple[Shape, ...]: ...
+
+
+class ArrayShape(Shape):
+    kind = "array"
+
+    def __init__(self, parts: Parts, context: Context) -> None:
+        self._context, self._lists = context, [*map(_items, parts)]
+        self.least, self._most = counts(parts, "minItems", "maxItems")
+        self.is_possible = self.least <= self._most
+
+    def item(self, at: int) -> tuple[Shape, ...]:
+        return self._context.shapes(self._schemas(at)) if at < self._most else ()
+
+    def needs(self) -> Iterator[list[object]]:
+        """The schemas of each value that it must hold."""
+        longest = max((len(first) for first, _ in self._lists), default=0)
+        return map(self._schemas, range(min(self.least, longest + 1)))
+
+    def _schemas(self, at: int) -> list[object]:
+        spend(1 + len(self._lists) // 4)
+        schemas = (first[at] if at < len(first) else rest for first, rest in self._lists)
+        return [each for each in schemas if each is not True]
+
+
+def _items(part: Part) -> tuple[Sequence[object], object]:
+    """The schemas of the first items, and that of the rest."""
+    if isinstance(part.get("items"), list):
+        return part["items"], part.get("additionalItems", True)
+    return listed(part, "prefixItems"), part.get("items", True)
+
+
+class ObjectShape(Shape):
+    kind = "object"
+
+    def __init__(self, parts: Parts, context: Context) -> None:
+        spend(sum(len(listed(part, "required")) + len(named(part, "properties")) for part in parts) // 4)
+        self._context, self._parts = context, parts
+        self._least, self._most = counts(parts, "minProperties", "maxProperties")
+        required = [name for part in parts for name in listed(part, "required") if isinstance(name, str)]
+        self._required = frozenset(required)
+        self._declared = dict.fromkeys([*(n for part in parts for n in named(part, "properties")), *required])
+        fits = max(self._least, len(self._required)) <= self._most
+        self.is_possible = fits and all(map(is_writable, self._required))
+
+    def may_close(self, seen: Seen) -> bool:
+        spend(1 + len(self._required) // 32)
+        return self._required <= seen and len(seen) >= self._least
+
+    def next_keys(self, seen: Seen) -> tuple[StringShape, ...]:
+        """The shapes of the key that may come after these."""
+        spend(1 + len(seen) // 32)
+        return self._context.cache.get((self.key, seen), self._keys, seen)
+
+    def member(self, seen: Seen, name: str) -> tuple[Shape, ...]:
+        """The shapes of a key's value. There are none if the key may not come next."""
+        is_declared = name in self._declared
+        for key in self.next_keys(seen):
+            if key.first_from(name) == name if key.listed is not None else not (is_declared or name in seen):
+                return self._context.cache.get((self.key, name), self._member, name)
+        return ()
+
+    def needs(self) -> Iterator[list[object]]:
+        """The schemas of each value that it must hold."""
+        return (self._schemas(name) for name in self._declared if name in self._required)
+
+    def _member(self, name: str) -> tuple[Shape, ...]:
+        spend(len(name) // 64)
+        return self._context.shapes(self._schemas(name))
+
+    def _schemas(self, name: str) -> list[object]:
+        found = []
+        for part in self._parts:
+            spend(2)
+            own = [properties[name]] if name in (properties := named(part, "properties")) else []
+            for source, schema in named(part, "patternProperties").items():
+                if (is_found := finds(self._context.patterns.start(source), name)) is not False:
+                    own.append(schema if is_found else True)  # If in doubt, neither schema is applied.
+            found += own or [part.get("additionalProperties", True)]
+        return [each for each in found if each is not True]
+
+    def _keys(self, seen: Seen) -> tuple[StringShape, ...]:
+        spend(10 + len(self._declared))
+        unseen = [name for name in self._context.cache.get((self.key,), self._allowed) if name not in seen]
+        due = [name for name in unseen if name in self._required]
+        has_room = len(seen) + len(due) < self._most
+        left = unseen if has_room else due
+        if self._context.keeps_order:
+            left = [name for name in left if name not in self._required or name == due[0]]
+        usual = self._usual(left, due, seen)
+        keys = [
+            StringShape(listed=sorted(usual)),
+            StringShape(listed=sorted({*left} - {*usual}), is_usual=False),
+        ]
+        if has_room and not due:
+            keys += self._undeclared(
+                is_usual=not left and (len(seen) < self._least or not (seen or self._declared))
+            )
+        return tuple(each for each in keys if each.is_possible)
+
+    def _allowed(self) -> list[str]:
+        """The declared keys, without those that are seen to have no value."""
+        spend(len(self._declared))
+        names = [*filter(is_writable, self._declared)]
+        return attempt(
+            BARRED_KEYS_UNITS, lambda: [n for n in names if n in self._required or self._member(n)], names
+        )
+
+    def _usual(self, left: list[str], due: list[str], seen: Seen) -> list[str]:
+        if not due:
+            return left if not seen or len(seen) < self._least else []
+        usual: list[str] = []
+        allowed = {*left}
+        for name in self._declared:
+            if name == due[0]:
+                break
+            if name in seen:
+                usual = []
+            elif name in allowed:
+                usual.append(name)
+        return [*usual, due[0]]
+
+    def _undeclared(self, is_usual: bool) -> list[StringShape]:
+        for part in self._parts:
+            sources = named(part, "patternProperties")
+            if part.get("additionalProperties") is False and len(sources) <= MAX_KEY_PATTERNS:
+                starts = map(self._context.patterns.start, sources)
+                return [StringShape(starts=(start,), is_usual=is_usual) for start in starts]
+        return [StringShape(is_usual=is_usual)]

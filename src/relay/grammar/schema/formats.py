@@ -1,0 +1,44 @@
+"""The values of `format` that are enforced, as patterns. A finished answer is not checked for them."""
+
+_LEAP_YEAR = r"(\d\d(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)"
+_DAY = r"((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)"
+_DATE = rf"(\d{{4}}-{_DAY}|{_LEAP_YEAR}-02-29)"
+_TIME = r"([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?([zZ]|[+-]([01]\d|2[0-3]):[0-5]\d)"
+_HOURS = r"T(\d+H(\d+M)?(\d+S)?|\d+M(\d+S)?|\d+S)"
+_DURATION = rf"P((\d+Y(\d+M)?(\d+D)?|\d+M(\d+D)?|\d+D)({_HOURS})?|{_HOURS}|\d+W)"
+
+_HEX = "[0-9a-fA-F]"
+_OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
+_IPV4 = rf"({_OCTET}\.){{3}}{_OCTET}"
+_LABEL = "[a-zA-Z0-9]([a-zA-Z0-9-]{0,61}[a-zA-Z0-9])?"
+_HOSTNAME = rf"{_LABEL}(\.{_LABEL})*"
+_ATOM = r"[a-zA-Z0-9!#$%&'*+/=?^_`{|}~-]+"
+_EMAIL = rf'({_ATOM}(\.{_ATOM})*|"([ !#-\[\]-~]|\\[ -~])*")@({_HOSTNAME}|\[({_IPV4}|IPv6:[0-9a-fA-F:.]+)\])'
+_IN_URI = rf"([a-zA-Z0-9._~!$&'()*+,;=:@/?-]|%{_HEX}{_HEX})"
+_AUTHORITY = rf"//({_IN_URI}*@)?\[[a-zA-Z0-9:.]+\]"  # Only here may brackets come.
+_URI = rf"[a-zA-Z][a-zA-Z0-9+.-]*:({_AUTHORITY})?{_IN_URI}*(#{_IN_URI}*)?"
+
+
+def _ipv6() -> str:
+    """As RFC 3986 lists them, by the groups after `::`."""
+    group = f"{_HEX}{{1,4}}"
+    last_two = f"({group}:{group}|{_IPV4})"
+    tails = [*(f"({group}:){{{count}}}{last_two}" for count in range(5, -1, -1)), group, ""]
+    heads = ["", *(f"(({group}:){{0,{count}}}{group})?" for count in range(7))]
+    shortened = (f"{head}::{tail}" for head, tail in zip(heads, tails, strict=True))
+    return "|".join([f"({group}:){{6}}{last_two}", *shortened])
+
+
+_BODIES = {
+    "date": _DATE,
+    "time": _TIME,
+    "date-time": f"{_DATE}[tT]{_TIME}",
+    "duration": _DURATION,
+    "email": _EMAIL,
+    "hostname": _HOSTNAME,
+    "ipv4": _IPV4,
+    "ipv6": _ipv6(),
+    "uri": _URI,
+    "uuid": f"{_HEX}{{8}}(-{_HEX}{{4}}){{3}}-{_HEX}{{12}}",
+}
+FORMATS = {name: f"^({body})$" for name, body in _BODIES.items()}

@@ -1,0 +1,145 @@
+"""Which strings a schema allows, a decoded character at a time. How they are quoted is not known here."""
+
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from os.path import commonprefix
+
+from relay.grammar.schema.characters import Ranges
+from relay.grammar.schema.formats import FORMATS
+from relay.grammar.schema.keywords import UNLIMITED, Parts, Shape, counts, is_writable, scalars
+from relay.grammar.schema.patterns import Patterns, Place, finds
+from relay.grammar.work import spend
+
+MAX_PATTERNS = 8  # Of one string. Further ones are passed over.
+MAX_KEY_ON_TRIAL = 64  # Characters. A key that has grown so long stands.
+
+_Places = tuple[Place, ...]
+
+
+@dataclass(eq=False)
+class StringShape(Shape):
+    """Also stands for the keys that may come next, of which only some are usual."""
+
+    kind = "string"
+
+    least: int = 0
+    most: int = UNLIMITED
+    starts: _Places = ()
+    listed: Sequence[str] | None = None  # Sorted. If given, nothing else counts.
+    is_usual: bool = True
+
+    def __post_init__(self) -> None:
+        self.is_possible = self.has_room(self.starts, 0) if self.listed is None else bool(self.listed)
+
+    @staticmethod
+    def of(parts: Parts, patterns: Patterns) -> "StringShape":
+        least, most = counts(parts, "minLength", "maxLength")
+        sources = [part.get("pattern") for part in parts]
+        sources += [FORMATS.get(name) for part in parts if isinstance(name := part.get("format"), str)]
+        distinct = dict.fromkeys(each for each in sources if isinstance(each, str))
+        starts = tuple(map(patterns.start, [*distinct][:MAX_PATTERNS]))
+        if not (lists := scalars(parts, "string")):
+            return StringShape(least, most, starts)
+        fitting = (
+            each for each in sorted(set(lists[0]).intersection(*lists[1:])) if least <= len(each) <= most
+        )
+        found = (each for each in fitting if all(finds(start, each) is not False for start in starts))
+        return StringShape(listed=[*filter(is_writable, found)])
+
+    def has_room(self, places: Sequence[Place], length: int) -> bool:
+        """Whether the lengths that the patterns still need fit those that are allowed."""
+        least, most = max(self.least - length, 0), self.most - length
+        for place in places:
+            least, most = max(least, place.lengths[0]), min(most, place.lengths[1])
+        return least <= most
+
+    def after(self, places: _Places, length: int, code: int) -> _Places | None:
+        """`length` counts this character."""
+        following = []
+        for place in places:
+            if (after := place.after(code)) is None:
+                return None
+            if not after.is_found:
+                following.append(after)
+        return tuple(following) if self.has_room(following, length) else None
+
+    def first_from(self, text: str) -> str | None:
+        """The first listed string that does not sort before the text."""
+        assert self.listed is not None
+        return self.listed[at] if (at := bisect_left(self.listed, text)) < len(self.listed) else None
+
+
+class Text:
+    """A string so far, with the shapes that it may still have. `written` is kept only where it is needed."""
+
+    __slots__ = ("_alive", "_length", "is_free", "is_key", "is_usual", "written")
+
+    def __init__(
+        self, alive: Sequence[tuple[StringShape, _Places]], is_key: bool, written: str, length: int
+    ) -> None:
+        self._alive, self.is_key, self.written, self._length = alive, is_key, written, length
+        self.is_usual = not is_key or length >= MAX_KEY_ON_TRIAL or any(s.is_usual for s, _ in alive)
+        self.is_free = not is_key  # Then no character changes anything.
+        for shape, places in alive:
+            if places or shape.listed is not None or length < shape.least or shape.most < UNLIMITED:
+                self.is_free = False
+
+    @staticmethod
+    def empty(shapes: Iterable[StringShape], is_key: bool = False) -> "Text":
+        return Text([(each, each.starts) for each in shapes], is_key, "", 0)
+
+    def took(self, code: int) -> "Text | None":
+        if self.is_free:
+            return self
+        spend(2 * len(self._alive) + len(self.written) // 4096)
+        written, length = self.written + chr(code), self._length + 1
+        alive, needs_text = [], self.is_key
+        for shape, places in self._alive:
+            if shape.listed is None:
+                if (following := shape.after(places, length, code)) is not None:
+                    alive.append((shape, following))
+            elif (shape.first_from(written) or "").startswith(written):
+                alive.append((shape, places))
+                needs_text = True
+        return Text(alive, self.is_key, written if needs_text else "", length) if alive else None
+
+    def may_take(self, ranges: Ranges, usual: bool) -> bool:
+        """Whether one of these characters may come next."""
+        spend(len(self._alive) * len(ranges))
+        return any(self._may_take(shape, places, ranges) for shape, places in self._shapes(usual))
+
+    def closed(self, usual: bool) -> list[StringShape]:
+        """The shapes that the string has if it ends here."""
+        spend(len(self._alive))
+        return [shape for shape, places in self._shapes(usual) if self._may_close(shape, places)]
+
+    def ahead(self) -> tuple[str, bool]:
+        """The characters with which all usual strings go on, and whether they all end there."""
+        spend(len(self._alive))
+        extremes = []
+        for shape, _ in self._shapes(usual=True):
+            if shape.listed is None:
+                return "", False
+            beyond = bisect_left(shape.listed, self.written + "\U0010ffff" * 2)
+            extremes += [shape.first_from(self.written) or "", shape.listed[beyond - 1]]
+        shared = commonprefix(extremes)  # noqa: RUF071
+        return shared[len(self.written) :], {*extremes} == {shared}
+
+    def _shapes(self, usual: bool) -> Sequence[tuple[StringShape, _Places]]:
+        if not (usual and self.is_key) or self._length >= MAX_KEY_ON_TRIAL:
+            return self._alive
+        return [each for each in self._alive if each[0].is_usual]
+
+    def _may_take(self, shape: StringShape, places: _Places, ranges: Ranges) -> bool:
+        if shape.listed is not None:
+            firsts = ((shape.first_from(self.written + chr(low)), high) for low, high in ranges)
+            return any(each and each[: self._length + 1] <= self.written + chr(high) for each, high in firsts)
+        codes = sorted({code for each in places for code in each.examples(ranges)} | {a for a, _ in ranges})
+        spend(len(codes))
+        return any(shape.after(places, self._length + 1, code) is not None for code in codes)
+
+    def _may_close(self, shape: StringShape, places: _Places) -> bool:
+        if shape.listed is not None:
+            return shape.first_from(self.written) == self.written
+        return self._length >= shape.least and all(each.may_close for each in places)

@@ -1,0 +1,107 @@
+"""States that read constrained output, a byte at a time. None ever changes, so each draft can hold one.
+
+A state knows two languages. The *valid* one has every spelling of every valid output, and a model may write
+any of it by itself. The *usual* one is a small part of that, and a model is driven only there. A state is
+*settled* if usual text can go on from it. One that is not may be a dead end, so its tokens are on trial.
+"""
+
+RECOGNIZER_VERSION = 1  # Part of the fingerprint. Raise it with any change that can give other tokens.
+MAX_AHEAD_BYTES = 96
+
+
+class GrammarError(ValueError):
+    """A grammar is invalid, or cannot be followed. The message is for the client."""
+
+
+class TooCostly(GrammarError):
+    """One token took more work than any may."""
+
+
+class DeadEnd(GrammarError):
+    """No usual text can follow."""
+
+
+class State:
+    __slots__ = ()
+
+    is_settled: bool = True
+    takes_any_text: bool = False  # Then special tokens pass too, as in a thought.
+
+    @property
+    def may_end(self) -> bool:
+        return False
+
+    def step(self, byte: int, usual: bool) -> "State | None":
+        """None if the byte is refused. With `usual`, it is also refused if no model should be driven to it.
+
+        `usual` only refuses more: a byte that passes leads to the same state either way.
+        """
+        raise NotImplementedError
+
+    def ahead(self) -> bytes:
+        """Bytes with which all usual text goes on. They need not be all such bytes: see `usual_ahead`."""
+        return b""
+
+    def finished(self, byte: int) -> "State | None":
+        """If the byte shows that a valid value ends here: a state that reads on from here without adding to
+        that value. What replaces a refused token is read from it."""
+        return None
+
+    def stopped(self) -> "State":
+        """What a replacement is read from if the refused token finishes no value. A number stops early."""
+        return self
+
+
+class _End(State):
+    __slots__ = ()
+
+    @property
+    def may_end(self) -> bool:
+        return True
+
+    def step(self, byte: int, usual: bool) -> None:
+        return None
+
+
+END: State = _End()
+
+
+class Literal(State):
+    """Just this text, which is not empty."""
+
+    __slots__ = ("_text", "_then")
+
+    def __init__(self, text: bytes, then: State) -> None:
+        assert text
+        self._text, self._then = text, then
+
+    def step(self, byte: int, usual: bool) -> State | None:
+        return literal(self._text[1:], self._then) if byte == self._text[0] else None
+
+    def ahead(self) -> bytes:
+        return self._text
+
+
+def literal(text: bytes, then: State) -> State:
+    return Literal(text, then) if text else then
+
+
+def read(state: State, text: bytes, usual: bool = False) -> State | None:
+    """The state after the text. Usual text passes only through settled states."""
+    for byte in text:
+        after = state.step(byte, usual)
+        if after is None or (usual and not after.is_settled):
+            return None
+        state = after
+    return state
+
+
+def usual_ahead(state: State) -> tuple[bytes, State]:
+    """The text with which all usual text goes on, up to the next choice, and the state after it."""
+    text = b""
+    while len(text) < MAX_AHEAD_BYTES and not state.may_end:
+        piece = state.ahead()[:MAX_AHEAD_BYTES]
+        if not piece or (after := read(state, piece, usual=True)) is None:
+            break
+        text, state = text + piece, after
+    return text, state

@@ -1,0 +1,188 @@
+"""Reads a vocabulary's tokens with states, and finds the token that replaces a refused one. It needs no mask.
+
+1. The model's own draw stands if the text can still become valid.
+2. If it leaves the text unsettled, it is on trial. Should the model be refused before the text settles, the
+   trial is dropped, and its first token counts as refused. That is the caller's part.
+3. A refused token gives way to the best usual one, which never lengthens a value that the model finished.
+
+What must always hold: each answer depends on the arguments alone. Of equal scores, the first text wins.
+"""
+
+import heapq
+from bisect import bisect_left
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relay.grammar.states import DeadEnd, State, literal, read, usual_ahead
+from relay.grammar.work import UNITS_PER_TOKEN, bounded
+
+MAX_TRIES = 200  # After so many refusals at one place, only the shortest tokens are tried.
+UNITS_PER_SEARCH = 2 * UNITS_PER_TOKEN
+
+Scores = NDArray[np.float32]
+
+
+class _Span(NamedTuple):
+    """Places in the sorted vocabulary."""
+
+    start: int
+    stop: int
+
+
+class _Finish(NamedTuple):
+    kept: bytes  # Of the token, before the end of the value.
+    rest: State
+
+
+class Tokens:
+    """A vocabulary in the order of its bytes, so that all tokens with one beginning are a span.
+
+    Each method may raise TooCostly.
+    """
+
+    def __init__(self, texts: Sequence[bytes], hidden: Collection[int], ends: Sequence[int]) -> None:
+        self.ends = tuple(ends)
+        self._texts = list(texts)
+        for token in (*hidden, *ends):
+            if token < len(texts):
+                self._texts[token] = b""
+        order = sorted((token for token, text in enumerate(self._texts) if text), key=self._texts.__getitem__)
+        self._order = np.array(order, dtype=np.intp)
+        self._sorted = [self._texts[token] for token in order]
+        self._by_first_byte = [self._beginning_with(bytes([byte])) for byte in range(256)]
+
+    def after(self, state: State, token: int) -> State | None:
+        """The state after the model's own draw, or None if that is refused."""
+        if text := self._text(token):
+            return bounded(UNITS_PER_TOKEN, read, state, text)
+        if token in self.ends:
+            return state if bounded(UNITS_PER_TOKEN, lambda: state.may_end) else None
+        return state if state.takes_any_text else None
+
+    def settles(self, state: State, token: int) -> bool:
+        """Whether the text before the token is final: the state is settled, or the token finishes a value."""
+        return state.is_settled or bounded(UNITS_PER_TOKEN, self._finish, state, token) is not None
+
+    def best_usual(self, state: State, scores: Scores, refused: int) -> int:
+        """The token that replaces `refused`. A score of -inf bars a token. Raises DeadEnd.
+
+        Where nothing can follow a finished output, it ends even if that is barred.
+        """
+        return bounded(UNITS_PER_SEARCH, self._best_usual, state, scores, refused)
+
+    def ahead(self, state: State) -> list[int]:
+        """The tokens that usual text likely goes on with, to be drafted."""
+        text, tokens = bounded(UNITS_PER_TOKEN, usual_ahead, state)[0], []
+        while text and (place := next(self._beginnings_of(text), None)) is not None:
+            tokens.append(int(self._order[place]))
+            text = text[len(self._sorted[place]) :]
+        return tokens
+
+    def _text(self, token: int) -> bytes:
+        return self._texts[token] if token < len(self._texts) else b""
+
+    def _finish(self, state: State, token: int) -> _Finish | None:
+        """A token with no text finishes what any other foreign byte would."""
+        text = self._text(token) or b"\0"
+        for at, byte in enumerate(text):
+            if (rest := state.finished(byte)) is not None:
+                return _Finish(text[:at], rest)
+            if (after := state.step(byte, False)) is None:
+                break
+            state = after
+        return None
+
+    def _best_usual(self, state: State, scores: Scores, refused: int) -> int:
+        finish = self._finish(state, refused)
+        state = literal(*finish) if finish else state.stopped()
+        candidates = [] if (place := self._search(state, scores)) is None else [int(self._order[place])]
+        if state.may_end:
+            candidates[:0] = self.ends
+        if not candidates:
+            raise DeadEnd("no text that the schema allows can follow")
+        return max(candidates, key=scores.__getitem__)
+
+    def _search(self, state: State, scores: Scores) -> int | None:
+        forced, chooser = usual_ahead(state)
+        shorter = [_Span(place, place + 1) for place in self._beginnings_of(forced)]
+        spans = [span for byte, span in self._branches(forced) if read(chooser, bytes([byte]), usual=True)]
+        best = _Best(self._order, scores, [*shorter, *_joined(spans)])
+        for _ in range(MAX_TRIES):
+            if (place := best.peek()) is None:
+                return None
+            text = self._sorted[place]
+            if (wrong := _refused_beginning(chooser, text[len(forced) :])) is None:
+                return place
+            best.discard(self._beginning_with(forced + wrong))
+        shortest = [_Span(at, at + 1) for at, _ in spans if len(self._sorted[at]) == len(forced) + 1]
+        return _Best(self._order, scores, [*shorter, *shortest]).peek()
+
+    def _branches(self, text: bytes) -> Iterator[tuple[int, _Span]]:
+        """The tokens that go on beyond the text, by their next byte."""
+        if not text:
+            yield from ((byte, span) for byte, span in enumerate(self._by_first_byte) if span[0] < span[1])
+            return
+        start, stop = bisect_left(self._sorted, text + b"\0"), self._beginning_with(text).stop
+        while start < stop:
+            beginning = self._sorted[start][: len(text) + 1]
+            yield beginning[-1], (span := self._beginning_with(beginning))
+            start = span.stop
+
+    def _beginning_with(self, text: bytes) -> _Span:
+        start, stem = bisect_left(self._sorted, text), text.rstrip(b"\xff")
+        if not stem:
+            return _Span(start, len(self._sorted))
+        return _Span(start, bisect_left(self._sorted, stem[:-1] + bytes([stem[-1] + 1]), start))
+
+    def _beginnings_of(self, text: bytes) -> Iterator[int]:
+        """The places of the tokens that the text begins with, longest first."""
+        found: list[int] = []
+        start = 0
+        for size in range(1, len(text) + 1):
+            start = bisect_left(self._sorted, beginning := text[:size], start)
+            if start == len(self._sorted) or not self._sorted[start].startswith(beginning):
+                break
+            found += range(start, bisect_left(self._sorted, beginning + b"\0", start))
+        return reversed(found)
+
+
+class _Best:
+    """The best scores in some spans, from which parts are discarded."""
+
+    def __init__(self, order: NDArray[np.intp], scores: Scores, spans: Iterable[_Span]) -> None:
+        self._heap: list[tuple[float, int, int, Scores]] = []
+        for start, stop in spans:
+            self._add(start, scores.take(order[start:stop]))
+
+    def peek(self) -> int | None:
+        return self._heap[0][1] if self._heap else None
+
+    def discard(self, span: _Span) -> None:
+        """The span holds the best place."""
+        _, _, start, values = heapq.heappop(self._heap)
+        self._add(start, values[: max(span.start - start, 0)])
+        self._add(span.stop, values[span.stop - start :])
+
+    def _add(self, start: int, values: Scores) -> None:
+        if len(values) and (score := float(values[at := int(values.argmax())])) > -np.inf:
+            heapq.heappush(self._heap, (-score, start + at, start, values))
+
+
+def _joined(spans: list[_Span]) -> list[_Span]:
+    joined: list[_Span] = []
+    for span in spans:
+        is_next = joined and joined[-1].stop == span.start
+        joined.append(_Span(joined.pop().start, span.stop) if is_next else span)
+    return joined
+
+
+def _refused_beginning(state: State, text: bytes) -> bytes | None:
+    for at, byte in enumerate(text):
+        after = state.step(byte, True)
+        if after is None or not after.is_settled:
+            return text[: at + 1]
+        state = after
+    return None

@@ -1,0 +1,90 @@
+"""Bounds the work for one token, in counted units of about a microsecond. No clock is read.
+
+What must always hold: a token is charged the same whatever is cached. Each cached result remembers what it
+cost, and is charged once to every token that uses it. So a resumed stream passes wherever the first run did.
+"""
+
+from collections.abc import Callable, Hashable
+from contextvars import ContextVar
+from typing import Any, TypeVar
+
+from relay.grammar.states import TooCostly
+
+UNITS_PER_TOKEN = 200_000
+
+T = TypeVar("T")
+
+
+class _Meter:
+    __slots__ = ("left", "paid")
+
+    def __init__(self, units: int) -> None:
+        self.left = units
+        self.paid: set[Hashable] = set()
+
+
+# States are shared, and are stepped by code that knows nothing of work. So the meter belongs to the call.
+_meter: ContextVar[_Meter | None] = ContextVar("meter", default=None)
+
+
+def spend(units: int) -> None:
+    if (meter := _meter.get()) is not None:
+        meter.left -= units
+        if meter.left < 0:
+            raise TooCostly("the schema takes too much work for one token")
+
+
+def bounded(units: int, job: Callable[..., T], *arguments: Any) -> T:
+    """Raises TooCostly if the job spends more."""
+    return _metered(_Meter(units), job, arguments)
+
+
+def attempt(units: int, job: Callable[[], T], otherwise: T) -> T:
+    """For work that can be done without. It is charged to the caller, up to `units`."""
+    meter = _Meter(units)
+    try:
+        result = _metered(meter, job, ())
+    except TooCostly:
+        result, meter.left = otherwise, 0
+    spend(units - meter.left)
+    return result
+
+
+def _metered(meter: _Meter, job: Callable[..., T], arguments: tuple[Any, ...]) -> T:
+    outer = _meter.set(meter)
+    try:
+        return job(*arguments)
+    finally:
+        _meter.reset(outer)
+
+
+class Cache:
+    """Results by key. It is emptied when they cost more than `max_units` together, which bounds its size."""
+
+    __slots__ = ("_held", "_max_units", "_units")
+
+    def __init__(self, max_units: int | None = None) -> None:
+        self._max_units, self._units = max_units, 0
+        self._held: dict[Hashable, tuple[Any, int]] = {}
+
+    def get(self, key: Hashable, build: Callable[..., T], *arguments: Any) -> T:
+        meter = _meter.get()
+        if (held := self._held.get(key)) is None:
+            is_due = meter is not None and key not in meter.paid
+            held = self._built(key, meter.left if meter and is_due else UNITS_PER_TOKEN, build, arguments)
+        if meter is not None and key not in meter.paid:
+            meter.paid.add(key)
+            spend(held[1])
+        result: T = held[0]
+        return result
+
+    def _built(
+        self, key: Hashable, units: int, build: Callable[..., Any], arguments: tuple[Any, ...]
+    ) -> tuple[Any, int]:
+        result = _metered(meter := _Meter(units), build, arguments)
+        cost = 1 + units - meter.left
+        self._units += cost
+        if self._max_units is not None and self._units > self._max_units:
+            self._held, self._units = {}, cost
+        held = self._held[key] = result, cost
+        return held
