@@ -65,4 +65,4 @@ def tool(name: str = "f", strict: bool = False, **parameters) -> dict:
 def may_write(model: ServedModel, text: str, **fields) -> bool:
     """After an empty thought, if the template has opened one."""
     grammar = parse(model, reasoning_effort="none", **fields).prompts[0].job.sampling.grammar
-    return allows(model, grammar, "</think>\n\n" * grammar.startswith("start: thought") + text)
+    return allows(model, grammar, "</think>\n\n" * grammar.lark.startswith("start: thought") + text)
