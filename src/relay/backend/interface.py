@@ -15,6 +15,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from relay.grammar.interface import GetScores
 from relay.grammar.spec import Grammar
 
 Floats = NDArray[np.float32]
@@ -57,6 +58,10 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
         return bool(self.presence_penalty or self.frequency_penalty or self.repetition_penalty != 1)
 
     @property
+    def cuts_the_tail(self) -> bool:
+        return self.top_p < 1 or self.top_k is not None or self.min_p > 0
+
+    @property
     def reads_history(self) -> bool:
         return self.penalises or self.grammar is not None or self.prompt_logprobs is not None
 
@@ -80,6 +85,8 @@ class Draw(NamedTuple):
     prompt: Sequence[int] = ()  # This and `output` are needed only if `sampling.penalises`.
     output: Sequence[int] = ()
     allowed: bytes | None = None  # The grammar's mask: a bit for each token, the lowest first.
+    # For a grammar with no mask. It is given the model's own draw, and returns the token that follows.
+    review: Callable[[int, GetScores], int] | None = None
 
 
 class Rows(NamedTuple):

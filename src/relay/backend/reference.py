@@ -15,7 +15,9 @@ from relay.backend.footprint import model_bytes, slot_bytes
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.probe import warm
-from relay.grammar.lark.grammars import grammars_of
+from relay.grammar.engines import engines_of
+from relay.grammar.interface import GrammarState, TrialDropped
+from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 
 PROCESS_BYTES = 300 * 2**20  # Besides the weights and the cache.
@@ -35,22 +37,45 @@ def whole_model(checkpoint: Checkpoint) -> LayerRange:
 
 
 def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tokens: int) -> list[int]:
-    """Generate `max_tokens` tokens, one at a time, ignoring end-of-text."""
-    sequence, _ = model.open(len(prompt) + max_tokens, [])
+    """Generate `max_tokens` tokens, one at a time, ignoring end-of-text.
+
+    There are fewer only if the context ends while some are on trial. Raises GrammarError.
+    """
+    start = engines_of(model.checkpoint).start(sampling.grammar) if sampling.grammar else None
+    most_tokens = max(max_tokens, min(max_tokens + MAX_TRIAL_TOKENS, model.context - len(prompt)))
     output: list[int] = []
-    unread = prompt
-    grammar = None if sampling.grammar is None else grammars_of(model.checkpoint).start(sampling.grammar.lark)
-    while len(output) < max_tokens:
-        position = len(prompt) + len(output)
-        slots = np.arange(position - len(unread), position, dtype=np.int32)
-        rows = Rows(np.full_like(slots, sequence), slots, np.ones_like(slots))
-        states = model.run(rows, model.embed(np.array(unread, np.int32)))
-        draw = Draw(sampling, position, prompt, output, grammar.mask if grammar else None)
-        unread, _ = model.sample(states[-1:], [draw])
-        grammar = grammar.after(unread) if grammar else None
-        output += unread
-    model.close(sequence)
-    return output
+    grammar, unread, is_refused = start, prompt, False
+    sequence, _ = model.open(len(prompt) + most_tokens, [])
+    try:
+        while len(output) - _on_trial(grammar) < max_tokens and len(output) < most_tokens:
+            draw = Draw(sampling, len(prompt) + len(output), prompt, output)
+            if grammar:
+                draw = draw._replace(allowed=grammar.mask, review=functools.partial(grammar.review, is_refused=is_refused))
+            try:
+                unread, is_refused = _next_token(model, sequence, unread, draw), False
+            except TrialDropped:
+                assert start
+                del output[len(output) - _on_trial(grammar) :]
+                grammar, unread, is_refused = start.after(output), [*prompt, *output], True
+                model.close(sequence)
+                sequence, _ = model.open(len(prompt) + most_tokens, [])
+                continue
+            grammar = grammar and grammar.after(unread)
+            output += unread
+    finally:
+        model.close(sequence)
+    return output[: min(len(output) - _on_trial(grammar), max_tokens)]
+
+
+def _on_trial(grammar: GrammarState | None) -> int:
+    return grammar.on_trial if grammar else 0
+
+
+def _next_token(model: LayerRange, sequence: int, unread: Sequence[int], draw: Draw) -> list[int]:
+    slots = np.arange(draw.position - len(unread), draw.position, dtype=np.int32)
+    rows = Rows(np.full_like(slots, sequence), slots, np.ones_like(slots))
+    states = model.run(rows, model.embed(np.array(unread, np.int32)))
+    return model.sample(states[-1:], [draw])[0]
 
 
 def decode_all(path: Path | None, tasks: Sequence[Task], processes: int | None = None) -> Iterator[list[int]]:

@@ -1,11 +1,12 @@
 """The sampler: turns the last layer's output into tokens, by the Gumbel-max trick.
 
 The noise is a hash of the seed, the position and the token, so a token is a pure function of its hidden state
-and its `Draw`. Settings apply in vLLM's order: the bias, the penalties, the grammar, `min_tokens`, the
-temperature, `min_p`, `top_k`, `top_p`.
+and its `Draw`. Settings apply in vLLM's order: the bias, the penalties, a grammar's mask, `min_tokens`, the
+temperature, `min_p`, `top_k`, `top_p`. A grammar that has no mask then reviews the draw.
 """
 
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from relay.backend.matrix import Matrix
 from relay.backend.memory import reserve
 from relay.backend.tensors import output_gains
 from relay.backend.tiles.compiler import NATIVE, Processor
+from relay.grammar.interface import unpack_mask
 from relay.model.checkpoint import Checkpoint
 
 # These bound the memory that sampling takes, whatever the step.
@@ -94,17 +96,33 @@ def draw_tokens(
     for row, mask in allowed.items():
         if not mask[tokens[row]]:  # An extreme penalty has sunk every allowed token as low as the rest.
             tokens[row] = int(mask.argmax())
+    for row, draw in enumerate(draws):
+        if draw.review:
+            get_scores = partial(_scores, logits[row, :vocabulary], draw, allowed.get(row))
+            tokens[row] = draw.review(tokens[row], get_scores)
     reports: list[Logprobs | None] = [None] * len(draws)
     for row, raw in untouched.items():
         reports[row] = _report(raw, vocabulary, tokens[row], draws[row].sampling.logprobs or 0)
     return tokens, reports
 
 
+def _scores(scaled: Floats, draw: Draw, allowed: NDArray[np.bool_] | None) -> Floats:
+    """For replacing a refused draw. `scaled` is what the kernel left: the logits, over the temperature.
+
+    With `top_p` and its like there is no noise, since only the likeliest usable token is sure to pass them.
+    """
+    is_noisy = draw.sampling.temperature >= gumbel.GREEDY_BELOW and not draw.sampling.cuts_the_tail
+    scores = np.maximum(scaled + noise([draw], len(scaled))[0] if is_noisy else scaled, -gumbel.LOGIT_LIMIT)
+    if allowed is not None:
+        scores[~allowed] = -np.inf
+    return scores
+
+
 def settings(draws: Sequence[Draw]) -> gumbel.Settings:
     """The draws, as kernels take them."""
     rows = [
         (how.seed, position, how.temperature, how.top_p, min(how.top_k, 2**31) if how.top_k else 0, how.min_p)
-        for how, position, _, _, _ in draws
+        for how, position, _, _, _, _ in draws
     ]
     return np.array(rows, gumbel.SETTINGS)
 
@@ -139,10 +157,6 @@ def allowed_tokens(draw: Draw, vocabulary: int) -> NDArray[np.bool_] | None:
         going_on[list(draw.sampling.stop_tokens)] = False
         return going_on if going_on.any() else mask
     return mask
-
-
-def unpack_mask(mask: bytes, vocabulary: int) -> NDArray[np.bool_]:
-    return np.unpackbits(np.frombuffer(mask, np.uint8), count=vocabulary, bitorder="little").view(np.bool_)
 
 
 @np.errstate(all="ignore")  # The draw copes with whatever an extreme penalty leaves.

@@ -10,9 +10,10 @@ from importlib.metadata import version
 
 import msgspec
 
+from relay.grammar import RECOGNIZER_VERSION
 from relay.model.checkpoint import Checkpoint
 
-PROTOCOL_VERSION = 9  # Raise it when a message, or what one means, changes.
+PROTOCOL_VERSION = 10  # Raise it when a message, or what one means, changes.
 PROMPTING_VERSION = 2  # Raise it when the same request would become another job: other tokens or settings.
 
 # These decide only how a request becomes a job.
@@ -25,7 +26,11 @@ def worker_fingerprint(checkpoint: Checkpoint) -> str:
     weights, arithmetic = checkpoint.digest(), probe_arithmetic(checkpoint)
     tokenizer = _digest(checkpoint.tokenizer_json())
     model = f"weights={weights} arithmetic={arithmetic} tokenizer={tokenizer}"
-    return f"protocol={PROTOCOL_VERSION} {model} llguidance={version('llguidance')}"
+    return f"protocol={PROTOCOL_VERSION} {model} {grammars_fingerprint()}"
+
+
+def grammars_fingerprint() -> str:
+    return f"recognizer={RECOGNIZER_VERSION} llguidance={version('llguidance')}"
 
 
 def gateway_fingerprint(

@@ -46,6 +46,7 @@ _REASONS = {
         400,
         "The schema or grammar needs more time or memory than this ring has for it. Simplify it.",
     ),
+    Reason.INVALID_OUTPUT: (500, "The model's answer can no longer become valid. Do not use it."),
     Reason.HARMFUL: (400, "A stage failed each time that it ran this request. Do not send it again."),
     Reason.STALLED: (503, "The stream lost its ring, and no other took it up in time. It can be resumed."),
     Reason.SHUTDOWN: (503, "This gateway is shutting down. The stream can be resumed on another."),

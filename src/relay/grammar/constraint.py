@@ -10,19 +10,17 @@ ever delays a token; it never changes one. Tenants may be many, so all together 
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 import structlog
 
-from relay.grammar.lark.grammars import (
-    MAX_REPLAY_TOKENS,
-    REPLAY_TOKENS,
-    GrammarError,
-    GrammarState,
-    grammars_of,
-    next_run,
-)
+from relay.grammar.engines import engines_of
+from relay.grammar.interface import GetScores, GrammarState
+from relay.grammar.lark.grammars import MAX_REPLAY_TOKENS, REPLAY_TOKENS, grammars_of, next_run
+from relay.grammar.spec import Grammar
+from relay.grammar.states import GrammarError
 from relay.grammar.lark.memory import FULL, OVERFULL
 from relay.grammar.lark.pool import GrammarPool, HelperDied, MustWait, StateLost
 from relay.grammar.lark.turns import Turns
@@ -64,6 +62,7 @@ class Constraints:
     def __init__(self, checkpoint: Checkpoint, clocks: Clocks, pool: GrammarPool | None = None) -> None:
         """Without a pool, grammars run in this process with no hard limit, as a simulation needs."""
         self._checkpoint, self.clocks, self._pool = checkpoint, clocks, pool
+        self._engines = engines_of(checkpoint)  # Now, while no layers take memory and no stream waits.
         self._repaid_s: dict[str, float] = {}  # When each tenant's spending will have been earned back.
         self._all_repaid_s = -math.inf
         self._shut_out_s: dict[str, float] = {}  # When the joint debt last made each wait, the latest last.
@@ -76,32 +75,34 @@ class Constraints:
         if not self._pool:
             _ = is_an_end and grammars_of(self._checkpoint)
         elif not self._pool.prepare(room_bytes if is_an_end else 0) and is_an_end:
-            log.warning("these layers leave no memory for grammars: raise --memory-gb for structured output")
+            log.warning("these layers leave no memory for regexes and Lark or GBNF grammars: raise --memory-gb")
 
-    def start(self, tenant: str, grammar: str) -> GrammarState:
-        return (
-            self._pool.start(tenant, grammar) if self._pool else grammars_of(self._checkpoint).start(grammar)
-        )
+    def start(self, tenant: str, grammar: Grammar) -> GrammarState:
+        start_lark = partial(self._pool.start, tenant) if self._pool else None
+        return self._engines.start(grammar, tenant, start_lark)
 
     @property
     def _is_full(self) -> bool:
         return self._pool is not None and self._pool.is_full
 
     def has_room_for(self, constraint: "Constraint") -> bool:
+        if not constraint.needs_helper:
+            return True
         return not self._is_full or self.turns.is_due(constraint, self.clocks.wall_s())
 
-    def has_time_to_spare(self, tenant: str) -> bool:
-        """Whether work for the tenant's drafts would make no committed token wait, for time or for memory."""
-        if self._is_full:
+    def has_time_to_spare(self, constraint: "Constraint") -> bool:
+        """Whether work for its drafts would make no committed token wait, for time or for memory."""
+        if constraint.needs_helper and self._is_full:
             return False
-        now_s = self.clocks.wall_s()
+        tenant, now_s = constraint.tenant, self.clocks.wall_s()
         debt_s, joint_debt_s = self._repaid_s.get(tenant, now_s) - now_s, self._all_repaid_s - now_s
         return max(debt_s / MAX_DEBT_S, joint_debt_s / MAX_JOINT_DEBT_S) <= DRAFTING_DEBT_SHARE
 
-    def reach(self, constraint: "Constraint", work: Callable[[], GrammarState]) -> Place | None:
+    def reach(self, constraint: "Constraint", work: Callable[[], GrammarState | None]) -> Place | None:
         """Do the work and compute the mask, unless the tenant must wait. Raises GrammarError, StateLost."""
         now_s = self.clocks.wall_s()
-        self.turns.note_work(constraint, now_s)
+        if constraint.needs_helper:
+            self.turns.note_work(constraint, now_s)
         if self._repaid_s.get(constraint.tenant, now_s) > now_s + MAX_DEBT_S:
             return None
         if self._all_repaid_s > now_s + MAX_JOINT_DEBT_S:
@@ -110,8 +111,9 @@ class Constraints:
             return None
         began_s, following_s = self.clocks.processor_s(), 0.0
         try:
-            state = work()
-            _, following_s = (state.mask, state.forced), state.following_s
+            if not (state := work()):
+                return None
+            _, following_s = state.mask and state.forced, state.following_s
             if state.fullness > FULL:
                 self._make_room(state, constraint, now_s)
             return Place(state)
@@ -178,8 +180,9 @@ class Constraints:
 class Constraint:
     """Its methods return None if the tenant must wait, and raise GrammarError if the grammar gives up."""
 
-    def __init__(self, constraints: Constraints, tenant: str, grammar: str, prompt_length: int) -> None:
+    def __init__(self, constraints: Constraints, tenant: str, grammar: Grammar, prompt_length: int) -> None:
         self._constraints, self.tenant, self._grammar = constraints, tenant, grammar
+        self.needs_helper = bool(grammar.lark)
         self._prompt_length = self._length = prompt_length
         self._place: Place | None = None  # After the first `_length` tokens of the text.
         self.by_slot: dict[int, Place] = {}  # For a draft tree, which must manage without any that are gone.
@@ -193,7 +196,7 @@ class Constraint:
 
     @property
     def has_time_to_spare(self) -> bool:
-        return self._constraints.has_time_to_spare(self.tenant)
+        return self._constraints.has_time_to_spare(self)
 
     def forget(self) -> None:
         self._place, self.by_slot, self._run = None, {}, REPLAY_TOKENS
@@ -205,10 +208,13 @@ class Constraint:
             try:
                 return self._follow(text)
             except StateLost as loss:
-                self.forget()
-                if isinstance(loss, HelperDied):
-                    self._note_death()
+                self._lose(loss)
         return None
+
+    def _lose(self, loss: StateLost) -> None:
+        self.forget()
+        if isinstance(loss, HelperDied):
+            self._note_death()
 
     def _note_death(self) -> None:
         """One death may be another's doing. Two, with no progress between, are this grammar's.
@@ -228,7 +234,7 @@ class Constraint:
         constraints = self._constraints
         if constraints.has_room_for(self):
             self._place = constraints.reach(self, lambda: constraints.start(self.tenant, self._grammar))
-        if self._place:
+        if self._place and self.needs_helper:
             constraints.turns.start(self)
 
     def _follow(self, text: Sequence[int]) -> Place | None:
@@ -248,23 +254,50 @@ class Constraint:
             self._place = place
             if self._died_at is not None and self._length > self._died_at:
                 self._died_at = None
-        if self._place:
+        if self._place and self.needs_helper:
             self._constraints.turns.serve(self, self._place.state.helper)
         return self._place
 
     def child(self, place: Place, token: int) -> Place | None:
-        """The place after one more token, which `place` must allow."""
+        """The place after one more token. None also if `place` does not allow it."""
+        if token in place.children or not self._follows_drafts:
+            return place.children.get(token)
+        state = place.state
+        if state.mask is not None and not state.allows(token):
+            return None
         try:
-            if (
-                self._follows_drafts
-                and token not in place.children
-                and (found := self._after(place, [token]))
-            ):
+            self._asked = 1
+            found = self._constraints.reach(self, lambda: state.after([token]) if state.allows(token) else None)
+            if found:
                 place.children[token] = found
         except StateLost as loss:  # A draft may never be committed, so it must not end the stream.
             self._follows_drafts = not isinstance(loss, HelperDied)
             self.forget()
         return place.children.get(token)
+
+    def review(self, place: Place, drawn: int, get_scores: GetScores, *, is_refused: bool) -> int | None:
+        """The token that follows the model's own draw. It is then among the place's children.
+
+        Raises TrialDropped too.
+        """
+        if drawn in place.children and not is_refused:
+            return drawn
+        token = drawn
+
+        def work() -> GrammarState:
+            nonlocal token
+            token = place.state.review(drawn, get_scores, is_refused=is_refused)
+            return place.state.after([token])
+
+        try:
+            self._asked = 1
+            if not (found := self._constraints.reach(self, work)):
+                return None
+        except StateLost as loss:
+            self._lose(loss)
+            return None
+        place.children.setdefault(token, found)
+        return token
 
     def _after(self, place: Place, tokens: Sequence[int]) -> Place | None:
         self._asked = len(tokens)

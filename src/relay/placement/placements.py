@@ -92,6 +92,9 @@ class Placements:
         if not placement.has_answered:
             placement.has_answered, record.last = True, ring
             ring.owed_s[placement.lane].pop(placement, None)
+        if not commit.tokens:  # They are on trial. It is not stalled, but its reader has nothing new.
+            record.advanced_s = now_s
+            return []
         if record.is_complete or record.length >= ring.slots:  # If only the second, a larger ring may go on.
             return [*self.withdraw_all(record), Wake(record)]
         if len(record.placements) > 1 and is_ahead:

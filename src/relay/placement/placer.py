@@ -40,7 +40,12 @@ MAX_STRETCH = 10  # A slow ring's streams may stall for its window, up to this m
 READING_SLACK = 5  # Prompts are sure of a fifth of a ring's time.
 # Tenants that hold nothing, in one pass through an overloaded queue: so many in turn, and as many out of it.
 MAX_PASSED_OVER = 32
-FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INVALID_JOB}
+FINAL_OUTCOMES = {
+    "invalid": Reason.INVALID_JOB,
+    "too_costly": Reason.GRAMMAR_TOO_COSTLY,
+    "dead_end": Reason.INVALID_OUTPUT,
+    "out_of_room": Reason.TOO_LARGE,
+}
 
 
 class Placer:
@@ -317,7 +322,8 @@ class Placer:
                 record.crowded_s = min(record.crowded_s, now_s)
             return effects
         if reason := FINAL_OUTCOMES.get(answer.outcome):
-            return effects + self.fail(record, reason)
+            could_go_on = reason is Reason.TOO_LARGE and ring.slots < record.room_slots
+            return effects + self.fail(record, Reason.CACHE_TOO_SMALL if could_go_on else reason)
         # It met a NaN. Reruns back off, so that a broken worker can be replaced first.
         if record.spoilings == MAX_RERUNS:
             return effects + self.fail(record, Reason.NON_FINITE)

@@ -28,6 +28,7 @@ class Reason(StrEnum):
     INVALID_JOB = "invalid_job"  # Before admission: 400. A first stage found what the gateway had missed.
     NON_FINITE = "non_finite"  # However often it was run again, the model gave a NaN or an infinity.
     GRAMMAR_TOO_COSTLY = "grammar_too_costly"  # It compiled, but passed a limit part of the way through.
+    INVALID_OUTPUT = "invalid_output"  # Its grammar allows no token after what has been written.
     HARMFUL = "harmful"  # A ring failed again and again at one of its tokens, and worked without it.
     STALLED = "stalled"  # No ring took the stream up again before its deadline.
     SHUTDOWN = "shutdown"  # The gateway's time to drain ran out.

@@ -199,7 +199,7 @@ def answer(
     feedback: bytes = b"",
 ) -> Verdicts:
     """The message that answers `batch`, and any earlier batches that were merged with it."""
-    verdicts, tapped, spoiled, too_costly, _ = found
+    verdicts, tapped, spoiled, halts, _ = found
     verified = tuple(row for _, row in tapped)
     return Verdicts(
         batch.generation,
@@ -210,6 +210,6 @@ def answer(
         gaps,
         loads,
         spoiled,
-        too_costly,
+        halts,
         cleared,
     )

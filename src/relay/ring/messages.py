@@ -13,7 +13,7 @@ from msgspec import Meta, Struct, field
 
 from relay.backend.interface import Logprobs, Sampling
 from relay.fields import Count, Id, PageKeys, Seconds, Share, Tokens
-from relay.speculation.windows import Verdict, Verified, Window
+from relay.speculation.windows import Halt, Verdict, Verified, Window
 
 
 class ProtocolError(Exception):
@@ -162,7 +162,7 @@ class Verdicts(Struct, frozen=True, tag=True):
     gaps: tuple[Gap, ...]
     loads: tuple[Load, ...]
     spoiled: tuple[Id, ...] = ()  # Sequences that met a non-finite value, and must be run again.
-    too_costly: tuple[Id, ...] = ()  # Sequences whose grammar has passed a limit on its cost.
+    halts: tuple[Halt, ...] = ()
     cleared: Id = 0  # As in `Batch`.
 
 
@@ -207,17 +207,24 @@ class Cached(Struct, frozen=True, tag=True):
     pages: Count
 
 
+Abort = Literal[
+    "spoiled",  # It met a NaN or an infinity.
+    "too_costly",  # Its grammar passed a limit.
+    "dead_end",  # Its grammar allows no token.
+    "out_of_room",  # The context or the KV cache ended while tokens were on trial.
+]
+
+
 class Admission(Struct, frozen=True, tag=True):
     """A first stage's answer to `Submit`.
 
     `stale` means that the worker is not the first stage of that generation. `too_large` means that even an
-    empty ring could not hold the request, and `invalid` that it fails `checks`. Two outcomes may follow
-    `admitted`, and end the sequence: `spoiled` (it met a NaN or an infinity) and `too_costly` (its grammar
-    passed a limit). `waiting` means that the ring is full, but will keep pages for it: `admitted` follows.
+    empty ring could not hold the request, and `invalid` that it fails `checks`. `waiting` means that the ring
+    is full, but will keep pages for it: `admitted` follows. An `Abort` may follow that, and ends the sequence.
     """
 
     ticket: Id
-    outcome: Literal["admitted", "waiting", "full", "stale", "too_large", "invalid", "spoiled", "too_costly"]
+    outcome: Literal["admitted", "waiting", "full", "stale", "too_large", "invalid"] | Abort
     cached_tokens: Count = 0  # How many of its tokens the first stage expects to find cached.
 
 
@@ -232,7 +239,7 @@ class TraceEvent(Struct, frozen=True):
 
 
 class Commit(Struct, frozen=True, array_like=True, gc=False):
-    """Newly committed tokens of one request, on their way to its gateway."""
+    """Newly committed tokens of one request, on their way to its gateway. None, while they are on trial."""
 
     ticket: Id
     offset: Count  # Of tokens[0] in the output.
@@ -268,6 +275,7 @@ class Tally(Struct):
     rebuilds: Id = 0  # Epochs opened by a gap or an overdue verdict.
     preemptions: Id = 0
     spoiled: Id = 0  # Sequences ended by a non-finite value.
+    dropped_trials: Id = 0
 
 
 class PromptProgress(Struct, frozen=True, array_like=True):

@@ -19,9 +19,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import islice
-from typing import Literal, NamedTuple
-
-from msgspec.structs import replace
+from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.grammar.constraint import Constraints
@@ -32,6 +30,7 @@ from relay.ring.kv_budget import KvBudget
 from relay.ring.ledger import Ledger, Stopwatch, timeless
 from relay.ring.long_prompts import LongPrompts, share_a_page
 from relay.ring.messages import (
+    Abort,
     Admission,
     Commit,
     Commits,
@@ -57,7 +56,7 @@ from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.queries import Queries
 from relay.speculation.tree.selection import Terms
-from relay.speculation.windows import MAX_LEAD_IN_ROWS, Verdict, Verified, Window
+from relay.speculation.windows import MAX_LEAD_IN_ROWS, Halt, Verdict, Verified, Window
 
 _FIRST_ANSWER_TOKENS, _BLEND = 256.0, 0.1
 _MAX_SCORE_ROWS = 2**30  # So that a status can carry the count.
@@ -155,7 +154,8 @@ class Scheduler:
     def admit(self, gateway: GatewayId, submit: Submit, now_s: float) -> Admission:
         if (gateway, submit.ticket) in self._by_ticket:
             raise ProtocolError("a ticket was used twice")
-        sequence = Sequence(self._next_sequence, gateway, submit, self.tally, now_s)
+        most_slots = min(self._cache.layers.context, self.kv.capacity_pages * PAGE_SLOTS)
+        sequence = Sequence(self._next_sequence, gateway, submit, self.tally, now_s, most_slots)
         if pages_for(sequence.total) > self.kv.capacity_pages:
             return Admission(submit.ticket, "too_large")
         if not self.waiters.bars(sequence) and (victims := self.kv.make_room(sequence)) is not None:
@@ -471,10 +471,29 @@ class Scheduler:
                 if gap.is_loading:
                     self.queue.discard(sequence)
                     self.fetching[sequence] = math.inf
-        spoiled = self._abort(message.spoiled, "spoiled")
+        spoiled = [self._abort(self._sequences[n], "spoiled") for n in set(message.spoiled) & self._sequences.keys()]
         self.tally.spoiled += len(spoiled)
         self._resume(message, now_s)
-        return commits + spoiled + self._abort(message.too_costly, "too_costly")
+        return commits + spoiled + [each for halt in message.halts for each in self._halt(halt, now_s)]
+
+    def _halt(self, halt: Halt, now_s: float) -> list[Respond]:
+        """If a verdict before it was lost, the sequence is rebuilt, and meets it again."""
+        sequence = self._sequences.get(halt.sequence)
+        if not sequence or halt.position != len(sequence.text):
+            return []
+        if halt.why != "trial_dropped":
+            return [self._abort(sequence, halt.why)]
+        if not (sequence.trial and sequence.trial.tokens):  # Its client resumed with tokens that we never sent.
+            return [self._abort(sequence, "dead_end")]
+        self._end(sequence)
+        sequence.trial.drop()
+        self.tally.dropped_trials += 1
+        self._by_ticket[sequence.gateway, sequence.ticket] = successor = sequence.successor(now_s)
+        if (victims := self.kv.make_room(successor)) is None:
+            self.waiters.add(successor, has_run=True)
+        else:
+            self._start(successor, victims, now_s)
+        return []
 
     def _resume(self, message: Verdicts, now_s: float) -> None:
         """Queue each fetching sequence whose pages no stage is still loading."""
@@ -487,11 +506,9 @@ class Scheduler:
                 self._send_again(sequence, min([state.held, *short]))
                 self.queue.add(sequence, now_s)
 
-    def _abort(self, numbers: tuple[int, ...], why: Literal["spoiled", "too_costly"]) -> list[Respond]:
-        sequences = [self._sequences[number] for number in set(numbers) if number in self._sequences]
-        for sequence in sequences:
-            self._end(sequence)
-        return [Respond(sequence.gateway, Admission(sequence.ticket, why)) for sequence in sequences]
+    def _abort(self, sequence: Sequence, why: Abort) -> Respond:
+        self._end(sequence)
+        return Respond(sequence.gateway, Admission(sequence.ticket, why))
 
     def _commit(self, verdicts: tuple[Verdict, ...], now_s: float) -> list[Respond]:
         """Append the verified tokens to their sequences and draft trees, and tell each gateway."""
@@ -501,19 +518,19 @@ class Scheduler:
         with self.ledger.timer:
             outcomes = iter(self._forest.commit(tokens, now_s))
         commits: dict[GatewayId, list[Commit]] = defaultdict(list)
+        aborts: list[Respond] = []
         for sequence, verdict, fresh in news:
-            own = verdict.tokens[fresh]
-            commit = sequence.commit(own, verdict.logprobs[fresh], islice(outcomes, len(own)), now_s)
-            if verdict.prompt_logprobs:
-                commit = replace(commit, prompt_logprobs=verdict.prompt_logprobs)
-            commits[sequence.gateway].append(commit)
+            own = list(islice(outcomes, fresh.stop - fresh.start))
+            if sequence.finished:  # It has run past `max_tokens`, for a trial that has since passed.
+                continue
+            commits[sequence.gateway].append(sequence.commit(verdict, fresh, own, now_s))
             if self._is_counting:
                 self._floor.on_commit(sequence, len(own), now_s)
-            self._after_commit(sequence, now_s)
+            aborts += self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
             if self.kv.is_short(sequence):
                 self._grow(sequence, now_s)
-        return [Respond(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
+        return [Respond(gateway, Commits(tuple(each))) for gateway, each in commits.items()] + aborts
 
     def _new_tokens(self, verdicts: tuple[Verdict, ...]) -> Iterator[tuple[Sequence, Verdict, slice]]:
         """The verdicts that extend their sequences' text, each with the slice of its tokens that are new.
@@ -529,12 +546,15 @@ class Scheduler:
                     lengths[sequence] = stop
                     yield sequence, verdict, slice(length - verdict.position, stop - verdict.position)
 
-    def _after_commit(self, sequence: Sequence, now_s: float) -> None:
+    def _after_commit(self, sequence: Sequence, now_s: float) -> list[Respond]:
+        if sequence.is_out_of_room:
+            return [self._abort(sequence, "out_of_room")]
         if sequence.finished:
             self._end(sequence)
         elif sequence.unsent:
             self.queue.add(sequence, now_s)
         self._limit_drafts(sequence)
+        return []
 
     def rebuild_lost(self, now_s: float) -> None:
         """Rebuild each sequence whose verdict has not come with its batch. Later drafts cannot bring it."""

@@ -5,7 +5,7 @@ new epoch; the next window then tells every stage to roll back. The drafts thems
 `relay.speculation.tree`.
 
 What must always hold: either the newest committed token is in flight, as the root of the draft tree, or
-committed rows are waiting to be sent.
+committed rows are waiting to be sent. Tokens on trial count as committed here: see `trial`.
 """
 
 from array import array
@@ -13,14 +13,16 @@ from collections.abc import Iterable
 from hashlib import blake2b
 from typing import Literal
 
-from relay.backend.interface import PAGE_SLOTS, Logprobs
+from relay.backend.interface import PAGE_SLOTS
 from relay.fields import Tokens
 from relay.ring.checks import SPARE_SLOTS
 from relay.ring.interface import GatewayId
 from relay.ring.messages import Commit, Ending, Submit, Tally, TraceEvent
 from relay.ring.sizes import header_bytes
+from relay.ring.trial import Trial
+from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.speculation.tree.forest import Drafts, Outcome
-from relay.speculation.windows import SequenceHeader, Window
+from relay.speculation.windows import SequenceHeader, Verdict, Window
 
 _KEY_BYTES = 16
 # Accepted rows that are out of place enter no cache, and reach no disk or twin, until a rollback moves them.
@@ -45,10 +47,18 @@ def extend_keys(keys: list[bytes], tenant: str, text: list[int] | Tokens, slots:
 
 
 class Sequence:
-    def __init__(self, number: int, gateway: GatewayId, submit: Submit, tally: Tally, now_s: float) -> None:
+    def __init__(
+        self, number: int, gateway: GatewayId, submit: Submit, tally: Tally, now_s: float, most_slots: int = 0
+    ) -> None:
+        """`most_slots` is the longest text that the ring can hold."""
         self.number, self.gateway, self.ticket, self.job = number, gateway, submit.ticket, submit.job
         self.text = [*self.job.prompt, *submit.committed]
         self.total = len(self.job.prompt) + self.job.max_tokens
+        self.trial: Trial | None = None
+        if (grammar := self.job.sampling.grammar) and grammar.form:
+            self.trial = Trial(len(submit.committed), self.job.max_tokens)
+            # A trial is decided even past `max_tokens`, so that a limit changes no token before it.
+            self.total = max(self.total, min(self.total + MAX_TRIAL_TOKENS, most_slots))
         self.limit_slots = self.total + SPARE_SLOTS
         self.epoch = 0
         self.slots = 0  # How many slots this epoch's windows have used.
@@ -97,7 +107,11 @@ class Sequence:
 
     @property
     def finished(self) -> bool:
-        return len(self.text) >= self.total
+        return self.trial.committed >= self.job.max_tokens if self.trial else len(self.text) >= self.total
+
+    @property
+    def is_out_of_room(self) -> bool:
+        return len(self.text) >= self.total and not self.finished
 
     @property
     def unsent(self) -> int:
@@ -145,9 +159,13 @@ class Sequence:
         return Ending(self.number, epoch, length, moved, first, tuple(self._keys_up_to(length)[first:pages]))
 
     def successor(self, now_s: float) -> "Sequence":
-        """The sequence that resumes this request after preemption. It gets its own number when it starts."""
-        submit = Submit(0, self.ticket, self.job, tuple(self.text[len(self.job.prompt) :]), can_wait=True)
-        successor = Sequence(self.number, self.gateway, submit, self._tally, self._began_s)
+        """The sequence that goes on after preemption or a dropped trial. It is numbered when it starts."""
+        output = self.text[len(self.job.prompt) :]
+        if trial := self.trial:
+            output[trial.committed :] = trial.tokens
+        submit = Submit(0, self.ticket, self.job, tuple(output), can_wait=True)
+        successor = Sequence(self.number, self.gateway, submit, self._tally, self._began_s, self.total)
+        successor.trial = trial
         successor.waiting_from_s = now_s if self.has_advanced else self.waiting_from_s
         return successor
 
@@ -225,23 +243,25 @@ class Sequence:
         sampling = self.job.sampling
         text = tuple(self.text) if sampling.reads_history else ()
         tenant = "" if sampling.grammar is None else self.job.tenant
-        return SequenceHeader(self.limit_slots, sampling, len(self.job.prompt), text, tenant)
+        start = len(self.job.prompt)
+        refused_at = None if not self.trial or self.trial.refused is None else start + self.trial.refused
+        return SequenceHeader(self.limit_slots, sampling, start, text, tenant, refused_at)
 
-    def commit(
-        self, tokens: Tokens, logprobs: tuple[Logprobs, ...], outcomes: Iterable[Outcome], now_s: float
-    ) -> Commit:
-        """Append verified tokens. `outcomes` says, for each, whether it matched a draft in flight."""
-        offset = len(self.text) - len(self.job.prompt)
+    def commit(self, verdict: Verdict, fresh: slice, outcomes: Iterable[Outcome], now_s: float) -> Commit:
+        """Append the verdict's `fresh` tokens. `outcomes` says whether each matched a draft in flight."""
+        offset, tokens = len(self.text) - len(self.job.prompt), verdict.tokens[fresh]
         for token, outcome in zip(tokens, outcomes, strict=True):
             self.text.append(token)
             if self._has_root:
                 self._move_root(outcome, now_s)
-        self._tally.committed += len(tokens)
         self.root_serial = self.last_serial
-        trace, self._trace = tuple(self._trace), []
-        return Commit(
-            self.ticket, offset, tokens, logprobs, trace, cached_tokens=0 if offset else self.cached_tokens
-        )
+        trace, self._trace, cached = tuple(self._trace), [], 0 if offset else self.cached_tokens
+        logprobs = verdict.logprobs[fresh]
+        commit = Commit(self.ticket, offset, tokens, logprobs, trace, verdict.prompt_logprobs, cached)
+        if self.trial:
+            commit = self.trial.release(commit, verdict.on_trial[fresh.stop - 1] if verdict.on_trial else 0)
+        self._tally.committed += len(commit.tokens)
+        return commit
 
     def _move_root(self, outcome: Outcome, now_s: float) -> None:
         """The newest committed token was either in flight as a draft, or must now be sent."""

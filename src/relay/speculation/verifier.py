@@ -10,14 +10,15 @@ that descends from a rejected draft is never run through the last stage's layers
 
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from relay.backend.interface import Draw, Floats, Layers, Logprobs, NonFiniteError, Sampling
 from relay.backend.nan_guard import NanGuard
 from relay.fields import Tokens
-from relay.grammar.constraint import Constraint, Constraints
-from relay.grammar.lark.grammars import GrammarError
-from relay.speculation.windows import SequenceHeader, Verdict, Verified, Window
+from relay.grammar.constraint import Constraint, Constraints, Place
+from relay.grammar.interface import GetScores, TrialDropped
+from relay.grammar.states import DeadEnd, GrammarError
+from relay.speculation.windows import Halt, SequenceHeader, Verdict, Verified, Window
 
 
 @dataclass(slots=True, eq=False)
@@ -35,6 +36,26 @@ class _Progress:
     open_rows: dict[int, tuple[int, Tokens]] = field(default_factory=dict)
 
 
+class _Review:
+    """A grammar's review of one row's draw. What it finds counts only if the row is accepted."""
+
+    def __init__(self, constraint: Constraint, place: Place, *, is_refused: bool) -> None:
+        self._constraint, self._place, self._is_refused = constraint, place, is_refused
+        self.after: Place | None = None  # None if it gave no token: its tenant must wait, or there is an error.
+        self.error: GrammarError | TrialDropped | None = None
+
+    def __call__(self, drawn: int, get_scores: GetScores) -> int:
+        self.after = self.error = None
+        try:
+            token = self._constraint.review(self._place, drawn, get_scores, is_refused=self._is_refused)
+        except (GrammarError, TrialDropped) as error:
+            token, self.error = None, error.with_traceback(None)
+        if token is None:
+            return drawn
+        self.after = self._place.children[token]
+        return token
+
+
 class _Row(NamedTuple):
     """A row of this step at which a token will be sampled."""
 
@@ -44,6 +65,7 @@ class _Row(NamedTuple):
     slot: int
     draft: tuple[int, int] | None  # A draft's parent and token. None for a committed token.
     is_scored: bool = False  # A prompt row, sampled only for `prompt_logprobs`.
+    review: _Review | None = None
 
 
 class Scoring(NamedTuple):
@@ -59,7 +81,7 @@ class Verification(NamedTuple):
     verdicts: tuple[Verdict, ...]
     tapped: list[tuple[Window, Verified]]  # The accepted rows whose taps go back to the drafter.
     spoiled: tuple[int, ...]
-    too_costly: tuple[int, ...]
+    halts: tuple[Halt, ...]
     scoring: Scoring
 
 
@@ -81,7 +103,7 @@ class Verifier:
 
     def _begin_step(self) -> None:
         self._count = 0  # How many rows have been selected.
-        self._too_costly: list[int] = []
+        self._halts: list[Halt] = []
         self._rows: list[_Row] = []  # The selected rows at which to sample.
         self._draws: list[Draw] = []  # One for each of `_rows`.
         self._tapped: list[tuple[Window, Verified]] = []
@@ -112,7 +134,7 @@ class Verifier:
         before, grammar = self._progress.get(sequence), header.sampling.grammar
         constraint = before.constraint if before else self._followed(sequence)  # Keep the grammar's progress.
         if grammar is not None and not constraint:
-            constraint = Constraint(self._constraints, header.tenant, grammar.lark, header.prompt_length)
+            constraint = Constraint(self._constraints, header.tenant, grammar, header.prompt_length)
         self._progress[sequence] = _Progress(header, list(header.text), constraint)
 
     def _select_committed(self, progress: _Progress, window: Window, count: int) -> None:
@@ -163,25 +185,35 @@ class Verifier:
         draw = Draw(progress.header.sampling, position + 1)
         if draw.sampling.penalises:
             draw = draw._replace(prompt=progress.text[:split], output=[*progress.text[split:], *path])
-        if progress.constraint:
-            if (allowed := self._mask(row, progress.constraint, path)) is None:
+        if constraint := progress.constraint:
+            if not (place := self._place(row, constraint, path, draw.position)):
                 return  # The grammar must wait. The row still runs, and the first stage will send it again.
-            draw = draw._replace(allowed=allowed)
+            if (mask := place.state.mask) is None:
+                is_refused = draw.position == progress.header.refused_at
+                row = row._replace(review=_Review(constraint, place, is_refused=is_refused))
+            draw = draw._replace(allowed=mask, review=row.review)
         progress.open_rows[row.slot] = position, path
         self._rows.append(row)
         self._draws.append(draw)
 
-    def _mask(self, row: _Row, constraint: Constraint, path: Tokens) -> bytes | None:
-        """The grammar's mask after the verified tokens and the drafts in `path`, unless it must wait."""
+    def _place(self, row: _Row, constraint: Constraint, path: Tokens, position: int) -> Place | None:
+        """The grammar after the verified tokens and the drafts in `path`, unless it must wait."""
         try:
             place = constraint.at(row.progress.text)
             for token in path:
-                place = constraint.child(place, token) if place and place.state.allows(token) else None
-        except GrammarError:
+                place = place and constraint.child(place, token)
+        except GrammarError as error:
             if not path:
-                self._too_costly.append(row.window.sequence)
+                self._halt(row, position, error)
             return None
-        return place.state.mask if place else None
+        return place
+
+    def _halt(self, row: _Row, position: int, error: GrammarError | TrialDropped) -> None:
+        if isinstance(error, TrialDropped):
+            self._halts.append(Halt(row.window.sequence, position, "trial_dropped"))
+        else:
+            why: Final = "dead_end" if isinstance(error, DeadEnd) else "too_costly"
+            self._halts.append(Halt(row.window.sequence, position, why))
 
     def verify(self, outputs: Floats) -> Verification:
         """Sample at every selected row in one batch, then keep the samples that lie on the accepted path."""
@@ -203,9 +235,9 @@ class Verifier:
                 row.progress.prompt_logprobs[row.slot :] = [report]
         groups = self._accept(tokens)
         verdicts = tuple(self._verdict(group, tokens, logprobs) for group in groups)
-        tapped, too_costly = self._tapped, tuple(self._too_costly)
+        tapped, halts = self._tapped, tuple(self._halts)
         self._begin_step()
-        return Verification(verdicts, tapped, tuple(spoiled), too_costly, Scoring(scored, scoring_s))
+        return Verification(verdicts, tapped, tuple(spoiled), halts, Scoring(scored, scoring_s))
 
     def _sample(self, states: Floats) -> tuple[list[int], list[Logprobs | None]]:
         return self._nan_guard.sample(self._layers, states, self._draws) if self._rows else ([], [])
@@ -229,6 +261,10 @@ class Verifier:
             progress.open_rows.clear()
             if row.is_scored or (row.draft is not None and row.draft != progress.awaited):
                 continue
+            if row.review and not row.review.after:
+                if row.review.error:
+                    self._halt(row, draw.position, row.review.error)
+                continue
             if row.draft is None or progress not in latest:
                 latest[progress] = []
                 groups.append(latest[progress])
@@ -247,7 +283,12 @@ class Verifier:
             tuple([tokens[number] for number in group]),
             tuple([found for number in group if (found := logprobs[number])]),
             tuple(first.progress.prompt_logprobs) if position == first.progress.header.prompt_length else (),
+            tuple([self._on_trial(number) for number in group]) if first.review else (),
         )
+
+    def _on_trial(self, number: int) -> int:
+        review = self._rows[number].review
+        return review.after.state.on_trial if review and review.after else 0
 
     def _tap(self, row: _Row, position: int) -> None:
         """A committed row brings the wanted rows before it too, which are in place."""

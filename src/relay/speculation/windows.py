@@ -5,7 +5,7 @@ cache. The two are equal until the draft tree branches, as siblings share a posi
 An *epoch* is one numbering of a sequence's slots. A rollback ends it.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -24,6 +24,7 @@ class SequenceHeader(Struct, frozen=True, array_like=True):
     prompt_length: Count
     text: Tokens  # The committed tokens, prompt first. Empty unless the sampling reads them.
     tenant: str = ""  # Who pays for the grammar's time, if there is one.
+    refused_at: Count | None = None  # The position at which a dropped trial began.
 
 
 class Window(Struct, frozen=True, array_like=True, gc=False):
@@ -70,6 +71,15 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False):
     tokens: Tokens
     logprobs: tuple[Logprobs, ...] = ()
     prompt_logprobs: tuple[Logprobs, ...] = ()  # With the output's first token, if they were asked for.
+    on_trial: tuple[Count, ...] = ()  # Under a grammar, how many tokens are on trial after each of these.
+
+
+class Halt(Struct, frozen=True, array_like=True):
+    """The sequence's grammar gives no token at this position."""
+
+    sequence: Id
+    position: Count
+    why: Literal["trial_dropped", "too_costly", "dead_end"]
 
 
 class Verified(Struct, frozen=True, array_like=True, gc=False):

@@ -8,6 +8,7 @@ from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.sampling_defaults import generation_defaults
 from relay.gateway.api.special_tokens import SpecialTokens
 from relay.gateway.errors import ApiError, bad_field, context_exceeded
+from relay.grammar.engines import engines_of
 from relay.grammar.lark.grammars import grammars_of
 from relay.model.chat_templates import DEFAULT, TOOL_USE, templates_in
 from relay.model.checkpoint import Checkpoint
@@ -44,7 +45,7 @@ class ServedModel:
         self.plain_token_bytes = [
             b"" if token in hidden else each for token, each in enumerate(self.token_bytes)
         ]
-        self.grammars = grammars_of(checkpoint)
+        self.grammars, self.engines = grammars_of(checkpoint), engines_of(checkpoint)
         self.template_source, self.special_tokens = sources.get(DEFAULT), checkpoint.special_tokens
         defaults = generation_defaults(checkpoint, sampling_override)
         self.sampling_defaults, self.default_max_tokens = defaults.sampling, defaults.max_tokens

@@ -13,16 +13,16 @@ import functools
 import json
 import re
 import time
-from abc import ABC, abstractmethod
+from itertools import takewhile
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-import numpy as np
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper, regex_to_lark
 from tokenizers import Tokenizer
 
+from relay.grammar.interface import Ended, GrammarState, MaskedState
 from relay.grammar.lark.parser import Alphabet, Lookahead, Parser, matcher_of
-from relay.grammar.lark.parser import GrammarError as GrammarError
+from relay.grammar.states import GrammarError as GrammarError
 from relay.grammar.lark.schema_numbers import (
     rounded_keyword,
     with_bounds_kept,
@@ -36,7 +36,6 @@ from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 
 MAX_GRAMMAR_BYTES = 128 * 2**10
 MAX_COMPILE_S = 0.25  # Of processor time, with the first mask. Each end of a ring does the same work.
-MAX_REPLAY_S = 2.0
 # A stream that catches up takes its tokens in runs. Each copies the whole parse, so they grow while quick.
 REPLAY_TOKENS, MAX_REPLAY_TOKENS, QUICK_RUN_S = 32, 4096, 0.05
 MAX_FORCED_TOKENS = 32
@@ -81,69 +80,25 @@ def choice_grammar(choices: Sequence[str]) -> str:
     return "start: CHOICE\nCHOICE: " + " | ".join(json.dumps(each, ensure_ascii=False) for each in choices)
 
 
-class GrammarState(ABC):
-    """A grammar after some output. It never changes, so each node of a draft tree can hold one."""
-
-    end_tokens: frozenset[int]
-    following_s: float = 0  # What a helper took to copy the state before, and to take the tokens since.
-    helper: int = 0  # Which one holds it.
-    fullness: float = 0  # The share of that helper's memory that was then in use.
-
-    @property
-    @abstractmethod
-    def mask(self) -> bytes:
-        """A bit for each token, the lowest first, set if it may come next. Raises GrammarError."""
-
-    @property
-    @abstractmethod
-    def forced(self) -> tuple[int, ...]:
-        """The next tokens, as far as the grammar leaves no choice."""
-
-    @abstractmethod
-    def after(self, tokens: Sequence[int]) -> "GrammarState":
-        """The state after these tokens. Raises GrammarError, also if they are not allowed."""
-
-    def allows(self, token: int) -> bool:
-        """Raises GrammarError."""
-        mask = self.mask
-        return token >> 3 < len(mask) and bool(mask[token >> 3] >> (token & 7) & 1)
-
-    def few(self, most: int) -> list[int]:
-        """All the tokens that it allows, if there are no more than `most`. Raises GrammarError."""
-        octets = np.frombuffer(self.mask, np.uint8)
-        if np.count_nonzero(octets) > most:
-            return []
-        tokens = [8 * at + bit for at in np.flatnonzero(octets).tolist() for bit in range(8)]
-        allowed = list(filter(self.allows, tokens))
-        return allowed if len(allowed) <= most else []
-
-
-class _ParsedState(GrammarState):
-    def __init__(
-        self, parser: Parser, lookahead: Lookahead, end_tokens: frozenset[int], *, has_ended: bool = False
-    ) -> None:
+class _ParsedState(MaskedState):
+    def __init__(self, parser: Parser, lookahead: Lookahead, end_tokens: frozenset[int]) -> None:
         self._parser, self._lookahead, self.end_tokens = parser, lookahead, end_tokens
-        self._has_ended = has_ended  # After end-of-text, only end-of-text is allowed.
 
     @functools.cached_property
     def mask(self) -> bytes:
-        if self._has_ended:
-            return sum(1 << token for token in self.end_tokens).to_bytes(
-                max(self.end_tokens) // 8 + 1, "little"
-            )
         return self._parser.mask()
 
     @functools.cached_property
     def forced(self) -> tuple[int, ...]:
-        return () if self._has_ended else tuple(self._parser.forced()[:MAX_FORCED_TOKENS])
+        return tuple(self._parser.forced()[:MAX_FORCED_TOKENS])
 
-    def after(self, tokens: Sequence[int]) -> GrammarState:
-        if self._has_ended or not tokens:
+    def after(self, tokens: Sequence[int]) -> MaskedState:
+        if not tokens:
             return self
-        end = next((index for index, token in enumerate(tokens) if token in self.end_tokens), None)
-        taken = list(tokens[:end])
+        taken = list(takewhile(lambda token: token not in self.end_tokens, tokens))
         parser, lookahead = self._parser.after(lambda _: [taken]), self._lookahead.after(taken)
-        return _ParsedState(parser, lookahead, self.end_tokens, has_ended=end is not None)
+        has_ended = len(taken) < len(tokens)
+        return Ended(self.end_tokens) if has_ended else _ParsedState(parser, lookahead, self.end_tokens)
 
 
 class Vocabulary(NamedTuple):
@@ -173,10 +128,8 @@ class Grammars:
     def matcher(self, grammar: str) -> LLMatcher:
         return matcher_of(self._tokenizer, grammar)
 
-    def _start(self, grammar: str) -> GrammarState:
+    def _start(self, grammar: str) -> MaskedState:
         """Before any output. Raises GrammarError."""
-        if not self._end_tokens:
-            raise GrammarError("this model has no end-of-text token, with which to finish")
         if len(grammar.encode()) > MAX_GRAMMAR_BYTES:
             raise GrammarError(f"it is longer than {MAX_GRAMMAR_BYTES} bytes")
         syntax = _FREE_TEXT.sub(lambda text: " " * len(text[0]), grammar)
@@ -192,24 +145,12 @@ class Grammars:
             raise GrammarError("it allows no output")
         return state
 
-    def check(self, grammar: str, resumed: Sequence[int] = ()) -> None:
-        """For a gateway, before it accepts a request. Slow: call it off the loop. Raises GrammarError."""
+    def check(self, grammar: str) -> None:
+        """Compile it afresh, to see what that costs. Raises GrammarError."""
         began_s = time.thread_time()
         self._start(grammar)
         if time.thread_time() - began_s > MAX_COMPILE_S:
             raise GrammarError("it is too costly to compile; make it smaller")
-        if resumed:
-            self._replay(self.start(grammar), resumed)
-
-    @staticmethod
-    def _replay(state: GrammarState, tokens: Sequence[int]) -> None:
-        began_s, taken, run = time.thread_time(), 0, REPLAY_TOKENS
-        while taken < len(tokens):
-            before_s = time.thread_time()
-            state, taken = state.after(tokens[taken : taken + run]), taken + run
-            run = next_run(run, time.thread_time() - before_s)
-            if time.thread_time() - began_s > MAX_REPLAY_S:
-                raise GrammarError("it is too costly to resume")
 
 
 def next_run(tokens: int, took_s: float) -> int:

@@ -22,7 +22,8 @@ from weakref import WeakValueDictionary
 import msgspec
 import psutil
 
-from relay.grammar.lark.grammars import GrammarError, Grammars, GrammarState, Vocabulary
+from relay.grammar.interface import MaskedState
+from relay.grammar.lark.grammars import GrammarError, Grammars, Vocabulary
 from relay.grammar.lark.memory import FULL, OVERFULL
 from relay.processes import return_freed_memory
 
@@ -148,10 +149,10 @@ class _States:
 
     def __init__(self, grammars: Grammars) -> None:
         self.grammars = grammars
-        self.by_number: dict[int, tuple[GrammarState, GrammarState]] = {}
-        self._starts: WeakValueDictionary[str, GrammarState] = WeakValueDictionary()
+        self.by_number: dict[int, tuple[MaskedState, MaskedState]] = {}
+        self._starts: WeakValueDictionary[str, MaskedState] = WeakValueDictionary()
 
-    def find(self, before: str | int) -> tuple[GrammarState, GrammarState]:
+    def find(self, before: str | int) -> tuple[MaskedState, MaskedState]:
         """A state, and its grammar's start."""
         if isinstance(before, int):
             return self.by_number[before]

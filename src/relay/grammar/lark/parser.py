@@ -12,6 +12,8 @@ from typing import NamedTuple
 
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
+from relay.grammar.states import GrammarError
+
 MAX_FORCED_BYTES = 8 * 2**10  # In one run, with no choice between them.
 MAX_LOOKAHEAD_S = 0.1  # Of processor time. A byte takes 3 microseconds, unless the grammar is ambiguous.
 # A grammar's streams share one lexer, a cache of all that they have visited. At a limit it would take
@@ -25,10 +27,6 @@ _LIMITS = LLParserLimits(
     verbose_errors=False,
 )
 _BYTES = 255  # No UTF-8 has the byte 255, with which llguidance marks special tokens.
-
-
-class GrammarError(ValueError):
-    """A grammar is invalid, or too costly. The message is for the client."""
 
 
 def matcher_of(tokenizer: LLTokenizer, grammar: str) -> LLMatcher:

@@ -23,7 +23,8 @@ import msgspec
 import structlog
 
 from relay.grammar.lark import helper as helper_program
-from relay.grammar.lark.grammars import GrammarError, GrammarState, Vocabulary
+from relay.grammar.interface import MaskedState
+from relay.grammar.lark.grammars import GrammarError, Vocabulary
 from relay.grammar.lark.helper import LENGTH_BYTES, MAX_QUESTION_S, Answer, Question, framed, packed
 from relay.grammar.lark.memory import FULL, helpers_within
 from relay.model.checkpoint import Checkpoint
@@ -180,7 +181,7 @@ def _best_of(seats: list[_Seat]) -> _Seat:
     return min(seats, key=lambda seat: (seat.is_full, max(seat.apart_until_s, now_s), seat.states))
 
 
-class _RemoteState(GrammarState):
+class _RemoteState(MaskedState):
     def __init__(self, pool: "GrammarPool", helper: _Helper, asked: _Asked, answer: Answer) -> None:
         self._pool, self._helper, self._tenant, self._number = pool, helper, asked.key.tenant, asked.number
         self._answer, self.end_tokens, self.following_s = answer, pool.end_tokens, answer.following_s
@@ -198,7 +199,7 @@ class _RemoteState(GrammarState):
     def forced(self) -> tuple[int, ...]:
         return self._answer.forced
 
-    def after(self, tokens: Sequence[int]) -> GrammarState:
+    def after(self, tokens: Sequence[int]) -> MaskedState:
         return self._pool.ask(_Key(self._tenant, self._number, tuple(tokens)), self._helper)
 
 
@@ -212,7 +213,7 @@ class GrammarPool:
         self._helpers = helpers_within(math.inf, checkpoint.config.vocabulary)
         self._seats = [_Seat() for _ in range(self._helpers.seats)]
         self._numbers = itertools.count()
-        self._outcomes: dict[_Key, GrammarState | str | None] = {}  # A state, an error, or a death.
+        self._outcomes: dict[_Key, MaskedState | str | None] = {}  # A state, an error, or a death.
         self._spent_s: dict[str, float] = {}
         self._waited_s = 0.0
 
@@ -255,12 +256,12 @@ class GrammarPool:
         bill, self._spent_s, self._waited_s = Bill(self._spent_s, self._waited_s), {}, 0.0
         return bill
 
-    def start(self, tenant: str, grammar: str) -> GrammarState:
+    def start(self, tenant: str, grammar: str) -> MaskedState:
         if not self._seats:
             raise GrammarError("this worker has no memory for grammars")
         return self.ask(_Key(tenant, grammar, ()), None)
 
-    def ask(self, key: _Key, holder: _Helper | None) -> GrammarState:
+    def ask(self, key: _Key, holder: _Helper | None) -> MaskedState:
         """`holder` has the state before the tokens, unless that is a grammar's start."""
         for seat in self._seats:
             self._collect(seat, 0)
@@ -333,7 +334,7 @@ class GrammarPool:
     def _set_apart(self, seat: _Seat, tenant: str) -> None:
         seat.late_tenant, seat.apart_until_s = tenant, time.monotonic() + APART_S
 
-    def _record(self, key: _Key, outcome: GrammarState | str | None, spent_s: float) -> None:
+    def _record(self, key: _Key, outcome: MaskedState | str | None, spent_s: float) -> None:
         self._outcomes[key] = outcome
         self._spent_s[key.tenant] = self._spent_s.get(key.tenant, 0) + spent_s
         if len(self._outcomes) > MAX_LATE_ANSWERS:  # Their streams have ended.

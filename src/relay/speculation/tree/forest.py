@@ -93,7 +93,7 @@ class Forest:
         self._savings[sequence] = tree.state["saved_s"]
         if (grammar := info.sampling.grammar) is not None:
             assert self._constraints
-            constraint = Constraint(self._constraints, info.tenant, grammar.lark, info.prompt_length)
+            constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
             self._guides[sequence] = GrammarGuide(tree, constraint, info.text)
 
     def constraint_of(self, sequence: int) -> Constraint | None:

@@ -13,7 +13,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from relay.grammar.constraint import Constraint, Place
-from relay.grammar.lark.grammars import GrammarError, GrammarState
+from relay.grammar.interface import MaskedState
+from relay.grammar.states import GrammarError
 from relay.speculation.interface import CANDIDATES
 from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Tree
 
@@ -61,7 +62,7 @@ class GrammarGuide:
     def _after(self, slot: int, token: int) -> Place | None:
         parent = self._places.get(slot)
         with suppress(GrammarError):
-            if parent and parent.state.allows(token) and self.constraint.has_time_to_spare:
+            if parent and self.constraint.has_time_to_spare:
                 return self.constraint.child(parent, token)
         return None
 
@@ -72,15 +73,24 @@ class GrammarGuide:
         named = dict(
             zip(node["tokens"][:count].tolist(), node["probabilities"][:count].tolist(), strict=True)
         )
-        candidates = _within(place.state, named) if place else {}
+        if place and isinstance(place.state, MaskedState):
+            candidates = _within(place.state, named)
+        else:
+            candidates = self._reviewed(slot, place, named) if place else {}
         for token in place.state.end_tokens if place else ():
             candidates.pop(token, None)  # Nothing follows the end, so its row would be wasted.
         if candidates != named:
             node["candidates"], node["claim"], node["forced"] = len(candidates), 0, 0
             node["tokens"][: len(candidates)] = list(candidates)
             node["probabilities"][: len(candidates)] = list(candidates.values())
-        if place and (forced := place.state.forced[1 : 1 + MAX_FORCED]):
+        if place and place.state.mask and (forced := place.state.forced[1 : 1 + MAX_FORCED]):
             node["forced"], node["forced_tokens"][: len(forced)] = len(forced), forced
+
+    def _reviewed(self, slot: int, place: Place, named: dict[int, float]) -> dict[int, float]:
+        allowed = {token: probability for token, probability in named.items() if self._after(slot, token)}
+        if forced := place.state.forced:
+            allowed[forced[0]] = allowed.get(forced[0], 0) + 0.7 * (1 - sum(allowed.values()))
+        return {token: allowed[token] for token in sorted(allowed, key=lambda t: -allowed[t])[:CANDIDATES]}
 
     def _forget_before(self, root: int) -> None:
         """Drop the states above the root. Without this, a long run of accepted drafts would keep them all."""
@@ -90,7 +100,7 @@ class GrammarGuide:
                 self.constraint.at(self._text)
 
 
-def _within(state: GrammarState, named: dict[int, float]) -> dict[int, float]:
+def _within(state: MaskedState, named: dict[int, float]) -> dict[int, float]:
     """The probabilities of the `named` tokens, given that the next token is one that the grammar allows."""
     if state.forced:
         return {state.forced[0]: 1.0}

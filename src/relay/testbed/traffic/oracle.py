@@ -22,7 +22,8 @@ from relay.gateway.api.bodies import Conversation
 from relay.gateway.api.conversation import render
 from relay.gateway.api.sampling_defaults import sampling_defaults
 from relay.gateway.api.served_model import ServedModel
-from relay.grammar.lark.grammars import grammars_of
+from relay.grammar.engines import engines_of
+from relay.control.fingerprint import grammars_fingerprint
 from relay.model.checkpoint import open_checkpoint
 from relay.model.disk_cache import cache_folder
 from relay.testbed.traffic.promises import Expected
@@ -94,7 +95,7 @@ class Oracle:
         forced = []
         for request in requests:
             if grammar := request.sampling.grammar:
-                state = grammars_of(self._checkpoint).start(grammar.lark)
+                state = engines_of(self._checkpoint).start(grammar)
                 for token in self.expected(request).token_ids:
                     forced.append(bool(state.forced))
                     state = state.after([token])
@@ -136,7 +137,7 @@ def _key(request: Request) -> str:
         request.temperature,
         request.top_p,
         request.seed,
-        *filter(None, [request.sampling.grammar, request.agent]),
+        *filter(None, [request.schema, request.schema and grammars_fingerprint(), request.agent]),
     )
     return hashlib.sha256(msgspec.json.encode(settings)).hexdigest()
 
