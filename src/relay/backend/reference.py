@@ -50,7 +50,8 @@ def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tok
         while len(output) - _on_trial(grammar) < max_tokens and len(output) < most_tokens:
             draw = Draw(sampling, len(prompt) + len(output), prompt, output)
             if grammar:
-                draw = draw._replace(allowed=grammar.mask, review=functools.partial(grammar.review, is_refused=is_refused))
+                review = functools.partial(grammar.review, is_refused=is_refused)
+                draw = draw._replace(allowed=grammar.mask, review=None if grammar.mask else review)
             try:
                 unread, is_refused = _next_token(model, sequence, unread, draw), False
             except TrialDropped:

@@ -10,7 +10,7 @@ from importlib.metadata import version
 
 import msgspec
 
-from relay.grammar import RECOGNIZER_VERSION
+from relay.grammar.states import RECOGNIZER_VERSION
 from relay.model.checkpoint import Checkpoint
 
 PROTOCOL_VERSION = 10  # Raise it when a message, or what one means, changes.

@@ -8,7 +8,8 @@ from weakref import WeakValueDictionary
 from tokenizers import Tokenizer
 
 from relay.grammar import forms
-from relay.grammar.interface import GrammarState, MaskedState
+from relay.grammar.interface import GrammarState
+from relay.grammar.lark.states import LarkState
 from relay.grammar.lark.grammars import REPLAY_TOKENS, grammars_of, next_run
 from relay.grammar.spec import Grammar
 from relay.grammar.states import GrammarError
@@ -29,7 +30,7 @@ class Engines:
         self._forms: WeakValueDictionary[tuple[str, bytes], Form] = WeakValueDictionary()
 
     def start(
-        self, grammar: Grammar, tenant: str = "", start_lark: Callable[[str], MaskedState] | None = None
+        self, grammar: Grammar, tenant: str = "", start_lark: Callable[[str], LarkState] | None = None
     ) -> GrammarState:
         """Before any output. Without `start_lark`, llguidance runs in this process. Raises GrammarError."""
         if not self._checkpoint.config.end_of_text:

@@ -1,6 +1,6 @@
 """What a stage asks of a grammar, a token at a time, whichever engine follows it.
 
-llguidance gives a *mask* before the model draws. The recognizer gives none: it *reviews* the model's own
+A grammar either gives a *mask* before the model draws, as llguidance mostly does, or *reviews* the model's own
 draw, and replaces it only if it must. Either way, the next token is a function of the output so far.
 """
 
@@ -56,29 +56,7 @@ class GrammarState(ABC):
         return drawn
 
 
-class MaskedState(GrammarState):
-    @property
-    @abstractmethod
-    def mask(self) -> bytes: ...
-
-    @abstractmethod
-    def after(self, tokens: Sequence[int]) -> "MaskedState": ...
-
-    def allows(self, token: int) -> bool:
-        mask = self.mask
-        return token >> 3 < len(mask) and bool(mask[token >> 3] >> (token & 7) & 1)
-
-    def few(self, most: int) -> list[int]:
-        """All the tokens that it allows, if there are no more than `most`. Raises GrammarError."""
-        octets = np.frombuffer(self.mask, np.uint8)
-        if np.count_nonzero(octets) > most:
-            return []
-        tokens = [8 * at + bit for at in np.flatnonzero(octets).tolist() for bit in range(8)]
-        allowed = list(filter(self.allows, tokens))
-        return allowed if len(allowed) <= most else []
-
-
-class Ended(MaskedState):
+class Ended(GrammarState):
     """After end-of-text, only end-of-text is allowed."""
 
     def __init__(self, end_tokens: frozenset[int]) -> None:
@@ -94,6 +72,9 @@ class Ended(MaskedState):
 
     def after(self, tokens: Sequence[int]) -> "Ended":
         return self
+
+    def allows(self, token: int) -> bool:
+        return token in self.end_tokens
 
 
 def mask_of(tokens: Collection[int]) -> bytes:

@@ -13,15 +13,13 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import cached_property
 
-import numpy as np
-
-from relay.grammar.interface import Ended, GetScores, GrammarState, MaskedState, TrialDropped, unpack_mask
+from relay.grammar.interface import Ended, GetScores, GrammarState, TrialDropped
+from relay.grammar.lark.states import LarkState
 from relay.grammar.states import DeadEnd, GrammarError, State
 from relay.grammar.tokens import Tokens
 
 # A client sees nothing for as long as a trial lasts, so at two tokens a second this is half a stall.
 MAX_TRIAL_TOKENS = 64
-MAX_FORCED_TOKENS = 8
 
 
 class Form:
@@ -45,7 +43,7 @@ class FormState(GrammarState):
 
     @cached_property
     def forced(self) -> tuple[int, ...]:
-        return self._form.tokens.spell(self._state.ahead(), MAX_FORCED_TOKENS)
+        return tuple(self._form.tokens.ahead(self._state))
 
     def allows(self, token: int) -> bool:
         return self.child(token) is not None
@@ -87,7 +85,7 @@ class FormState(GrammarState):
 class EitherState(GrammarState):
     """Tool calls, or else an answer under llguidance, for as long as the output could still be either."""
 
-    def __init__(self, form: FormState, lark: MaskedState, following_s: float = 0) -> None:
+    def __init__(self, form: FormState, lark: LarkState, following_s: float = 0) -> None:
         self._form = form.off_trial()  # What llguidance allows can always be finished.
         self._lark, self.end_tokens = lark, lark.end_tokens
         self.following_s, self.helper, self.fullness = following_s, lark.helper, lark.fullness
@@ -118,8 +116,7 @@ class EitherState(GrammarState):
         if not is_refused and self.allows(drawn):
             return drawn
         scores = get_scores()
-        allowed = np.flatnonzero(unpack_mask(self._lark.mask, len(scores)))
-        choices = [int(allowed[scores[allowed].argmax()])]
+        choices = [self._lark.best_allowed(scores)]
         with suppress(DeadEnd):
             choices.append(self._form.review(drawn, scores.copy, is_refused=True))
         return max(choices, key=lambda token: float(scores[token]))

@@ -20,7 +20,8 @@ from typing import NamedTuple
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper, regex_to_lark
 from tokenizers import Tokenizer
 
-from relay.grammar.interface import Ended, GrammarState, MaskedState
+from relay.grammar.interface import mask_of
+from relay.grammar.lark.states import REVIEWED, LarkState, NotAllowed
 from relay.grammar.lark.parser import Alphabet, Lookahead, Parser, matcher_of
 from relay.grammar.states import GrammarError as GrammarError
 from relay.grammar.lark.schema_numbers import (
@@ -80,25 +81,47 @@ def choice_grammar(choices: Sequence[str]) -> str:
     return "start: CHOICE\nCHOICE: " + " | ".join(json.dumps(each, ensure_ascii=False) for each in choices)
 
 
-class _ParsedState(MaskedState):
-    def __init__(self, parser: Parser, lookahead: Lookahead, end_tokens: frozenset[int]) -> None:
-        self._parser, self._lookahead, self.end_tokens = parser, lookahead, end_tokens
+class _ParsedState(LarkState):
+    def __init__(
+        self, parser: Parser, lookahead: Lookahead, end_tokens: frozenset[int], *, is_reviewed: bool
+    ) -> None:
+        super().__init__(end_tokens, is_reviewed=is_reviewed)
+        self._parser, self._lookahead = parser, lookahead
 
     @functools.cached_property
-    def mask(self) -> bytes:
+    def allowed(self) -> bytes:
         return self._parser.mask()
 
     @functools.cached_property
     def forced(self) -> tuple[int, ...]:
         return tuple(self._parser.forced()[:MAX_FORCED_TOKENS])
 
-    def after(self, tokens: Sequence[int]) -> MaskedState:
+    def _after(self, tokens: Sequence[int]) -> LarkState:
         if not tokens:
             return self
         taken = list(takewhile(lambda token: token not in self.end_tokens, tokens))
-        parser, lookahead = self._parser.after(lambda _: [taken]), self._lookahead.after(taken)
-        has_ended = len(taken) < len(tokens)
-        return Ended(self.end_tokens) if has_ended else _ParsedState(parser, lookahead, self.end_tokens)
+        if self.is_reviewed and not self._parser.takes(taken):
+            raise NotAllowed
+        parser = self._parser.after(lambda _: [taken])
+        if len(taken) == len(tokens):
+            lookahead = self._lookahead.after(taken)
+            return _ParsedState(parser, lookahead, self.end_tokens, is_reviewed=self.is_reviewed)
+        if self.is_reviewed and not parser.may_end():
+            raise NotAllowed
+        return _Ended(self.end_tokens, is_reviewed=False)
+
+
+class _Ended(LarkState):
+    @property
+    def allowed(self) -> bytes:
+        return mask_of(self.end_tokens)
+
+    @property
+    def forced(self) -> tuple[int, ...]:
+        return ()
+
+    def _after(self, tokens: Sequence[int]) -> LarkState:
+        return self
 
 
 class Vocabulary(NamedTuple):
@@ -128,7 +151,7 @@ class Grammars:
     def matcher(self, grammar: str) -> LLMatcher:
         return matcher_of(self._tokenizer, grammar)
 
-    def _start(self, grammar: str) -> MaskedState:
+    def _start(self, grammar: str) -> LarkState:
         """Before any output. Raises GrammarError."""
         if len(grammar.encode()) > MAX_GRAMMAR_BYTES:
             raise GrammarError(f"it is longer than {MAX_GRAMMAR_BYTES} bytes")
@@ -140,8 +163,9 @@ class Grammars:
         for opening in _SCHEMA.finditer(syntax):
             _check_numbers(grammar, opening.end())
         parser = Parser(self.matcher(grammar))
-        state = _ParsedState(parser, Lookahead.start(self._alphabet, grammar), self._end_tokens)
-        if not any(state.mask):
+        lookahead, is_reviewed = Lookahead.start(self._alphabet, grammar), grammar.startswith(REVIEWED)
+        state = _ParsedState(parser, lookahead, self._end_tokens, is_reviewed=is_reviewed)
+        if not (is_reviewed or any(state.allowed)):
             raise GrammarError("it allows no output")
         return state
 

@@ -22,7 +22,7 @@ from weakref import WeakValueDictionary
 import msgspec
 import psutil
 
-from relay.grammar.interface import MaskedState
+from relay.grammar.lark.states import LarkState, NotAllowed
 from relay.grammar.lark.grammars import GrammarError, Grammars, Vocabulary
 from relay.grammar.lark.memory import FULL, OVERFULL
 from relay.processes import return_freed_memory
@@ -35,7 +35,10 @@ _GAUGE_SHARE = 0.2  # Of a helper's time, for counting its free memory.
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):
-    """Asks for the state after some tokens, which the helper then keeps under `number`."""
+    """Asks for the state after some tokens, which the helper then keeps under `number`.
+
+    A grammar that is reviewed gives its mask only when it is asked for a state after no tokens.
+    """
 
     number: int
     before: str | int  # A grammar, for its start, or the number of a state.
@@ -50,6 +53,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     error: str | None = None
     following_s: float = 0
     fullness: float = 0
+    is_reviewed: bool = False
+    is_allowed: bool = True
 
 
 def framed(message: Question | Answer) -> bytes:
@@ -149,10 +154,10 @@ class _States:
 
     def __init__(self, grammars: Grammars) -> None:
         self.grammars = grammars
-        self.by_number: dict[int, tuple[MaskedState, MaskedState]] = {}
-        self._starts: WeakValueDictionary[str, MaskedState] = WeakValueDictionary()
+        self.by_number: dict[int, tuple[LarkState, LarkState]] = {}
+        self._starts: WeakValueDictionary[str, LarkState] = WeakValueDictionary()
 
-    def find(self, before: str | int) -> tuple[MaskedState, MaskedState]:
+    def find(self, before: str | int) -> tuple[LarkState, LarkState]:
         """A state, and its grammar's start."""
         if isinstance(before, int):
             return self.by_number[before]
@@ -180,13 +185,17 @@ def _answer(question: Question, states: _States, gauge: _Gauge) -> Answer:
         state, start = states.find(before)
         state = state.after(question.tokens)
         following_s = 0 if isinstance(before, str) else time.thread_time() - began_s
-        mask, forced = state.mask, state.forced
+        wants_mask = not (state.is_reviewed and (question.tokens or isinstance(before, str)))
+        mask, forced = state.allowed if wants_mask else b"", state.forced
+    except NotAllowed:
+        return Answer(time.thread_time() - began_s, fullness=gauge.read(), is_allowed=False)
     except GrammarError as error:
         if str(error).startswith("panic"):  # It may have spoiled a lexer that other streams share.
             raise
         return Answer(time.thread_time() - began_s, error=str(error), fullness=gauge.read())
     states.by_number[question.number] = state, start
-    return Answer(time.thread_time() - began_s, mask, forced, following_s=following_s, fullness=gauge.read())
+    spent_s = time.thread_time() - began_s
+    return Answer(spent_s, mask, forced, None, following_s, gauge.read(), state.is_reviewed)
 
 
 if __name__ == "__main__":

@@ -7,11 +7,13 @@ time. What must always hold: no mask is computed in a state whose forced text ha
 
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
+from relay.grammar.lark.states import REVIEWED
 from relay.grammar.states import GrammarError
 
 MAX_FORCED_BYTES = 8 * 2**10  # In one run, with no choice between them.
@@ -19,18 +21,22 @@ MAX_LOOKAHEAD_S = 0.1  # Of processor time. A byte takes 3 microseconds, unless 
 # A grammar's streams share one lexer, a cache of all that they have visited. At a limit it would take
 # every new byte for forbidden, and not always say so. So it has none: the process that it runs in has limits.
 _NEVER = 2**60
-_LIMITS = LLParserLimits(
+_limits = partial(
+    LLParserLimits,
     max_lexer_states=_NEVER,
     initial_lexer_fuel=_NEVER,
     step_lexer_fuel=_NEVER,
     max_grammar_size=100_000,
     verbose_errors=False,
 )
+# A character at a time, each option of a choice is an item, and a mask has some for every token.
+_LIMITS, _REVIEWED_LIMITS = _limits(), _limits(max_items_in_row=20_000, step_max_items=_NEVER)
 _BYTES = 255  # No UTF-8 has the byte 255, with which llguidance marks special tokens.
 
 
 def matcher_of(tokenizer: LLTokenizer, grammar: str) -> LLMatcher:
-    return LLMatcher(tokenizer, grammar, log_level=0, limits=_LIMITS)
+    limits = _REVIEWED_LIMITS if grammar.startswith(REVIEWED) else _LIMITS
+    return LLMatcher(tokenizer, grammar, log_level=0, limits=limits)
 
 
 class Parser:
@@ -43,6 +49,14 @@ class Parser:
         mask = self._matcher.compute_bitmask()
         _checked(self._matcher)
         return mask
+
+    def takes(self, tokens: list[int]) -> bool:
+        count = self._matcher.validate_tokens(tokens)
+        _checked(self._matcher)
+        return count == len(tokens)
+
+    def may_end(self) -> bool:
+        return self._matcher.is_accepting()
 
     def forced(self) -> list[int]:
         return self._matcher.compute_ff_tokens()

@@ -23,7 +23,7 @@ import msgspec
 import structlog
 
 from relay.grammar.lark import helper as helper_program
-from relay.grammar.interface import MaskedState
+from relay.grammar.lark.states import LarkState, NotAllowed
 from relay.grammar.lark.grammars import GrammarError, Vocabulary
 from relay.grammar.lark.helper import LENGTH_BYTES, MAX_QUESTION_S, Answer, Question, framed, packed
 from relay.grammar.lark.memory import FULL, helpers_within
@@ -181,10 +181,11 @@ def _best_of(seats: list[_Seat]) -> _Seat:
     return min(seats, key=lambda seat: (seat.is_full, max(seat.apart_until_s, now_s), seat.states))
 
 
-class _RemoteState(MaskedState):
+class _RemoteState(LarkState):
     def __init__(self, pool: "GrammarPool", helper: _Helper, asked: _Asked, answer: Answer) -> None:
         self._pool, self._helper, self._tenant, self._number = pool, helper, asked.key.tenant, asked.number
-        self._answer, self.end_tokens, self.following_s = answer, pool.end_tokens, answer.following_s
+        super().__init__(pool.end_tokens, is_reviewed=answer.is_reviewed)
+        self._answer, self.following_s = answer, answer.following_s
         self.helper, self.fullness = id(helper), answer.fullness
         helper.states += 1
 
@@ -192,15 +193,21 @@ class _RemoteState(MaskedState):
         self._helper.dropped.append(self._number)
 
     @property
-    def mask(self) -> bytes:
-        return self._answer.mask
+    def allowed(self) -> bytes:
+        return self._answer.mask or self._after(()).allowed
 
     @property
     def forced(self) -> tuple[int, ...]:
         return self._answer.forced
 
-    def after(self, tokens: Sequence[int]) -> MaskedState:
+    def _after(self, tokens: Sequence[int]) -> LarkState:
         return self._pool.ask(_Key(self._tenant, self._number, tuple(tokens)), self._helper)
+
+
+def _error_in(answer: Answer) -> GrammarError | None:
+    if not answer.is_allowed:
+        return NotAllowed()
+    return None if answer.error is None else GrammarError(answer.error)
 
 
 class GrammarPool:
@@ -213,7 +220,7 @@ class GrammarPool:
         self._helpers = helpers_within(math.inf, checkpoint.config.vocabulary)
         self._seats = [_Seat() for _ in range(self._helpers.seats)]
         self._numbers = itertools.count()
-        self._outcomes: dict[_Key, MaskedState | str | None] = {}  # A state, an error, or a death.
+        self._outcomes: dict[_Key, LarkState | GrammarError | None] = {}  # A state, an error, or a death.
         self._spent_s: dict[str, float] = {}
         self._waited_s = 0.0
 
@@ -256,12 +263,12 @@ class GrammarPool:
         bill, self._spent_s, self._waited_s = Bill(self._spent_s, self._waited_s), {}, 0.0
         return bill
 
-    def start(self, tenant: str, grammar: str) -> MaskedState:
+    def start(self, tenant: str, grammar: str) -> LarkState:
         if not self._seats:
             raise GrammarError("this worker has no memory for grammars")
         return self.ask(_Key(tenant, grammar, ()), None)
 
-    def ask(self, key: _Key, holder: _Helper | None) -> MaskedState:
+    def ask(self, key: _Key, holder: _Helper | None) -> LarkState:
         """`holder` has the state before the tokens, unless that is a grammar's start."""
         for seat in self._seats:
             self._collect(seat, 0)
@@ -276,8 +283,8 @@ class GrammarPool:
                 raise MustWait
         if (outcome := self._outcomes.pop(key)) is None:
             raise HelperDied
-        if isinstance(outcome, str):
-            raise GrammarError(outcome)
+        if isinstance(outcome, GrammarError):
+            raise outcome
         return outcome
 
     def _seat_for(self, tenant: str, holder: _Helper | None) -> _Seat:
@@ -316,8 +323,7 @@ class GrammarPool:
             return
         if answer:
             helper.asked = None
-            state = _RemoteState(self, helper, asked, answer) if answer.error is None else answer.error
-            self._record(asked.key, state, answer.spent_s)
+            self._record(asked.key, _error_in(answer) or _RemoteState(self, helper, asked, answer), answer.spent_s)
         elif helper.has_answered and time.monotonic() > asked.at_s + MAX_SILENCE_S:
             self._vacate(seat)
         elif time.monotonic() > asked.at_s + MAX_START_S:
@@ -334,7 +340,7 @@ class GrammarPool:
     def _set_apart(self, seat: _Seat, tenant: str) -> None:
         seat.late_tenant, seat.apart_until_s = tenant, time.monotonic() + APART_S
 
-    def _record(self, key: _Key, outcome: MaskedState | str | None, spent_s: float) -> None:
+    def _record(self, key: _Key, outcome: LarkState | GrammarError | None, spent_s: float) -> None:
         self._outcomes[key] = outcome
         self._spent_s[key.tenant] = self._spent_s.get(key.tenant, 0) + spent_s
         if len(self._outcomes) > MAX_LATE_ANSWERS:  # Their streams have ended.

@@ -12,8 +12,10 @@ to wait for that one too.
 from collections.abc import Sequence
 from contextlib import suppress
 
+import numpy as np
+
 from relay.grammar.constraint import Constraint, Place
-from relay.grammar.interface import MaskedState
+from relay.grammar.interface import GrammarState
 from relay.grammar.states import GrammarError
 from relay.speculation.interface import CANDIDATES
 from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Tree
@@ -73,8 +75,8 @@ class GrammarGuide:
         named = dict(
             zip(node["tokens"][:count].tolist(), node["probabilities"][:count].tolist(), strict=True)
         )
-        if place and isinstance(place.state, MaskedState):
-            candidates = _within(place.state, named)
+        if place and (mask := place.state.mask):
+            candidates = _within(place.state, mask, named)
         else:
             candidates = self._reviewed(slot, place, named) if place else {}
         for token in place.state.end_tokens if place else ():
@@ -100,13 +102,13 @@ class GrammarGuide:
                 self.constraint.at(self._text)
 
 
-def _within(state: MaskedState, named: dict[int, float]) -> dict[int, float]:
+def _within(state: GrammarState, mask: bytes, named: dict[int, float]) -> dict[int, float]:
     """The probabilities of the `named` tokens, given that the next token is one that the grammar allows."""
     if state.forced:
         return {state.forced[0]: 1.0}
     allowed = {token: probability for token, probability in named.items() if state.allows(token)}
     unknown = max(1 - sum(named.values()), _LEAST_UNKNOWN)
-    if few := state.few(_FEW_TOKENS):
+    if few := _few(state, mask):
         others = [token for token in few if token not in allowed]
         allowed |= dict.fromkeys(others, unknown / max(len(others), 1))
         unknown = 0
@@ -115,3 +117,13 @@ def _within(state: MaskedState, named: dict[int, float]) -> dict[int, float]:
     whole = sum(allowed.values()) + unknown or 1
     best = sorted(allowed, key=lambda token: -allowed[token])[:CANDIDATES]
     return {token: allowed[token] / whole for token in best}
+
+
+def _few(state: GrammarState, mask: bytes) -> list[int]:
+    """All the tokens that it allows, if they are few."""
+    octets = np.frombuffer(mask, np.uint8)
+    if np.count_nonzero(octets) > _FEW_TOKENS:
+        return []
+    tokens = [8 * at + bit for at in np.flatnonzero(octets).tolist() for bit in range(8)]
+    allowed = list(filter(state.allows, tokens))
+    return allowed if len(allowed) <= _FEW_TOKENS else []

@@ -3,11 +3,8 @@
 import re
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from itertools import groupby
 
 from llguidance.gbnf_to_lark import is_lark_syntax
-
-BEYOND_ASCII = 128  # The bit that stands for all other characters, since many of those begin with one byte.
 
 _TOKEN = re.compile(
     r"""\s+|\#[^\r\n]*|(?P<token>[\w-]+(?:\s*::=)?|"(?:[^"\\]|\\.)*+"|\[(?:[^\]\\]|\\.)*+\]|\{[^}]*\}|.)""",
@@ -34,7 +31,6 @@ class Node:
     parts: list["Node"] = field(default_factory=list)
     times: tuple[int, int | None] = (1, 1)  # The least and the most, of a repeat.
     regex: str = ""  # Of a character.
-    bits: int = 0  # One for each ASCII character that it may be, and BEYOND_ASCII.
     is_regular: bool = False  # It leads to no rule that uses itself.
 
 
@@ -44,18 +40,11 @@ def is_gbnf(text: str) -> bool:
 
 def read(text: str) -> Node:
     """A use of the rule `root`. Raises ValueError."""
-    looped = _read(text, as_loops=True)
-    # Unless all is one lexeme, a loop may read on into what follows it, and the lexer never backs up.
-    return looped if looped.is_regular else _read(text, as_loops=False)
-
-
-def _read(text: str, *, as_loops: bool) -> Node:
     reader = _Reader(text)
     bodies = reader.rules()
     root = reader.use("root")
-    if as_loops:
-        names = {use: name for name, use in reader.uses}
-        bodies = {name: _as_loop(name, body, names) for name, body in bodies.items()}
+    names = {use: name for name, use in reader.uses}
+    bodies = {name: _as_loop(name, body, names) for name, body in bodies.items()}
     for name, use in reader.uses:
         if name not in bodies:
             raise ValueError(f"it has no rule '{name}'")
@@ -80,20 +69,12 @@ def _as_loop(name: str, body: Node, names: dict[Node, str]) -> Node:
 
 
 def _find_regular(node: Node, seen: set[Node]) -> None:
-    """Regular neighbours become one part, which can then be one lexeme."""
     if node in seen:
         return
     seen.add(node)
     for part in node.parts:
         _find_regular(part, seen)
     node.is_regular = all(part.is_regular for part in node.parts)
-    if not node.is_regular and len(node.parts) > 1:
-        runs = [(is_regular, [*run]) for is_regular, run in groupby(node.parts, lambda part: part.is_regular)]
-        node.parts = [
-            part
-            for is_regular, run in runs
-            for part in ([Node(node.kind, run, is_regular=True)] if is_regular and run[1:] else run)
-        ]
 
 
 class _Reader:
@@ -180,18 +161,14 @@ def _code(written: str) -> int:
 
 
 def _character(ranges: list[tuple[int, int]], *, is_negated: bool = False) -> Node:
-    bits = 0
-    for first, last in ranges:
-        if last < first:
-            raise ValueError("a range of characters runs backwards")
-        bits |= (2 << min(last, BEYOND_ASCII)) - (1 << min(first, BEYOND_ASCII))
+    if any(last < first for first, last in ranges):
+        raise ValueError("a range of characters runs backwards")
     listed = "".join(_escaped(a) if a == b else f"{_escaped(a)}-{_escaped(b)}" for a, b in ranges)
     if is_negated:
-        others = (~bits & ((1 << BEYOND_ASCII) - 1)) | 1 << BEYOND_ASCII
-        return Node(Kind.CHARACTER, regex=f"[^{listed}]" if listed else "(?s:.)", bits=others)
+        return Node(Kind.CHARACTER, regex=f"[^{listed}]" if listed else "(?s:.)")
     is_one = len(ranges) == 1 and ranges[0][0] == ranges[0][1]
-    return Node(Kind.CHARACTER, regex=listed if is_one else f"[{listed}]", bits=bits)
+    return Node(Kind.CHARACTER, regex=listed if is_one else f"[{listed}]")
 
 
 def _escaped(code: int) -> str:
-    return chr(code) if code < BEYOND_ASCII and chr(code).isalnum() else f"\\x{{{code:x}}}"
+    return chr(code) if code < 128 and chr(code).isalnum() else f"\\x{{{code:x}}}"
