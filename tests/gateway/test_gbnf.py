@@ -83,26 +83,26 @@ def test_a_rule_that_only_ends_with_itself_is_one_lexeme():
     assert re.search(r"^start: LEXEME_\d+$", lark, re.MULTILINE)
 
 
-def test_a_json_string_stays_one_lexeme():
-    """By single characters, each mask would take a step of the parser for every token in the vocabulary."""
-    (free_text,) = (line for line in to_lark(JSON).splitlines() if "[^" in line)
-
-    assert free_text.count(r"/\x{22}/") == 2
-
-
 @pytest.mark.parametrize(
     ("gbnf", "text"),
     [
         (SQL, "SELECT (SELECT a FROM b) FROM c"),
+        (SQL, "SELECT aFROM b"),
         ('root ::= "(" ws ((atom | root) ws)* ")"\natom ::= [a-z0-9*+-]+\nws ::= " "*', "(sq x(* x x))"),
         ('root ::= "<p>" ([^<]+ | "<b>" [^<]+ "</b>" | root)* "</p>"', "<p>a <b>b</b> c</p>"),
         ('root ::= inline+ "."\ninline ::= text | "*" inline+ "*"\ntext ::= [^*.]+', "a *b* c."),
     ],
-    ids=["sql", "lisp", "xml", "markdown"],
+    ids=["sql", "touching", "lisp", "xml", "markdown"],
 )
-def test_so_do_words_and_free_text_that_may_touch(gbnf, text):
-    assert allows(model(), grammar := grammar_of(gbnf), text)
-    assert not re.search(r"^LEXEME_\d+: /\[(\^|a-z)[^/]*/$", grammar, re.MULTILINE)
+def test_words_and_free_text_that_may_touch_are_followed_with_no_mask(gbnf, text):
+    """By single characters, each mask would take a step of the parser for every token in the vocabulary."""
+    state = model().grammars.start(grammar_of(gbnf))
+
+    for token in model().encode(text):
+        assert state.mask is None and state.allows(token)
+        state = state.after([token])
+
+    assert all(map(state.allows, model().end_tokens))
 
 
 def joined(firsts: set[str], seconds: set[str]) -> set[str]:

@@ -1,20 +1,14 @@
 """Tool calls and grammars, where a promise is kept only in part."""
 
-from contextlib import suppress
-
 import pytest
 
 from relay.gateway.api.tools.syntax import CallFormat, Syntax
 from relay.gateway.errors import ApiError
-from relay.grammar.constraint import Constraint
-from relay.grammar.lark.grammars import GrammarError, json_grammar
-from relay.grammar.lark.turns import Turns
 from tests.gateway.arguments import ONLY_F, RATE, allowed, arguments_in, call_with
 from tests.gateway.calls import CALLS, NUMBER, TAGGED, finished, may_write, tool, written
 from tests.gateway.calls import gateway_for as gateway_for
 from tests.gateway.conversations import HELLO, parse
 from tests.known_issues.marks import known_issue
-from tests.ring.grammars import Mortal, Stream, reached, rows
 
 
 @known_issue("W1")
@@ -52,29 +46,6 @@ def test_a_forced_call_is_guided_even_if_its_tools_are_too_long_for_one_grammar(
     fields = {"tools": tools, "tool_choice": "required", "truncate_prompt_tokens": 9}
 
     assert not may_write(gateway_for(TAGGED).model, written(TAGGED, [("f", {"n": "a"})]), **fields)
-
-
-@known_issue("H23")
-def test_a_grammar_that_is_catching_up_ends_no_more_than_two_helpers():
-    constraints = Mortal({4, 8, 13})  # Each of these questions covers the same token.
-
-    with suppress(GrammarError):
-        reached(Constraint(constraints, "a", json_grammar({"type": "object"}), 0), rows(100))
-
-    assert constraints.questions < 13
-
-
-@known_issue("H31")
-def test_a_turn_comes_within_a_minute_however_many_streams_wait():
-    turns, waiting = Turns[Stream](), [Stream() for _ in range(300)]
-
-    for now_s in range(60):
-        for stream in [each for each in waiting if turns.is_due(each, now_s)][:4]:  # There is time for these.
-            turns.start(stream)
-            turns.serve(stream, 0)
-            waiting.remove(stream)
-
-    assert not waiting
 
 
 @known_issue("W36")

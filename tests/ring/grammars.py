@@ -7,6 +7,7 @@ import psutil
 
 from relay.grammar.constraint import Clocks, Constraint, Constraints, Place
 from relay.grammar.lark.pool import HelperDied
+from relay.grammar.spec import Grammar
 from relay.processes import wait_until
 from tests.support.toy import TOKENIZER, TOY
 
@@ -19,6 +20,10 @@ def parents(of: int | None = None) -> list[psutil.Process]:
         with suppress(psutil.Error):
             found += [each] * ("relay.grammar.lark.helper" in each.cmdline())
     return found
+
+
+def in_lark(constraints: Constraints, tenant: str, lark: str) -> Constraint:
+    return Constraint(constraints, tenant, Grammar(lark=lark), 0)
 
 
 def reached(constraint: Constraint, text: list[int]) -> Place:

@@ -9,17 +9,19 @@ from random import Random
 import httpx
 import pytest
 
-from relay.grammar.constraint import Clocks, Constraint, Constraints, Place
-from relay.grammar.lark.grammars import GrammarError, grammars_of, json_grammar, regex_grammar
+from relay.grammar.constraint import Clocks, Constraints, Place
+from relay.grammar.engines import engines_of
+from relay.grammar.lark.grammars import GrammarError, grammars_of, regex_grammar
 from relay.grammar.lark.memory import HELPERS
 from relay.grammar.lark.pool import GrammarPool
+from relay.grammar.spec import Grammar
 from relay.processes import wait_until
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.schemas import draw_schema
 from tests.processes import have_ended
-from tests.ring.grammars import LIMIT_S, Mortal, parents, reached, rows
-from tests.support.toy import TOKENIZER, TOY, walk
+from tests.ring.grammars import LIMIT_S, Mortal, in_lark, parents, reached, rows
+from tests.support.toy import TOKENIZER, TOY, lark_json, walk
 
 pytestmark = pytest.mark.long
 
@@ -54,9 +56,9 @@ class Innocent:
     """A stream whose every mask is held to that of a grammar in this process."""
 
     def __init__(self, constraints: Constraints, seed: int) -> None:
-        grammar = json_grammar(draw_schema(seed))
+        grammar = lark_json(draw_schema(seed))
         self._tokens, self._masks = walk(grammars_of(TOY).start(grammar), Random(seed))
-        self.constraint = Constraint(constraints, f"tenant {seed}", grammar, 0)
+        self.constraint = in_lark(constraints, f"tenant {seed}", grammar)
         self._lengths = itertools.cycle(range(len(self._tokens)))
 
     def step(self) -> None:
@@ -67,7 +69,7 @@ class Innocent:
 @pytest.mark.parametrize(("grammar", "text"), HOSTILE.values(), ids=HOSTILE)
 def test_a_grammar_that_passes_a_hard_limit_ends_its_own_stream_alone(constraints, grammar, text):
     others = [Innocent(constraints, seed) for seed in range(2 * HELPERS)]
-    hostile = Constraint(constraints, "mallory", grammar, 0)
+    hostile = in_lark(constraints, "mallory", grammar)
 
     def step() -> Place | None:
         for other in others:
@@ -97,7 +99,7 @@ def test_no_mask_changes_however_often_the_processes_are_killed(constraints, vic
 
 def test_a_helper_that_is_replaced_changes_no_mask_and_blames_no_stream(pool, constraints):
     grammar, text = regex_grammar("[0-9]+x"), TOKENIZER.encode("1").ids * 3
-    stream = Constraint(constraints, "a", grammar, 0)
+    stream = in_lark(constraints, "a", grammar)
 
     for _ in range(4):
         helper = reached(stream, text[:2]).state.helper
@@ -110,7 +112,7 @@ def test_a_helper_that_is_replaced_changes_no_mask_and_blames_no_stream(pool, co
 
 def test_a_paused_helper_holds_up_one_tenant_whose_answer_is_then_right(constraints):
     grammar, text = regex_grammar("[0-9]+x"), TOKENIZER.encode("12").ids
-    streams = [Constraint(constraints, str(number), grammar, 0) for number in range(2 * HELPERS)]
+    streams = [in_lark(constraints, str(number), grammar) for number in range(2 * HELPERS)]
     for stream in streams:
         reached(stream, [])
     expected = grammars_of(TOY).start(grammar).after(text).mask
@@ -126,7 +128,7 @@ def test_a_paused_helper_holds_up_one_tenant_whose_answer_is_then_right(constrai
 
 def test_a_stream_that_has_got_past_one_death_outlives_another_as_it_is_rebuilt(constraints):
     grammar, text = regex_grammar("[0-9]+x"), TOKENIZER.encode("1").ids * 3
-    stream = Constraint(constraints, "a", grammar, 0)
+    stream = in_lark(constraints, "a", grammar)
 
     def kill_while_asked(asked: list[int]) -> None:
         (helper,) = parents()[0].children()
@@ -147,14 +149,14 @@ def test_a_stream_that_has_got_past_one_death_outlives_another_as_it_is_rebuilt(
 
 @pytest.mark.skipif(sys.platform != "linux", reason="Only Linux chooses a process to end.")
 def test_a_machine_out_of_memory_ends_a_helper_first(constraints):
-    reached(Constraint(constraints, "a", regex_grammar("a"), 0), [])
+    reached(in_lark(constraints, "a", regex_grammar("a")), [])
     (helper,) = parents()[0].children()
 
     assert Path(f"/proc/{helper.pid}/oom_score_adj").read_text().strip() == "1000"
 
 
 def test_a_draft_that_kills_a_helper_does_not_end_its_stream(constraints):
-    stream, text = Constraint(constraints, "a", AMBIGUOUS, 0), []
+    stream, text = in_lark(constraints, "a", AMBIGUOUS), []
 
     def draft_until_forgotten() -> bool:
         place = reached(stream, text)
@@ -217,26 +219,26 @@ def test_helpers_import_nothing_from_the_current_folder_and_end_with_their_stage
 def test_a_replay_takes_few_runs_even_after_a_helper_was_killed(fatal):
     constraints = Mortal({fatal})
 
-    reached(Constraint(constraints, "a", json_grammar({"type": "object"}), 0), rows(1000)[:8000])
+    reached(in_lark(constraints, "a", lark_json({"type": "object"})), rows(1000)[:8000])
 
     assert constraints.questions < 20
 
 
 def test_two_deaths_in_long_runs_do_not_end_a_stream_but_a_third_in_a_short_one_does():
-    grammar, text = json_grammar({"type": "object"}), rows(100)
+    grammar, text = lark_json({"type": "object"}), rows(100)
 
-    reached(Constraint(Mortal({4, 8}), "a", grammar, 0), text)
+    reached(in_lark(Mortal({4, 8}), "a", grammar), text)
     with pytest.raises(GrammarError):
-        reached(Constraint(Mortal({4, 8, 13}), "a", grammar, 0), text)
+        reached(in_lark(Mortal({4, 8, 13}), "a", grammar), text)
 
 
 def test_a_long_document_can_be_resumed():
-    grammars_of(TOY).check(json_grammar({"type": "object"}), rows(4000)[:40_000])
+    engines_of(TOY).check(Grammar(lark=lark_json({"type": "object"})), rows(4000)[:40_000])
 
 
 def test_one_tenants_long_documents_all_catch_up_and_do_not_evict_each_other(constraints):
-    text, grammar = rows(1500), json_grammar({"type": "object"})
-    streams = [Constraint(constraints, "a", grammar, 0) for _ in range(6)]
+    text, grammar = rows(1500), lark_json({"type": "object"})
+    streams = [in_lark(constraints, "a", grammar) for _ in range(6)]
     places = [reached(each, text[:12_000]) for each in streams]
 
     for length in range(12_001, 12_060):

@@ -6,13 +6,13 @@ import platform
 import pytest
 
 from relay.grammar.constraint import Clocks, Constraint, Constraints, Place
-from relay.grammar.lark.grammars import grammars_of, json_grammar
+from relay.grammar.lark.grammars import grammars_of
 from relay.grammar.lark.memory import FULL, least_grammar_bytes
 from relay.grammar.lark.pool import GrammarPool
 from relay.grammar.lark.turns import TURN_WAIT_S, Turns
 from relay.processes import wait_until
-from tests.ring.grammars import LIMIT_S, Stream, parents, reached
-from tests.support.toy import TOKENIZER, TOY
+from tests.ring.grammars import LIMIT_S, Stream, in_lark, parents, reached
+from tests.support.toy import TOKENIZER, TOY, lark_json
 
 with_glibc = pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="Only glibc tells what is free.")
 
@@ -26,7 +26,7 @@ def person(number: int) -> str:
         "note": {"type": "string", "maxLength": 200},
         f"born{number}": {"type": "string", "format": "date-time"},
     }
-    return json_grammar({"type": "object", "properties": fields, "required": [*fields]})
+    return lark_json({"type": "object", "properties": fields, "required": [*fields]})
 
 
 def places(streams: list[Constraint]) -> list[Place]:
@@ -47,7 +47,7 @@ def constraints():
 def test_300_streams_all_get_the_right_masks_from_one_small_helper_that_lives(constraints, schemas, drafts):
     lengths = range(0, len(TEXT), 8)
     masks = {length: grammars_of(TOY).start(person(0)).after(TEXT[:length]).mask for length in lengths}
-    streams = {Constraint(constraints, str(n % 8), person(n % schemas), 0): [*lengths] for n in range(300)}
+    streams = {in_lark(constraints, str(n % 8), person(n % schemas)): [*lengths] for n in range(300)}
     reached(next(iter(streams)), [])
     helpers = parents()[0].children()
 
@@ -67,10 +67,10 @@ def test_300_streams_all_get_the_right_masks_from_one_small_helper_that_lives(co
 @pytest.mark.long
 @with_glibc
 def test_drafts_are_followed_again_once_the_streams_that_filled_a_helper_have_ended(constraints):
-    streams = [Constraint(constraints, str(number), person(number), 0) for number in range(300)]
+    streams = [in_lark(constraints, str(number), person(number)) for number in range(300)]
     assert wait_until(lambda: any(each.state.fullness > FULL for each in places(streams)), LIMIT_S)
     streams.clear()
-    later = Constraint(constraints, "later", person(0), 0)
+    later = in_lark(constraints, "later", person(0))
 
     assert wait_until(lambda: later.forget() or reached(later, TEXT).state.fullness < FULL / 2, LIMIT_S)
     assert wait_until(lambda: later.has_time_to_spare, LIMIT_S)

@@ -3,11 +3,11 @@
 from collections.abc import Sequence
 from weakref import WeakSet
 
-from relay.grammar.constraint import Clocks, Constraint, Constraints
-from relay.grammar.lark.grammars import GrammarState
+from relay.grammar.constraint import Clocks, Constraints
+from relay.grammar.interface import GrammarState
 from relay.grammar.lark.pool import Bill, StateLost
 from relay.grammar.lark.turns import TURN_WAIT_S, Turns
-from tests.ring.grammars import Stream
+from tests.ring.grammars import Stream, in_lark
 from tests.support.toy import TOY
 
 
@@ -44,11 +44,14 @@ class State(GrammarState):
             raise StateLost
         return State(self._pool)
 
+    def allows(self, token: int) -> bool:
+        return True
+
 
 def test_streams_that_share_one_large_lexer_go_on_side_by_side():
     pool, now_s = OneLargeLexer(), 0.0
     constraints = Constraints(TOY, Clocks(lambda: now_s, lambda: 0), pool)
-    texts = {Constraint(constraints, "a", "one grammar", 0): [] for _ in range(10)}
+    texts = {in_lark(constraints, "a", "one grammar"): [] for _ in range(10)}
 
     for step in range(600):
         now_s, pool.has_grown = step / 10, pool.has_grown or step == 5

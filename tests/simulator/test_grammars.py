@@ -10,13 +10,13 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.grammar.constraint import MAX_KEPT_S, Clocks, Constraint, Constraints
+from relay.grammar.constraint import MAX_KEPT_S, Clocks, Constraints
+from relay.grammar.engines import engines_of
+from relay.grammar.interface import GrammarState
 from relay.grammar.lark.grammars import (
     GrammarError,
-    GrammarState,
     choice_grammar,
     grammars_of,
-    json_grammar,
     regex_grammar,
 )
 from relay.grammar.spec import Grammar
@@ -25,6 +25,8 @@ from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.traffic.schemas import draw_schema
 from relay.worker.watchdog import MIN_HANG_S
+from tests.ring.grammars import in_lark
+from tests.support.toy import lark_json
 from tools.simulator import Simulation
 from tools.simulator.models import toy_checkpoint, unsplit
 
@@ -57,7 +59,7 @@ def outputs(sim: Simulation, jobs: list[Job]) -> list[list[int]]:
 @pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
 def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
     schemas = {seed: draw_schema(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
-    jobs = [job_for(json_grammar(schema), seed) for seed, schema in schemas.items()]
+    jobs = [job_for(lark_json(schema), seed) for seed, schema in schemas.items()]
     expected = [unsplit(TOY, job) for job in jobs]
 
     for mode in ("adaptive", "off"):
@@ -100,7 +102,7 @@ def test_forced_tokens_travel_as_drafts_and_no_draft_breaks_the_grammar():
 def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim):
     sim = Simulation(checkpoint=TOY, gateway_count=2)
     sim.network.message_faults.chance = 0.05
-    streams = [sim.submit_job(job_for(json_grammar(draw_schema(seed)), seed, 80)) for seed in range(6)]
+    streams = [sim.submit_job(job_for(lark_json(draw_schema(seed)), seed, 80)) for seed in range(6)]
     sim.run_until(lambda: all(len(stream.tokens) > 8 for stream in streams))
     sim.crash("gateway-0" if victim == "gateway" else sim.stage(victim))
     sim.finish()
@@ -113,7 +115,7 @@ def test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does():
         return Constraints(TOY, Clocks(lambda: sim.clock.now_s, lambda: 0.05 * next(ticks)))
 
     sim = Simulation(checkpoint=TOY, constraints=slow_constraints)
-    slow = [sim.submit_job(job_for(json_grammar(draw_schema(seed)), seed, 20, "slow")) for seed in range(3)]
+    slow = [sim.submit_job(job_for(lark_json(draw_schema(seed)), seed, 20, "slow")) for seed in range(3)]
     other = sim.submit_job(job_for(choice_grammar(["yes", "no"]), max_tokens=1, tenant="other"), after_s=3)
     sim.finish()
 
@@ -126,7 +128,7 @@ def test_much_quick_work_makes_a_tenant_wait_too():
     ticks = itertools.count()  # Each piece of work seems to take 0.2 ms, and no time passes.
     constraints = Constraints(TOY, Clocks(lambda: 0, lambda: 0.0002 * next(ticks)))
 
-    places = [Constraint(constraints, "a", choice_grammar(["yes"]), 0).at([]) for _ in range(2000)]
+    places = [in_lark(constraints, "a", choice_grammar(["yes"])).at([]) for _ in range(2000)]
 
     assert places[0] and not places[-1]
 
@@ -134,8 +136,8 @@ def test_much_quick_work_makes_a_tenant_wait_too():
 def test_many_tenants_with_slow_grammars_neither_hang_a_step_nor_shut_out_a_quick_one():
     now_s, start = 0.0, grammars_of(TOY).start(choice_grammar(["yes"]))
     constraints = Constraints(TOY, Clocks(lambda: now_s, lambda: now_s))
-    slow = [Constraint(constraints, str(number), "", 0) for number in range(200)]
-    quick, steps_s, served = Constraint(constraints, "quick", "", 0), [], []
+    slow = [in_lark(constraints, str(number), "") for number in range(200)]
+    quick, steps_s, served = in_lark(constraints, "quick", ""), [], []
 
     def work(cost_s: float) -> GrammarState:
         nonlocal now_s
@@ -158,7 +160,7 @@ def test_many_tenants_with_slow_grammars_neither_hang_a_step_nor_shut_out_a_quic
 def test_tenants_that_fill_a_stage_with_grammars_between_them_all_get_some_of_it(tenants, rows, cost_s):
     now_s, start = 0.0, grammars_of(TOY).start(choice_grammar(["yes"]))
     constraints = Constraints(TOY, Clocks(lambda: now_s, lambda: now_s))
-    served_s = {Constraint(constraints, str(number), "", 0): [0.0] for number in range(tenants)}
+    served_s = {in_lark(constraints, str(number), ""): [0.0] for number in range(tenants)}
 
     def work() -> GrammarState:
         nonlocal now_s
@@ -177,7 +179,7 @@ def test_open_streams_keep_a_bounded_amount_of_slow_work_and_rebuild_the_rest():
     wall_s, ticks = itertools.count(), itertools.count()  # Each piece of work seems to take 50 ms.
     constraints = Constraints(TOY, Clocks(lambda: next(wall_s), lambda: 0.05 * next(ticks)))
     text = TOKENIZER.encode("abc").ids
-    streams = [Constraint(constraints, "a", regex_grammar(f"abc[d-z]{n}"), 0) for n in range(100)]
+    streams = [in_lark(constraints, "a", regex_grammar(f"abc[d-z]{n}")) for n in range(100)]
 
     reached = [(weakref.ref(state := stream.at(text).state), state.mask) for stream in streams]
 
@@ -189,7 +191,7 @@ def test_a_grammar_that_passes_a_limit_midway_ends_its_stream_alone():
     first = {"enum": ["a b c", "a b d"]}  # With no choice before it, the limit would be met at the start.
     sim = Simulation(checkpoint=TOY)
     costly = sim.submit_job(
-        job_for(json_grammar({"type": "array", "prefixItems": [first, WIDE], "minItems": 2}))
+        job_for(lark_json({"type": "array", "prefixItems": [first, WIDE], "minItems": 2}))
     )
     sim.run_until(lambda: costly.failures)
     costly.cancel()
@@ -202,7 +204,7 @@ def test_a_grammar_that_passes_a_limit_midway_ends_its_stream_alone():
     [
         'start: ("x"|"y") t\nt: T{20}\nT: /a{9000}/',
         'start: ("x"|"y") t\nt: u{30}\nu: v{30}\nv: "abcdefghijklmnopqrstuvwxyz"',
-        json_grammar(
+        lark_json(
             {"prefixItems": [{"type": "boolean"}], "items": {"const": "a" * 99}, "minItems": 900}
             | {"type": "array"}
         ),
@@ -221,13 +223,13 @@ def test_a_grammar_that_comes_to_force_a_great_deal_of_text_ends_its_stream_alon
 @pytest.mark.parametrize(
     "grammar",
     [
-        json_grammar({"type": "nonsense"}),
-        json_grammar({"$ref": "http://127.0.0.1:1/schema"}),
-        json_grammar({"type": "integer", "minimum": 3, "maximum": 1}),
-        json_grammar({"enum": list(range(100_000))}),
+        lark_json({"type": "nonsense"}),
+        lark_json({"$ref": "http://127.0.0.1:1/schema"}),
+        lark_json({"type": "integer", "minimum": 3, "maximum": 1}),
+        lark_json({"enum": list(range(100_000))}),
         regex_grammar("(a"),
         "start: missing",
-        json_grammar({"type": "array", "prefixItems": [{"const": "a b c"}, WIDE], "minItems": 2}),
+        lark_json({"type": "array", "prefixItems": [{"const": "a b c"}, WIDE], "minItems": 2}),
     ],
     ids=range(7),
 )
@@ -238,7 +240,7 @@ def test_a_grammar_that_is_invalid_or_too_large_is_refused(grammar):
 
 def test_a_resume_that_breaks_the_grammar_is_refused():
     with pytest.raises(GrammarError):
-        grammars_of(TOY).check(regex_grammar("[0-9]+"), TOKENIZER.encode("12 monkeys").ids)
+        engines_of(TOY).check(Grammar(lark=regex_grammar("[0-9]+")), TOKENIZER.encode("12 monkeys").ids)
 
 
 def test_min_tokens_puts_off_the_end_unless_the_grammar_has_nothing_else():

@@ -17,13 +17,12 @@ from relay.grammar.lark.grammars import (
     GrammarError,
     choice_grammar,
     grammars_of,
-    json_grammar,
     regex_grammar,
 )
 from relay.grammar.spec import Grammar
 from relay.ring.messages import Job
 from relay.testbed.traffic.schemas import draw_schema
-from tests.support.toy import TOKENIZER, TOKENS, TOY, walk
+from tests.support.toy import TOKENIZER, TOKENS, TOY, lark_json, walk
 from tools.simulator import Simulation
 
 PROMPT = tuple(TOKENIZER.encode("config = ").ids)
@@ -39,7 +38,7 @@ TOOLS = [Function(name="open", parameters=RECORD, strict=True)]
 COUNTED = f'start: ("x = " record "\\n")+\nrecord[max_tokens=12]: %json {json.dumps(RECORD)}'
 GRAMMARS = {
     "none": None,
-    "schema": json_grammar(draw_schema(3)),
+    "schema": lark_json(draw_schema(3)),
     "regex": regex_grammar(r"([0-9]{3}-(é|ab) and then )+\."),
     "choice": choice_grammar(["yes, of course", "yes, or no", "né"]),
     "gbnf": any_to_lark('root ::= ("let " [a-z]{1,4} " = " [0-9]+ ";")+'),
@@ -51,7 +50,7 @@ GRAMMARS = {
     "parametric": 'start: p::0\np::_: "" %if is_ones([0:2])\n'
     ' | "the first " p::set_bit(0) %if bit_clear(0)\n | "the second " p::set_bit(1) %if bit_clear(1)',
     "special token": 'start: /[a-z]{2,9}/ " is all" <|endoftext|>',
-    "reasoning": after_reasoning(json_grammar(RECORD), "possible"),
+    "reasoning": after_reasoning(lark_json(RECORD), "possible"),
     **{f"{form} calls": forced_calls(form, TOOLS, one=False) for form in CallFormat},
     **{f"{form} calls or text": optional_calls(form, TOOLS) for form in CallFormat},
 }
@@ -75,7 +74,9 @@ def test_no_sampling_option_is_left_out_of_these_tests():
 def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
     options = [*OPTIONS.values(), *([] if grammar else [NEVER_BESIDE_A_GRAMMAR])]
-    samplings = (Sampling(seed, grammar=Grammar(lark=grammar), **each) for seed, each in enumerate(options))
+    samplings = (
+        Sampling(seed, grammar=grammar and Grammar(lark=grammar), **each) for seed, each in enumerate(options)
+    )
     unbroken = {job: sim.unsplit(job) for job in (Job("a", PROMPT, TOKENS, each) for each in samplings)}
     for job, tokens in unbroken.items():
         for cut in range(TOKENS):
@@ -88,8 +89,7 @@ def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
 
 @settings(max_examples=200)
 @given(
-    st.sampled_from([*filter(None, GRAMMARS.values())])
-    | st.integers(0, 999).map(draw_schema).map(json_grammar),
+    st.sampled_from([*filter(None, GRAMMARS.values())]) | st.integers(0, 999).map(draw_schema).map(lark_json),
     st.integers().map(Random),
 )
 def test_a_mask_is_the_same_however_the_tokens_before_it_were_replayed(grammar, rng):

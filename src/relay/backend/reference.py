@@ -17,6 +17,7 @@ from relay.backend.layers import LayerRange
 from relay.backend.probe import warm
 from relay.grammar.engines import engines_of
 from relay.grammar.interface import GrammarState, TrialDropped
+from relay.grammar.states import DeadEnd
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 
@@ -44,20 +45,22 @@ def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tok
     start = engines_of(model.checkpoint).start(sampling.grammar) if sampling.grammar else None
     most_tokens = max(max_tokens, min(max_tokens + MAX_TRIAL_TOKENS, model.context - len(prompt)))
     output: list[int] = []
-    grammar, unread, is_refused = start, prompt, False
+    grammar, unread, refused = start, prompt, None
     sequence, _ = model.open(len(prompt) + most_tokens, [])
     try:
         while len(output) - _on_trial(grammar) < max_tokens and len(output) < most_tokens:
             draw = Draw(sampling, len(prompt) + len(output), prompt, output)
             if grammar:
-                review = functools.partial(grammar.review, is_refused=is_refused)
+                review = functools.partial(grammar.review, is_refused=refused == len(output))
                 draw = draw._replace(allowed=grammar.mask, review=None if grammar.mask else review)
             try:
-                unread, is_refused = _next_token(model, sequence, unread, draw), False
+                unread = _next_token(model, sequence, unread, draw)
             except TrialDropped:
                 assert start
                 del output[len(output) - _on_trial(grammar) :]
-                grammar, unread, is_refused = start.after(output), [*prompt, *output], True
+                if refused == len(output):
+                    raise DeadEnd("the token that replaced a trial leads nowhere too") from None
+                grammar, unread, refused = start.after(output), [*prompt, *output], len(output)
                 model.close(sequence)
                 sequence, _ = model.open(len(prompt) + most_tokens, [])
                 continue

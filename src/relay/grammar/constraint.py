@@ -19,11 +19,11 @@ import structlog
 from relay.grammar.engines import engines_of
 from relay.grammar.interface import GetScores, GrammarState
 from relay.grammar.lark.grammars import MAX_REPLAY_TOKENS, REPLAY_TOKENS, grammars_of, next_run
-from relay.grammar.spec import Grammar
-from relay.grammar.states import GrammarError
 from relay.grammar.lark.memory import FULL, OVERFULL
 from relay.grammar.lark.pool import GrammarPool, HelperDied, MustWait, StateLost
 from relay.grammar.lark.turns import Turns
+from relay.grammar.spec import Grammar
+from relay.grammar.states import GrammarError
 from relay.model.checkpoint import Checkpoint
 
 QUICK_S = 0.0003  # This much of each piece of work is quick, and the rest slow.
@@ -75,7 +75,9 @@ class Constraints:
         if not self._pool:
             _ = is_an_end and grammars_of(self._checkpoint)
         elif not self._pool.prepare(room_bytes if is_an_end else 0) and is_an_end:
-            log.warning("these layers leave no memory for regexes and Lark or GBNF grammars: raise --memory-gb")
+            log.warning(
+                "these layers leave no memory for regexes and Lark or GBNF grammars: raise --memory-gb"
+            )
 
     def start(self, tenant: str, grammar: Grammar) -> GrammarState:
         start_lark = partial(self._pool.start, tenant) if self._pool else None
@@ -267,7 +269,9 @@ class Constraint:
             return None
         try:
             self._asked = 1
-            found = self._constraints.reach(self, lambda: state.after([token]) if state.allows(token) else None)
+            found = self._constraints.reach(
+                self, lambda: state.after([token]) if state.allows(token) else None
+            )
             if found:
                 place.children[token] = found
         except StateLost as loss:  # A draft may never be committed, so it must not end the stream.

@@ -9,8 +9,8 @@ from tokenizers import Tokenizer
 
 from relay.grammar import forms
 from relay.grammar.interface import GrammarState
-from relay.grammar.lark.states import LarkState
 from relay.grammar.lark.grammars import REPLAY_TOKENS, grammars_of, next_run
+from relay.grammar.lark.states import LarkState
 from relay.grammar.spec import Grammar
 from relay.grammar.states import GrammarError
 from relay.grammar.tokens import Tokens
@@ -26,7 +26,10 @@ class Engines:
         """Reading a large vocabulary takes seconds."""
         tokenizer, config = Tokenizer.from_str(checkpoint.tokenizer_json()), checkpoint.config
         texts = token_bytes_of(tokenizer, config.vocabulary)
-        self._checkpoint, self._tokens = checkpoint, Tokens(texts, hidden_tokens(tokenizer), config.end_of_text)
+        self._checkpoint, self._tokens = (
+            checkpoint,
+            Tokens(texts, hidden_tokens(tokenizer), config.end_of_text),
+        )
         self._forms: WeakValueDictionary[tuple[str, bytes], Form] = WeakValueDictionary()
 
     def start(

@@ -1,7 +1,7 @@
 """What a stage asks of a grammar, a token at a time, whichever engine follows it.
 
-A grammar either gives a *mask* before the model draws, as llguidance mostly does, or *reviews* the model's own
-draw, and replaces it only if it must. Either way, the next token is a function of the output so far.
+A grammar either gives a *mask* before the model draws, as llguidance mostly does, or *reviews* the model's
+own draw, and replaces it only if it must. Either way, the next token is a function of the output so far.
 """
 
 from abc import ABC, abstractmethod

@@ -220,7 +220,7 @@ class Admission(Struct, frozen=True, tag=True):
 
     `stale` means that the worker is not the first stage of that generation. `too_large` means that even an
     empty ring could not hold the request, and `invalid` that it fails `checks`. `waiting` means that the ring
-    is full, but will keep pages for it: `admitted` follows. An `Abort` may follow that, and ends the sequence.
+    is full, but will keep pages for it: `admitted` follows. An `Abort` may follow that.
     """
 
     ticket: Id

@@ -471,7 +471,9 @@ class Scheduler:
                 if gap.is_loading:
                     self.queue.discard(sequence)
                     self.fetching[sequence] = math.inf
-        spoiled = [self._abort(self._sequences[n], "spoiled") for n in set(message.spoiled) & self._sequences.keys()]
+        spoiled = [
+            self._abort(self._sequences[n], "spoiled") for n in set(message.spoiled) & self._sequences.keys()
+        ]
         self.tally.spoiled += len(spoiled)
         self._resume(message, now_s)
         return commits + spoiled + [each for halt in message.halts for each in self._halt(halt, now_s)]
@@ -483,7 +485,7 @@ class Scheduler:
             return []
         if halt.why != "trial_dropped":
             return [self._abort(sequence, halt.why)]
-        if not (sequence.trial and sequence.trial.tokens):  # Its client resumed with tokens that we never sent.
+        if not (sequence.trial and sequence.trial.can_be_dropped):
             return [self._abort(sequence, "dead_end")]
         self._end(sequence)
         sequence.trial.drop()

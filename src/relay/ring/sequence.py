@@ -15,12 +15,12 @@ from typing import Literal
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.fields import Tokens
+from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.ring.checks import SPARE_SLOTS
 from relay.ring.interface import GatewayId
 from relay.ring.messages import Commit, Ending, Submit, Tally, TraceEvent
 from relay.ring.sizes import header_bytes
 from relay.ring.trial import Trial
-from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.speculation.tree.forest import Drafts, Outcome
 from relay.speculation.windows import SequenceHeader, Verdict, Window
 

@@ -3,7 +3,7 @@
 The stages run a token on trial like any verified one, and drafts follow it. Only the first stage knows that
 it is not yet committed. If the trial is dropped, the sequence starts again from what is.
 
-What must always hold: a gateway is sent no token on trial, so every placement may begin where its record ends.
+What must always hold: a gateway is sent no token on trial, so a placement may begin where its record ends.
 """
 
 from dataclasses import dataclass, field
@@ -42,6 +42,11 @@ class Trial:
         del self.tokens[:count], self.logprobs[:count]
         self.committed += count
         return commit
+
+    @property
+    def can_be_dropped(self) -> bool:
+        """Not if it began before the committed tokens, as in a forged `resume`, or with a replacement."""
+        return bool(self.tokens) and self.refused != self.committed
 
     def drop(self) -> None:
         self.tokens, self.logprobs, self.refused = [], [], self.committed

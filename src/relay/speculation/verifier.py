@@ -41,7 +41,9 @@ class _Review:
 
     def __init__(self, constraint: Constraint, place: Place, *, is_refused: bool) -> None:
         self._constraint, self._place, self._is_refused = constraint, place, is_refused
-        self.after: Place | None = None  # None if it gave no token: its tenant must wait, or there is an error.
+        self.after: Place | None = (
+            None  # None if it gave no token: its tenant must wait, or there is an error.
+        )
         self.error: GrammarError | TrialDropped | None = None
 
     def __call__(self, drawn: int, get_scores: GetScores) -> int:

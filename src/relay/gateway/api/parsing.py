@@ -100,12 +100,12 @@ def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> 
 
 def _check_grammar(constraint: OutputConstraint, resumed: Sequence[int], model: ServedModel) -> None:
     try:
-        model.grammars.check(constraint.grammar)
+        model.engines.check(Grammar(lark=constraint.grammar))
     except GrammarError as error:
         raise bad_field(constraint.field, f"the output cannot be held to this: {error}") from None
     try:
         if resumed:
-            model.grammars.check(constraint.grammar, resumed)
+            model.engines.check(Grammar(lark=constraint.grammar), resumed)
     except GrammarError as error:
         raise bad_field("resume", f"it does not follow {constraint.field}: {error}") from None
 

@@ -13,17 +13,15 @@ import functools
 import json
 import re
 import time
-from itertools import takewhile
 from collections.abc import Mapping, Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper, regex_to_lark
 from tokenizers import Tokenizer
 
 from relay.grammar.interface import mask_of
-from relay.grammar.lark.states import REVIEWED, LarkState, NotAllowed
 from relay.grammar.lark.parser import Alphabet, Lookahead, Parser, matcher_of
-from relay.grammar.states import GrammarError as GrammarError
 from relay.grammar.lark.schema_numbers import (
     rounded_keyword,
     with_bounds_kept,
@@ -31,7 +29,9 @@ from relay.grammar.lark.schema_numbers import (
     without_rounded_keywords,
 )
 from relay.grammar.lark.schema_rules import Spellings, with_spellings
+from relay.grammar.lark.states import REVIEWED, LarkState, NotAllowed
 from relay.grammar.lark.string_spellings import with_whole_formats
+from relay.grammar.states import GrammarError as GrammarError
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 

@@ -23,10 +23,10 @@ import msgspec
 import structlog
 
 from relay.grammar.lark import helper as helper_program
-from relay.grammar.lark.states import LarkState, NotAllowed
 from relay.grammar.lark.grammars import GrammarError, Vocabulary
 from relay.grammar.lark.helper import LENGTH_BYTES, MAX_QUESTION_S, Answer, Question, framed, packed
 from relay.grammar.lark.memory import FULL, helpers_within
+from relay.grammar.lark.states import LarkState, NotAllowed
 from relay.model.checkpoint import Checkpoint
 from relay.processes import PYTHON
 
@@ -323,7 +323,9 @@ class GrammarPool:
             return
         if answer:
             helper.asked = None
-            self._record(asked.key, _error_in(answer) or _RemoteState(self, helper, asked, answer), answer.spent_s)
+            self._record(
+                asked.key, _error_in(answer) or _RemoteState(self, helper, asked, answer), answer.spent_s
+            )
         elif helper.has_answered and time.monotonic() > asked.at_s + MAX_SILENCE_S:
             self._vacate(seat)
         elif time.monotonic() > asked.at_s + MAX_START_S:

@@ -17,13 +17,13 @@ from rich.progress import track
 
 from relay.backend.probe import fingerprint
 from relay.backend.reference import Task, decode_all
+from relay.control.fingerprint import grammars_fingerprint
 from relay.errors import UserError
 from relay.gateway.api.bodies import Conversation
 from relay.gateway.api.conversation import render
 from relay.gateway.api.sampling_defaults import sampling_defaults
 from relay.gateway.api.served_model import ServedModel
 from relay.grammar.engines import engines_of
-from relay.control.fingerprint import grammars_fingerprint
 from relay.model.checkpoint import open_checkpoint
 from relay.model.disk_cache import cache_folder
 from relay.testbed.traffic.promises import Expected

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from relay.backend.interface import Sampling
 from relay.errors import UserError
-from relay.grammar.lark.grammars import json_grammar
+from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
 
 _Line = TypeVar("_Line")
@@ -44,7 +44,7 @@ class Request(Struct, frozen=True, omit_defaults=True):
 
     @property
     def sampling(self) -> Sampling:
-        grammar = None if self.schema is None else Grammar(lark=json_grammar(json.loads(self.schema)))
+        grammar = None if self.schema is None else Grammar(json_form(json.loads(self.schema)))
         return Sampling(self.seed % 2**64, self.temperature, self.top_p, grammar=grammar)
 
     @property
