@@ -54,7 +54,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W26](w26-no-drain-when-not-serving.md) | SIGTERM skipped the drain whenever the last news said "not serving" | mended | yes |
 | [W27](w27-stop-across-min-tokens.md) | A stop string that began within `min_tokens` was missed | mended |  |
 | [W28](w28-resumed-call-marked-finished.md) | Resuming every token of a call that broke its schema marked it finished | mended | yes |
-| [W29](w29-gbnf-as-another-language.md) | A grammar in GBNF was enforced as another language | **partly mended** | yes |
+| [W29](w29-gbnf-as-another-language.md) | A grammar in GBNF was enforced as another language | mended | yes |
 | [W30](w30-tools-are-not-none.md) | With no tools, some templates told the model that it had some | mended | yes |
 | [W31](w31-results-out-of-order.md) | Results of parallel calls that came back in another order were given to the wrong calls | mended | yes |
 | [W32](w32-deepseek-never-thinks.md) | DeepSeek V3.1 never thought, whatever the request said | mended | yes |

@@ -1,6 +1,6 @@
 # W29: A grammar in GBNF was enforced as another language
 
-State: partly mended. In a grammar that recurs, two words that may be parted by a space must be.
+State: mended
 
 ## How it showed
 

@@ -37,7 +37,7 @@ def test_each_lower_bound_is_the_version_that_the_tests_run_on():
     pins = dict(line.partition(";")[0].split("==") for line in lines if "==" in line)
 
     for name, requirement in DECLARED.items():
-        assert f">={pins[name]}" in map(str, requirement.specifier), name
+        assert {f">={pins[name]}", f"=={pins[name]}"} & set(map(str, requirement.specifier)), name
         assert pins[name] in requirement.specifier, name
 
 

@@ -12,7 +12,7 @@ import pytest
 from relay.grammar.constraint import Clocks, Constraints, Place
 from relay.grammar.engines import engines_of
 from relay.grammar.lark.grammars import GrammarError, grammars_of, regex_grammar
-from relay.grammar.lark.memory import HELPERS
+from relay.grammar.lark.memory import HELPERS, least_grammar_bytes
 from relay.grammar.lark.pool import GrammarPool
 from relay.grammar.spec import Grammar
 from relay.processes import wait_until
@@ -100,6 +100,7 @@ def test_no_mask_changes_however_often_the_processes_are_killed(constraints, vic
 def test_a_helper_that_is_replaced_changes_no_mask_and_blames_no_stream(pool, constraints):
     grammar, text = regex_grammar("[0-9]+x"), TOKENIZER.encode("1").ids * 3
     stream = in_lark(constraints, "a", grammar)
+    pool.prepare(least_grammar_bytes(TOY.config.vocabulary))  # So that there is one helper.
 
     for _ in range(4):
         helper = reached(stream, text[:2]).state.helper

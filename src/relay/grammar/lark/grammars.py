@@ -101,13 +101,13 @@ class _ParsedState(LarkState):
             return self
         taken = list(takewhile(lambda token: token not in self.end_tokens, tokens))
         if self.is_reviewed and not self._parser.takes(taken):
-            raise NotAllowed
+            raise NotAllowed("a token cannot come there")
         parser = self._parser.after(lambda _: [taken])
         if len(taken) == len(tokens):
             lookahead = self._lookahead.after(taken)
             return _ParsedState(parser, lookahead, self.end_tokens, is_reviewed=self.is_reviewed)
         if self.is_reviewed and not parser.may_end():
-            raise NotAllowed
+            raise NotAllowed("a token cannot come there")
         return _Ended(self.end_tokens, is_reviewed=False)
 
 

@@ -17,6 +17,7 @@ import time
 from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
+from copy import copy
 from typing import IO, NamedTuple
 
 import msgspec
@@ -284,7 +285,7 @@ class GrammarPool:
         if (outcome := self._outcomes.pop(key)) is None:
             raise HelperDied
         if isinstance(outcome, GrammarError):
-            raise outcome
+            raise copy(outcome)  # Its own traceback would keep it, and these states, until a collection.
         return outcome
 
     def _seat_for(self, tenant: str, holder: _Helper | None) -> _Seat:

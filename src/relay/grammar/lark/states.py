@@ -19,8 +19,7 @@ _TRIES_BEFORE_A_MASK = 3
 
 
 class NotAllowed(GrammarError):
-    def __init__(self) -> None:
-        super().__init__("a token cannot come there")
+    """A grammar that is reviewed was given a token that cannot come there."""
 
 
 class LarkState(GrammarState):
