@@ -1,4 +1,4 @@
-"""Fixtures that any test may use, and how the tests are spread over the cores."""
+"""Fixtures that any test may use."""
 
 import os
 from collections.abc import Iterator
@@ -7,14 +7,13 @@ import pytest
 from hypothesis import HealthCheck, settings
 from hypothesis.internal.conjecture import providers
 
-from relay.backend.cores import cores
 from relay.processes import NODE_ENVIRONMENT
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.transport.tls import Credentials
 from tools.certificates import issue
 
-CORES_PER_TEST_PROCESS = 4  # Many tests start a dozen processes of their own.
+pytest_plugins = ["tests.support.lanes"]
 
 # Before NumPy loads, or each test process starts a thread for every core.
 os.environ.update(NODE_ENVIRONMENT)
@@ -36,21 +35,6 @@ def fixed_examples() -> Iterator[None]:
         if settings().derandomize:
             patch.setattr(providers, "_get_local_constants", providers.Constants)
         yield
-
-
-@pytest.hookimpl(optionalhook=True)
-def pytest_xdist_auto_num_workers() -> int:
-    """On a small machine none, which runs the tests in this process."""
-    processes = cores() // CORES_PER_TEST_PROCESS
-    return processes if processes > 1 else 0
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
-    """Send every user of the shared cluster to one process, so that it starts once."""
-    for item in items:
-        if "cluster" in item.fixturenames:
-            item.add_marker(pytest.mark.xdist_group("cluster"))
 
 
 @pytest.fixture(scope="session")

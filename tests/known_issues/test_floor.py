@@ -6,7 +6,7 @@ from relay.testbed.bench.figures import FIRST_TOKEN_FACTOR
 from tests.known_issues.marks import known_issue
 from tests.simulator.thin_links import first_tokens
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
 
 @known_issue("F9")

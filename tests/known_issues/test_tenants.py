@@ -7,7 +7,7 @@ from tests.simulator import chats as progress
 from tests.simulator.load import cluster, job, wait_s
 from tools.simulator.models import tiny_checkpoint
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
 
 @known_issue("T20")

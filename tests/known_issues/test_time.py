@@ -16,7 +16,7 @@ from tests.simulator.floods import (
 from tests.simulator.load import cluster, completed_per_s, job
 from tests.simulator.twins import twins_gap_s
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
 
 @known_issue("T4")
