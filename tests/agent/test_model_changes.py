@@ -139,6 +139,7 @@ def test_and_that_of_a_gateway_that_has_returned_without_its_files(
     follow(gateway, folder, files, story)
 
 
+@pytest.mark.long
 def test_a_gateway_that_is_fetching_too_is_not_taken_for_a_corrupted_one(
     gateway: FickleGateway, folder: StateFolder, tmp_path: Path
 ) -> None:
@@ -149,6 +150,7 @@ def test_a_gateway_that_is_fetching_too_is_not_taken_for_a_corrupted_one(
     assert contents(folder.files) == contents(tmp_path / "next")
 
 
+@pytest.mark.long
 def test_a_worker_goes_back_to_the_last_spec_once_no_gateway_has_the_next(
     gateway: FickleGateway, folder: StateFolder, tmp_path: Path
 ) -> None:

@@ -29,7 +29,7 @@ from relay.transport.tls import Credentials
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference
 from tools.machines import Machine, Machines
 
-pytestmark = [pytest.mark.long, pytest.mark.xdist_group("hardships")]
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("node-resilience")]
 
 WAIT_S = 90
 CHUNK_BYTES = 100_000

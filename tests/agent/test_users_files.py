@@ -85,6 +85,7 @@ def test_a_drafter_is_on_disk_before_it_has_its_name(tmp_path: Path, monkeypatch
     assert named_at_each_sync == [False, True], "its bytes, and then its folder"
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "command", [RELAY, SCRIPT, (sys.executable, "-m", "relay")], ids=["node", "script", "module"]
 )

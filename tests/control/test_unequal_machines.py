@@ -54,6 +54,8 @@ def could_be_whole(cluster: Cluster) -> bool:
     )
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @settings(max_examples=400)
 @given(
     layers=st.lists(st.integers(1, 3), min_size=6, max_size=6),

@@ -73,6 +73,7 @@ def test_no_place_in_the_text_is_tried_twice_for_a_stop_string():
     assert Counted.comparisons <= 2 * 1000 * len(stops)
 
 
+@pytest.mark.long
 def test_a_whole_reply_takes_little_more_memory_than_its_bytes(cluster, http):
     fields = {"n": 64, "max_tokens": 200, "temperature": 0, "logprobs": True, "top_logprobs": 20}
     gateway = gateway_of(cluster)
@@ -125,6 +126,7 @@ def test_a_request_without_end_is_refused_before_it_ends(cluster, payload, refus
         assert status(client) == refusal
 
 
+@pytest.mark.long
 def test_half_a_header_is_not_held_for_long(cluster):
     with send(cluster, b"GET /health HTTP/1.1\r\nHost:") as client:
         client.settimeout(4 * MAX_HEAD_S)
@@ -198,6 +200,7 @@ def misbehave(question: bytes) -> bytes:
         return b"no memory"
 
 
+@pytest.mark.long
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_a_helper_that_passes_its_limits_is_stopped_and_holds_up_no_other():
     async def story():

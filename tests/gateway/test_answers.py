@@ -82,6 +82,7 @@ def test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed
     assert committed["text"] + chat(gateway, seed=1, extra_body={"resume": committed}) == VALID
 
 
+@pytest.mark.long
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_a_check_that_passes_its_limits_does_not_say_that_it_can_be_resumed(gateway):
     doubling = {str(n): {"allOf": [{"$ref": f"#/$defs/{n + 1}"}] * 2} for n in range(50)}

@@ -101,6 +101,7 @@ def test_logprobs_are_the_models_own_whatever_was_drafted(http):
     assert logprobs["text_offset"] == [len("".join(logprobs["tokens"][:count])) for count in range(30)]
 
 
+@pytest.mark.long
 def test_a_prompts_logprobs_are_those_that_its_tokens_had_as_output(http):
     ids = TOKENIZER.encode(PROMPT).ids
     (written,) = complete(http, max_tokens=600, logprobs=2)["choices"]
@@ -224,6 +225,7 @@ def test_a_disconnect_frees_the_request_on_every_stage(cluster, http, stream):
     assert metric(http, "relay:committed_tokens_total") - finished < 8000
 
 
+@pytest.mark.long
 def test_a_reader_that_takes_nothing_holds_up_nobody_and_loses_nothing(cluster, http):
     # With twenty log-probabilities a token, these choices come to more than the sockets' buffers hold.
     fields = {"n": 64, "max_tokens": 250, "logprobs": 20, "temperature": 0}

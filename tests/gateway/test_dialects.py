@@ -21,7 +21,7 @@ from relay.testbed.cluster.options import Options
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, connect, metric, reference, request
 from tests.gateway.templates import QWEN_CODER, write_coder
 
-pytestmark = pytest.mark.xdist_group("gateway-dialects")
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("gateway-dialects")]
 
 ORIGIN = "https://editor.example"
 HELLO = [{"role": "user", "content": "hi"}]

@@ -2,6 +2,8 @@
 
 from itertools import product
 
+import pytest
+
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.served_model import ServedModel
 from tests.gateway.conversations import CHECKPOINT, prompt
@@ -12,6 +14,7 @@ CALL = {"id": "c", "type": "function", "function": {"name": "f", "arguments": {}
 ASKED, RESULT = {"role": "user", "content": "Go."}, {"role": "tool", "tool_call_id": "c", "content": "ok"}
 
 
+@pytest.mark.long
 @ALL
 def test_a_templates_work_grows_no_faster_than_its_past_calls(name):
     model = ServedModel(CHECKPOINT, template=FOLDER / f"{name}.jinja", context=10**6)

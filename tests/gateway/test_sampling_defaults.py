@@ -142,6 +142,7 @@ def test_a_gguf_file_has_them_too_and_is_found_in_its_folder(tmp_path):
         open_checkpoint(tmp_path)
 
 
+@pytest.mark.long
 def test_the_reference_the_benchmarks_oracle_and_a_cluster_agree_under_them(folder, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     ask = {"prompt": PROMPT, "max_tokens": 30, "temperature": 1.0, "top_p": 1.0, "seed": 5}

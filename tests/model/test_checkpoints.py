@@ -220,6 +220,8 @@ def test_each_gguf_tokenizer_splits_a_text_its_own_way(split, expected):
     assert [text[start:stop] for _, (start, stop) in pieces] == expected
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.parametrize("name", IN_GGUF)
 def test_a_wide_model_of_all_types_in_three_parts_is_near_transformers(name, tmp_path):
     # Every expert is used, since rounding may swap two whose scores are close. Float32 tests the choosing.

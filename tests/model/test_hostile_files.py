@@ -50,6 +50,8 @@ def test_a_sliding_window_that_is_no_length_is_refused(tmp_path, window):
         open_checkpoint(tmp_path)
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("name", MODELS)
 def test_no_value_in_any_field_of_a_config_crashes_the_loader_or_a_kernel(tmp_path, name):
@@ -68,6 +70,8 @@ def test_no_value_in_any_field_of_a_config_crashes_the_loader_or_a_kernel(tmp_pa
         within[field] = before
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("name", MODELS)
 def test_no_damage_to_a_gguf_header_crashes_the_loader_or_a_kernel(tmp_path, name):
@@ -93,6 +97,8 @@ def test_no_damage_to_a_gguf_header_crashes_the_loader_or_a_kernel(tmp_path, nam
     check()
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("name", ["deepseek_v3", "gpt_oss"])
 def test_no_shape_or_type_in_a_quantized_folders_header_crashes_the_loader_or_a_kernel(tmp_path, name):

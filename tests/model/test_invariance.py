@@ -100,6 +100,8 @@ def test_a_compacted_branch_continues_as_if_it_had_been_a_plain_chain(tiny, pare
     assert same_bits(model.recall(sequence, 0, len(path) + 3), expected)
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.parametrize("name", CONFIGS)
 @settings(max_examples=8, deadline=None)
 @given(st.sampled_from([0, 470, 500, 1000]), trees(), seeds, st.integers(1, 60), st.integers(1, 4))
@@ -205,6 +207,7 @@ def build_report(**environment):
 
 
 @pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 is x86's")
 def test_an_avx2_build_has_the_bits_of_the_native_one(toy, pytestconfig):
     processor, avx2 = build_report(

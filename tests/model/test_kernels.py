@@ -81,6 +81,8 @@ def test_the_specified_product_is_near_the_true_one(kind):
     assert error < (0.007 if kind in FORMATS else 1e-6)
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.parametrize("kind", KINDS)
 @pytest.mark.parametrize("broken", [np.nan, np.inf])
 def test_rounding_to_int8_does_not_hide_a_broken_input(kind, broken):
@@ -112,6 +114,7 @@ def example(request):
 
 
 @pytest.mark.long
+@pytest.mark.untimed
 def test_layers_of_mixed_types_have_the_specified_bits(example, processor):
     checkpoint, states, expected = example
 
@@ -146,6 +149,8 @@ def test_a_broken_row_stays_broken_and_harms_no_earlier_one(name, bits):
     assert finite.tolist() == [True, True, False, False]
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.parametrize("head_width", [10, 24, 80])
 @pytest.mark.parametrize("kind", ["alike", "random"])
 def test_integer_attention_is_as_specified_at_any_width_and_never_overflows(head_width, kind, processor):

@@ -121,6 +121,8 @@ class Drafting:
         return same_bits(np.array([self.outputs[slot] for slot in path]), expected)
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @either_kind
 @settings(max_examples=30, deadline=None)
 @given(st.integers(0, 2**32), st.booleans(), st.sampled_from([512, 16_384]), st.integers(1, 3))

@@ -122,6 +122,7 @@ def test_the_same_bytes_of_another_type_are_packed_anew(kept, folder):
     assert not is_packed(checkpoint, name)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("changed", [None, "tensors.py", "formats.py"])
 def test_a_version_that_restores_weights_with_other_code_packs_them_anew(kept, folder, tmp_path, changed):
     answer(folder)

@@ -54,6 +54,8 @@ def run_among_liars(seed: int) -> Counter[str]:
     return outcomes
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.parametrize("seed", range(20))
 def test_a_tampered_message_crashes_no_stage(seed: int) -> None:
     assert run_among_liars(seed)["believed"]

@@ -73,6 +73,8 @@ def test_one_tenants_flood_of_prompts_does_not_hold_up_anothers():
     assert sum(stream.ended() for stream in flood) < 25
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 def test_a_tenants_earlier_output_is_drafted_from_but_never_anothers():
     def accepted_by_the_second(tenant: str, earlier: bool = True) -> int:
         sim, sampling = (

@@ -44,6 +44,7 @@ def seconds_for(mode: str, stages: int, mask_s: float) -> float:
     return max(each.arrivals_s[-1] - each.sent_s for each in sim.streams)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("stages", "mask_ms"), [(1, 0.5), (1, 1), (1, 3), (4, 3), (4, 5), (4, 10)])
 def test_drafts_take_no_time_that_a_tenants_masks_need(stages, mask_ms):
     on_s, off_s = (seconds_for(mode, stages, mask_ms / 1000) for mode in ("adaptive", "off"))

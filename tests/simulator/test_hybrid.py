@@ -116,6 +116,7 @@ def test_a_second_turn_starts_from_the_last_snapshot_that_it_shares():
     assert cached_rows(sim) == 128 and sim.statuses[0].tally.rebuilds == 0
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kinds", ["hybrid", "windowed", "sinks", "latent"])
 def test_a_twin_takes_over_from_what_was_mirrored(kinds):
     sim = Simulation(
@@ -132,6 +133,7 @@ def test_a_twin_takes_over_from_what_was_mirrored(kinds):
     assert moved and cached_rows(sim) >= 192 * moved
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("speculation", ["off", "adaptive"])
 def test_streams_that_outgrow_the_cache_are_preempted_and_finish_exactly(speculation):
     sim = Simulation(

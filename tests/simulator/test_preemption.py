@@ -31,6 +31,7 @@ def test_asking_for_many_tokens_reserves_none_of_them():
     assert not any(stream.failures for stream in streams)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("stages", [1, 4])
 @pytest.mark.parametrize("speculation", ["off", "adaptive"])
 def test_streams_that_outgrow_the_cache_together_all_finish_exactly(speculation, stages):
@@ -51,6 +52,7 @@ def test_streams_that_outgrow_the_cache_together_all_finish_exactly(speculation,
     assert 0 < sim.statuses[0].tally.preemptions < 30  # Nor do they take turns at recomputing.
 
 
+@pytest.mark.long
 def test_a_tenant_that_has_filled_the_cache_gives_way_to_another():
     sim = Simulation(capacity_pages=128)
     hogs = [sim.submit_job(job("hog", seed, 300, max_tokens=100)) for seed in range(12)]
@@ -64,6 +66,7 @@ def test_a_tenant_that_has_filled_the_cache_gives_way_to_another():
     assert not any(hog.failures for hog in hogs)
 
 
+@pytest.mark.long
 def test_a_preempted_stream_can_be_cancelled_and_survives_a_failover():
     sim = Simulation(capacity_pages=32)
     streams = [sim.submit_job(job("a", seed, 8, max_tokens=250)) for seed in range(4)]

@@ -38,6 +38,7 @@ def test_conversations_on_two_rings_are_warm_after_the_gateway_restarts():
     assert min(cached_tokens(sim, job) for job in jobs) > 700
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("kinds", "found"), [("attention", 800), ("windowed", 800), ("hybrid", 480)])
 def test_their_next_turns_are_warm_after_every_machine_restarts(kinds, found):
     """They find what they would on a single ring. A hybrid goes on from its last saved state."""

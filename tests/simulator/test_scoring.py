@@ -58,6 +58,7 @@ def after_short_scores(stages: int) -> tuple[Simulation, DearHead]:
     return sim, head
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("stages", [1, 2])
 @pytest.mark.parametrize(
     "prompts", [[LONG], [text("other", 2000)], [LONG[:32]] * 60], ids=["cached", "cold", "short"]

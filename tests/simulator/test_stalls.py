@@ -27,6 +27,7 @@ def assert_exact_without_failure(sim: Simulation, limit_s: float = 600) -> None:
         assert (stream.tokens, stream.failures) == (sim.unsplit(stream.job), [])
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("stages", "stage"), [(1, 0), (4, 0), (4, 2), (4, 3)])
 def test_a_stage_that_beats_but_does_not_compute_is_replaced(stages, stage):
     sim = Simulation(stages=stages)

@@ -117,6 +117,7 @@ def test_a_bad_plan_in_etcd_crashes_nobody_and_is_written_over(flaw):
     serve_exactly(sim)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("stages", "stage"), [(1, 0), (4, 0), (4, 1), (4, 3)])
 def test_one_nan_is_counted_and_changes_no_token_now_or_later(stages, stage):
     sim = Simulation(stages=stages)
@@ -144,6 +145,7 @@ def test_a_cached_page_that_has_rotted_is_dropped_and_its_request_run_again(stag
     assert sim.plans == plans
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("stage", [0, 2, 3])
 @pytest.mark.parametrize("how_often", ["always", "now and then"])
 def test_a_worker_that_keeps_producing_nans_is_replaced(how_often, stage):

@@ -109,6 +109,7 @@ def test_the_shipped_drafter_has_the_shape_that_the_recipe_gives() -> None:
     assert read_drafter(toy).label.shape == choose_shape(toy.config, first_layers=2)
 
 
+@pytest.mark.long
 def test_distill_leaves_a_trained_drafter_where_a_worker_finds_it(tmp_path: Path) -> None:
     folder = write_random_checkpoint(tmp_path / "model", layers=20, width=128, vocabulary=4100, context=1024)
     (tmp_path / "corpus.txt").write_text(CORPUS)

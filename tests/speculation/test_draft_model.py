@@ -160,6 +160,8 @@ def streaming_s(draft_model, *, crash: bool = False) -> float:
     return sum(stream.arrivals_s[-1] - began_s for stream in streams)
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 def test_the_sibling_saves_trips_that_n_grams_alone_do_not(tmp_path):
     broken = shutil.copytree(SIBLING, tmp_path / "broken")
     (broken / "model.safetensors").write_bytes(b"")

@@ -239,6 +239,7 @@ def as_the_ring_calibrates(
     return out
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("sampling", "least_hit_rate"),
     [

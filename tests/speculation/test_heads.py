@@ -244,6 +244,8 @@ def test_a_damaged_head_of_its_own_does_not_stop_a_model(tmp_path):
     assert "retrieval" in load(open_checkpoint(model), None, range(2), 64).drafter.description
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 def test_large_matrices_of_floats_are_run_in_eight_bits_and_draft_the_same(tmp_path):
     model = open_checkpoint(
         write_random_checkpoint(tmp_path / "model", layers=1, width=1024, vocabulary=2048)
@@ -257,6 +259,8 @@ def test_large_matrices_of_floats_are_run_in_eight_bits_and_draft_the_same(tmp_p
     assert sum(chain(drafter, each, 1) == decode(whole_model(model), each, GREEDY, 1) for each in texts) >= 17
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 def test_a_cheap_drafter_that_needs_no_states_sends_several_levels_in_a_step(tmp_path):
     model = open_checkpoint(write_random_checkpoint(tmp_path / "model"))
     serving = ServingOptions(draft_model=shutil.copytree(model.path, tmp_path / "copy"))

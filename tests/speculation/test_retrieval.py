@@ -5,6 +5,7 @@ import textwrap
 from random import Random
 
 import numpy as np
+import pytest
 
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.kernels.slots import link_rows
@@ -99,6 +100,8 @@ def streaming_s(*, retrieving: bool) -> float:
     return sum(stream.arrivals_s[-1] - began_s for stream in streams)
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 def test_retrieval_saves_trips_that_n_grams_alone_do_not():
     assert streaming_s(retrieving=True) < 0.95 * streaming_s(retrieving=False)
 

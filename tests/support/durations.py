@@ -1,7 +1,7 @@
 """About how long each test takes. It decides only the order of the tests, so it may be out of date.
 
-    make test-long ARGS=--junitxml=build/long.xml
-    python -m tests.support.durations build/long.xml
+make test-long ARGS=--junitxml=build/long.xml
+python -m tests.support.durations build/long.xml
 """
 
 import json

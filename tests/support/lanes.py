@@ -15,7 +15,7 @@ from xdist.workermanage import WorkerController
 from relay.backend.cores import cores
 from tests.support.durations import expected_s
 
-CORES_PER_CLUSTER = 3  # A cluster is a dozen processes, which all compute as they start and then mostly wait.
+CORES_PER_CLUSTER = 2.5  # A dozen processes, which all compute as they start and then mostly wait.
 BATCH_S = 10  # A file's tests stay together for this long, so that few processes make its fixtures.
 LOWEST_PRIORITY = 19
 

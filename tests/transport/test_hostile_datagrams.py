@@ -69,6 +69,8 @@ def lie(random: Random) -> bytes:
     return damaged(plaintext, random) if random.random() < 0.2 else plaintext
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.parametrize("seed", range(5))
 def test_a_peer_with_the_key_can_cause_no_error_but_a_refusal(seed: int) -> None:
     random = Random(seed)

@@ -26,6 +26,8 @@ def parity_share(before: LinkStats, after: LinkStats) -> float:
     return (after.parity_packets - before.parity_packets) / (after.data_packets - before.data_packets)
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.parametrize(
     ("loss_share", "loss_burst", "most_parity"),
     [(0, 1, 0.02), (0.001, 1, 0.05), (0.01, 1, 0.1), (0.01, 4, 0.25), (0.05, 1, 0.25)],
