@@ -6,21 +6,29 @@ from typing import Any
 
 from relay.errors import UserError
 
+ENCODING = "utf-8-sig"
+
 
 def read_text(file: Path) -> str:
     """Raises UserError, which names the file."""
     try:
-        return decoded(file.read_bytes(), file)
+        return file.read_text(encoding=ENCODING)
+    except UnicodeDecodeError as error:
+        raise _not_text(error, file) from None
     except OSError as error:
         raise UserError(f"cannot read {file}: {error.strerror}") from None
 
 
-def decoded(content: bytes, file: Path) -> str:
+def decoded(content: bytes, origin: object) -> str:
     try:
-        return content.decode("utf-8-sig")
+        return content.decode(ENCODING)
     except UnicodeDecodeError as error:
-        line = 1 + error.object.count(b"\n", 0, error.start)
-        raise UserError(f"line {line} of {file} is not UTF-8 text; save the file as UTF-8") from None
+        raise _not_text(error, origin) from None
+
+
+def _not_text(error: UnicodeDecodeError, origin: object) -> UserError:
+    line = 1 + error.object.count(b"\n", 0, error.start)
+    return UserError(f"line {line} of {origin} is not UTF-8 text; save it as UTF-8")
 
 
 def parse_json(text: str, origin: object) -> Any:

@@ -1,8 +1,9 @@
 """The options of every command that talks to a running gateway."""
 
+import string
 from typing import Annotated
 
-from typer import Option
+from typer import BadParameter, Option
 
 from relay.options import listed
 
@@ -20,6 +21,15 @@ def _first(urls: str) -> str:
     return tidied(urls).partition(",")[0]
 
 
+def checked_key(key: str | None) -> str | None:
+    """A file of variables may leave a line's end or a byte order mark on it, which no header can carry."""
+    if (key := key and key.strip(f"{string.whitespace}\ufeff")) and not (key.isascii() and key.isprintable()):
+        raise BadParameter("an API key is one line of plain ASCII; copy it again")
+    return key
+
+
 Url = Annotated[str, Option(envvar="RELAY_URL", callback=_first, help="Any gateway of the cluster.")]
 Urls = Annotated[str, Option("--url", envvar="RELAY_URL", callback=tidied, help="With commas, if several.")]
-ApiKey = Annotated[str | None, Option(envvar="RELAY_API_KEY", help="If the gateway asks for one.")]
+ApiKey = Annotated[
+    str | None, Option(envvar="RELAY_API_KEY", callback=checked_key, help="If the gateway asks for one.")
+]

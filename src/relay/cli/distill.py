@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from relay import options
-from relay.cli.client_options import ApiKey
+from relay.cli.client_options import ApiKey, tidied
 from relay.cli.status import fetch_status
 from relay.disk import check_replaceable, is_in_a_fetched_model
 from relay.errors import UserError
@@ -70,7 +70,7 @@ def distill(
     from relay.worker.warm import warm
 
     checkpoint, cores = open_checkpoint(model), cores or all_cores()
-    config, out, url = checkpoint.config, out or default_path(checkpoint), url and url.rstrip("/")
+    config, out, url = checkpoint.config, out or default_path(checkpoint), url and tidied(url)
     _check_writable(out)
     split = _split_at(url, api_key, checkpoint) if url else _default_split(checkpoint, stages)
     shape = recipe.choose_shape(config, first_layers=len(split[0]))

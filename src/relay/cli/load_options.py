@@ -5,6 +5,8 @@ from typing import Annotated
 
 from typer import Option
 
+from relay.cli.client_options import checked_key
+
 WORKLOAD_HELP = "A .jsonl or .jsonl.gz file; or steady, fresh, repetitive, storm, starve, burst or long."
 
 Streams = Annotated[
@@ -14,7 +16,9 @@ MaxTokens = Annotated[int | None, Option(min=1, help="Ask for no more than this 
 Urls = Annotated[
     list[str] | None, Option("--url", help="Use this gateway instead of starting a cluster. May be repeated.")
 ]
-ApiKey = Annotated[str | None, Option(envvar="RELAY_API_KEY", help="The API key for --url.")]
+ApiKey = Annotated[
+    str | None, Option(envvar="RELAY_API_KEY", callback=checked_key, help="The API key for --url.")
+]
 ApiKeys = Annotated[
     Path | None, Option(help="For --url: a gateway's file of keys. Each tenant's requests carry its own.")
 ]

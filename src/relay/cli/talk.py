@@ -3,12 +3,14 @@
 import sys
 import time
 from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING, Annotated
+from io import TextIOWrapper
+from typing import TYPE_CHECKING, Annotated, cast
 
 from typer import Argument, Option, secho
 
 from relay.cli.client_options import DEFAULT_URL, ApiKey, Urls
 from relay.errors import UserError
+from relay.user_files import decoded
 
 if TYPE_CHECKING:
     from relay.client import Chunk
@@ -20,6 +22,7 @@ Speculate = Annotated[bool, Option(help="The output is the same either way.")]
 Patience = Annotated[float, Option(min=0, help="How long to keep trying when no gateway will serve.")]
 
 PATIENCE_S = 10.0
+STANDARD_INPUT = "standard input"
 
 
 def complete(
@@ -37,7 +40,11 @@ def complete(
 
     options = _options(max_tokens, temperature, seed, speculate)
     with Client(urls.split(","), api_key, patience_s=patience_s) as client:
-        _show(client.complete(sys.stdin.read() if prompt is None else prompt, **options))
+        _show(
+            client.complete(
+                decoded(sys.stdin.buffer.read(), STANDARD_INPUT) if prompt is None else prompt, **options
+            )
+        )
 
 
 def chat(
@@ -67,11 +74,13 @@ def _options(max_tokens: int, temperature: float, seed: int | None, speculate: b
 
 
 def _lines() -> Iterator[str]:
+    cast(TextIOWrapper, sys.stdin).reconfigure(errors="surrogateescape")  # So that `decoded` is the judge.
     while True:
         try:
-            yield input("> " if sys.stdin.isatty() else "")
+            line = input("> " if sys.stdin.isatty() else "")
         except EOFError:
             return
+        yield decoded(line.encode(errors="surrogateescape"), STANDARD_INPUT).removesuffix("\r")
 
 
 def _show(stream: Iterable["Chunk"]) -> str:

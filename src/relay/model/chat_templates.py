@@ -23,10 +23,9 @@ Templates = dict[str, str]  # By name.
 def tokenizers_templates(folder: Path, settings: Path) -> Templates:
     """Files replace all that the settings hold, except a default that they would leave the model without."""
     files = (folder / name for name in JINJA_FILES)
-    sources = {TOOL_USE if f.stem == TOOL_USE else DEFAULT: read_text(f) for f in files if f.is_file()}
-    if DEFAULT in sources:
-        return by_name(sources, folder)
-    return _in_json(settings) | by_name(sources, folder)
+    held = {TOOL_USE if f.stem == TOOL_USE else DEFAULT: _held_in(f) for f in files if f.is_file()}
+    sources = {name: templates[DEFAULT] for name, templates in held.items() if DEFAULT in templates}
+    return sources if DEFAULT in sources else _in_json(settings) | sources
 
 
 def folders_templates(folder: Path, settings: Path) -> Templates:
@@ -40,18 +39,25 @@ def folders_templates(folder: Path, settings: Path) -> Templates:
 
 def templates_in(file: Path) -> Templates:
     """For `--chat-template`: Jinja, or any JSON in which a model keeps it. Raises UserError."""
+    templates = _held_in(file)
+    if not templates or not all("messages" in source for source in templates.values()):
+        raise UserError(f"{file} holds no chat template that uses `messages`; check --chat-template")
+    return templates
+
+
+def _held_in(file: Path) -> Templates:
+    """Any text is valid Jinja, so what came along with a copied template would be in every prompt."""
     if file.is_file() and file.stat().st_size > MAX_FILE_BYTES:
-        raise UserError(f"{file} is too large to hold a chat template; check --chat-template")
+        raise UserError(f"{file} is too large to hold a chat template")
     given = text = read_text(file)
     if _STARTS_AS_JSON.match(text):
         parsed = parse_json(text, file)
         given = parsed.get("chat_template", parsed) if isinstance(parsed, dict) else parsed
     elif "%}\\n" in text and "\n" not in text.strip():
-        raise UserError(f"{file} still has JSON's escapes, such as \\n; give --chat-template the JSON file")
-    templates = by_name(given, file)
-    if not templates or not all("messages" in source for source in templates.values()):
-        raise UserError(f"{file} holds no chat template that uses `messages`; check --chat-template")
-    return templates
+        raise UserError(f"{file} still has JSON's escapes, such as \\n; use the JSON file itself")
+    elif text.lstrip().lower().startswith(("```", "<!doctype html", "<html")):
+        raise UserError(f"{file} is a web page or a block of Markdown; save the bare template")
+    return by_name(given, file)
 
 
 def by_name(given: object, origin: Path) -> Templates:

@@ -241,4 +241,7 @@ def _scaled(weights: StoredTensor, units: StoredTensor) -> StoredTensor:
 
 def _end_of_text(*configs: Fields) -> list[int]:
     given = [config["eos_token_id"] for config in configs if config.get("eos_token_id") is not None]
-    return [token for ids in given for token in (ids if isinstance(ids, list) else [ids])]
+    tokens = [token for ids in given for token in (ids if isinstance(ids, list) else [ids])]
+    if others := [token for token in tokens if not isinstance(token, int)]:
+        raise CheckpointError(f"the model's eos_token_id must be whole numbers, not {others[0]!r}")
+    return tokens

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Mapping
 from fnmatch import fnmatchcase
 from typing import Any
 
-from relay.model.errors import unsupported
+from relay.model.errors import CheckpointError, unsupported
 
 # By a name, in which `*` is any text: whether an entry with this value changes nothing.
 Known = Mapping[str, Callable[[Any], bool]]
@@ -37,7 +37,11 @@ class Ledger(Mapping[str, Any]):
 
     def __getitem__(self, name: str) -> Any:
         self._unread.discard(name)
-        return self._entries[name]
+        if isinstance(value := self._entries[name], str) and value.lower() in ("true", "false"):
+            raise CheckpointError(
+                f"the model's field {name!r} is the text {value!r}; write {value.lower()} bare"
+            )
+        return value
 
     def __contains__(self, name: object) -> bool:
         return name in self._entries

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from relay.errors import UserError
+from relay.user_files import read_text
 
 DEFAULT_PROFILE = "harbourline"
 CITIES = ("sydney", "melbourne", "perth", "brisbane")
@@ -95,14 +96,17 @@ def _load_base(choice: str) -> Profile:
     if not Path(path).is_file():
         raise UserError(f"no profile {choice!r}: give a TOML file or one of {', '.join(shipped)}")
     try:
-        return msgspec.convert(_table(tomllib.loads(Path(path).read_text()), name), Profile)
-    except (OSError, ValueError, msgspec.ValidationError) as error:
+        return msgspec.convert(_table(tomllib.loads(read_text(Path(path))), name), Profile)
+    except (ValueError, msgspec.ValidationError) as error:
         raise UserError(f"{path} is not a profile: {error}") from None
 
 
 def _table(document: dict[str, Any], name: str) -> Any:
+    tables = [value for value in document.values() if isinstance(value, dict)]
+    if tables and (strays := [key for key in document if key in Profile.__struct_encode_fields__]):
+        raise ValueError(f"{strays[0]} is outside its tables; move it into one")
     if not name:
-        return next((value for value in document.values() if isinstance(value, dict)), document)
+        return tables[0] if tables else document
     if name not in document:
         raise ValueError(f"it has no table [{name}]")
     return document[name]

@@ -15,6 +15,7 @@ from relay.backend.interface import Sampling
 from relay.errors import UserError
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
+from relay.user_files import decoded
 
 _Line = TypeVar("_Line")
 
@@ -63,10 +64,17 @@ class Request(Struct, frozen=True, omit_defaults=True):
 def read_lines(path: Path, kind: type[_Line]) -> list[_Line]:
     """Of a .jsonl or .jsonl.gz file."""
     try:
-        lines = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
-        return list(msgspec.json.Decoder(kind).decode_lines(lines))
-    except (msgspec.DecodeError, OSError, EOFError, zlib.error) as error:
+        content = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
+    except (OSError, EOFError, zlib.error) as error:
         raise UserError(f"cannot read the workload {path}: {error}") from None
+    decoder, lines = msgspec.json.Decoder(kind), []
+    for number, line in enumerate(decoded(content, path).split("\n"), 1):
+        try:
+            lines += decoder.decode_lines(line)
+        except msgspec.DecodeError as error:
+            problem = f"cannot read line {number} of {path}, which takes one JSON object a line: {error}"
+            raise UserError(problem) from None
+    return lines
 
 
 def read_workload(path: Path) -> list[Request]:

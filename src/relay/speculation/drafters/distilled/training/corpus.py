@@ -6,13 +6,14 @@ The corpus only steers the model. What the drafter learns is the model's own opi
 import importlib.util
 import random
 import sysconfig
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
 from tokenizers import Tokenizer
 
 from relay.errors import UserError
+from relay.user_files import ENCODING
 
 PACKAGES = ("numpy", "sympy", "networkx", "torch", "scipy", "numba")  # None is quoted by a benchmark.
 SKIPPED_FOLDERS = {"site-packages", "dist-packages", "test", "tests", "encodings", "_vendor", ".git"}
@@ -35,17 +36,26 @@ TASKS = (
 )
 
 
-def read_corpus(paths: Sequence[Path]) -> str:
+def read_corpus(paths: Sequence[Path], tell: Callable[[str], object] = print) -> str:
     """The text files at or under `paths`; by default, Python's library and those of `PACKAGES` installed."""
     found = (importlib.util.find_spec(name) for name in PACKAGES)
     packages = [Path(spec.origin).parent for spec in found if spec and spec.origin]
     roots, shuffler, texts = paths or [Path(sysconfig.get_path("stdlib")), *packages], random.Random(0), []
+    left_out = []
     for root in roots:
         files = [root] if root.is_file() else _files(root, "*" if paths else "*.py")
-        texts += [_read(file) for file in shuffler.sample(files, min(len(files), FILES_EACH))]
+        for file in shuffler.sample(files, min(len(files), FILES_EACH)):
+            try:
+                texts.append(_read(file))
+            except (OSError, UnicodeDecodeError):
+                left_out.append(file)
+    if paths and left_out:
+        tell(f"Left out {len(left_out)} that cannot be read as UTF-8 text, of which one is {min(left_out)}.")
     texts = [text for text in texts if len(text) in FILE_CHARACTERS and "\0" not in text]
     if not texts:
-        raise UserError(f"the corpus has no text file of {FILE_CHARACTERS.start} characters or more")
+        raise UserError(
+            f"the corpus has no text file of {FILE_CHARACTERS.start} characters or more, in UTF-8"
+        )
     shuffler.shuffle(texts)
     return "\n".join(texts)
 
@@ -56,7 +66,7 @@ def _files(root: Path, pattern: str) -> list[Path]:
 
 
 def _read(file: Path) -> str:
-    with file.open(errors="ignore") as stream:
+    with file.open(encoding=ENCODING) as stream:
         return stream.read(FILE_CHARACTERS[-1])
 
 
