@@ -14,9 +14,12 @@ import random
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Self
 
 import httpx
+
+from relay.transport.http_client import client_for
 
 CONNECT_S = 3.0
 SILENCE_S = 15.0  # A live gateway sends something every five seconds, even in a stall.
@@ -63,7 +66,7 @@ class Client:
     ) -> None:
         """A broken stream is given up once no gateway has taken it further for `patience_s`.
 
-        `trust_env` and `verify` are as in httpx.
+        `trust_env` and `verify` are as in httpx, except that a gateway on loopback is never proxied.
         """
         self._urls = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
         # After the first, each client has its own order, so a lost gateway's clients spread over the rest.
@@ -72,13 +75,15 @@ class Client:
             raise ValueError("a client needs at least one gateway's URL")
         self._patience_s = patience_s
         self._preferred = 0  # The gateway that last worked.
-        self._http = httpx.Client(
+        connect = partial(
+            client_for,
             headers={"Authorization": f"Bearer {api_key}"} if api_key else {},
             timeout=httpx.Timeout(SILENCE_S, connect=CONNECT_S),
             limits=httpx.Limits(max_connections=None),
             trust_env=trust_env,
             verify=verify,
         )
+        self._http = {url: connect(url) for url in self._urls}
 
     def __enter__(self) -> Self:
         return self
@@ -87,7 +92,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._http.close()
+        for http in self._http.values():
+            http.close()
 
     def complete(self, prompt: str | Sequence[int], **options: object) -> Iterator[Chunk]:
         """Stream one choice from /v1/completions. The options are that route's fields."""
@@ -111,7 +117,7 @@ class Client:
             gateway = self._preferred
             try:
                 tokenless: list[Chunk] = []  # Such as a prompt's scores, which a retry would send again.
-                for chunk in self._read(self._urls[gateway] + path, body):
+                for chunk in self._read(self._urls[gateway], path, body):
                     received += chunk.token_ids
                     resume = {"token_ids": received, "system_fingerprint": chunk.system_fingerprint}
                     body |= {"seed": chunk.seed, "resume": resume}
@@ -131,8 +137,8 @@ class Client:
                         raise RelayError(f"No gateway would serve; {last}") from None
                     time.sleep(RETRY_PAUSE_S)
 
-    def _read(self, url: str, body: Mapping[str, object]) -> Iterator[Chunk]:
-        with self._http.stream("POST", url, json=body) as response:
+    def _read(self, url: str, path: str, body: Mapping[str, object]) -> Iterator[Chunk]:
+        with self._http[url].stream("POST", url + path, json=body) as response:
             if response.status_code != 200:
                 raise _refusal(response)
             for event in _events(response):

@@ -1,7 +1,7 @@
 """What a person sees while a command runs: lines of news, and under them whatever is being waited for.
 
-No wait is silent. A terminal shows it live, with a bar if it has an end. A log gets a line every
-`REMINDER_S`, and fewer once the same wait has lasted a minute.
+No wait is silent. A terminal shows it live, with a bar if it has an end. A log gets a line each
+time that the wait has doubled, from `REMINDER_S` on, and at least every `LONG_REMINDER_S`.
 """
 
 import signal
@@ -23,7 +23,6 @@ from relay.logs import impatient
 STANDARD_OUTPUT = 1
 TICK_S = 0.1
 REMINDER_S = 1.5
-LONG_WAIT_S = 60.0
 LONG_REMINDER_S = 30.0
 BAR_COLUMNS = 24
 
@@ -77,10 +76,12 @@ class Terminal:
                 if self._wait:
                     self._live.start()
                     self._live.update(_row(wait, now_s), refresh=True)
-        elif wait:
-            is_long = now_s - wait.began_s > LONG_WAIT_S and not wait.total_bytes
-            if now_s - self._said_s > (LONG_REMINDER_S if is_long else REMINDER_S):
-                self.say(wait.describe(now_s))
+        elif wait and now_s > reminder_due_s(wait.began_s, self._said_s):
+            self.say(wait.describe(now_s))
+
+
+def reminder_due_s(began_s: float, said_s: float) -> float:
+    return said_s + min(max(said_s - began_s, REMINDER_S), LONG_REMINDER_S)
 
 
 def _row(wait: _Wait, now_s: float) -> Table:

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from relay.control.plan import Member, Peer, Plan, StageSpec, Suspicion, View
-from relay.gateway.monitoring.ring_metrics import RingTotals
+from relay.gateway.monitoring.ring_metrics import RingTotals, waiting_by_ring
 from relay.gateway.monitoring.status import list_nodes
 from relay.ring.messages import Cost, RingStatus, Tally
 
@@ -56,6 +56,14 @@ def test_counters_never_fall_when_a_generation_ends():
         seen.append(totals.by_ring("vllm:spec_decode_num_accepted_tokens")[0])
 
     assert seen == [5, 9, 9, 9, 13, 33]
+
+
+def test_the_waiting_gauge_sums_to_all_that_wait_whatever_the_rings():
+    rings = {0: RingStatus(0, 1, waiting_prompts=4), 3: RingStatus(3, 1, waiting_prompts=1)}
+
+    assert waiting_by_ring({0: rings[0]}, queued=55) == {"0": 59}
+    assert waiting_by_ring(rings, queued=55) == {"0": 32, "3": 28}
+    assert waiting_by_ring({}, queued=55) == {"none": 55}
 
 
 def test_a_worker_that_the_gateway_does_not_hear_is_not_healthy_though_etcd_still_lists_it():

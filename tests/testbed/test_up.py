@@ -18,7 +18,7 @@ from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.client import Client
 from relay.model.checkpoint import open_checkpoint
-from relay.processes import LOOPBACK, RELAY, Ports, ProcessGroup, wait_until
+from relay.processes import LOOPBACK, PORT_BLOCKS, RELAY, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster import demo, probes
 from relay.testbed.cluster.local import START_TIMEOUT_S, LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
@@ -308,3 +308,12 @@ def test_a_worker_that_nobody_could_dial_gets_one_line_of_advice(addresses: str)
 def test_a_fault_meant_for_another_machine_does_not_strike_this_one(cluster: LocalCluster) -> None:
     elsewhere = cluster.url.replace(LOOPBACK, "192.0.2.1")
     assert "not on this machine" in complaint("fault", "heal", "--url", elsewhere)
+
+
+def test_its_nodes_take_their_ports_from_the_node_port() -> None:
+    with closing(Ports()) as ports:
+        first = ports.reserve(PORT_BLOCKS) + 1
+        with local_cluster(replace(SMALLEST, node_port=first)) as cluster:
+            [stage] = [node for node in probes.listed_nodes(cluster.url) if node["role"] == "stage"]
+
+    assert int(stage["address"].rpartition(":")[2]) in range(first, first + 10)

@@ -4,6 +4,7 @@ import ssl
 from collections.abc import Callable
 from dataclasses import fields
 from pathlib import Path
+from typing import NoReturn
 
 from relay.errors import UserError
 from relay.gateway.api.chat_template import ChatTemplate
@@ -20,6 +21,10 @@ from relay.speculation.drafters.distilled.file import read_drafter
 from relay.terminal import Terminal
 
 _WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculation."
+# Which drafter a ring does use is told once it serves.
+_IF_IT_FITS = (
+    "A draft model or a head is used only if the first stage has memory to spare beside its KV cache."
+)
 
 
 def find_model(model: str, terminal: Terminal) -> tuple[Checkpoint, str | None]:
@@ -72,15 +77,11 @@ def check_serving(
         raise UserError("give --draft-model or --drafter, not both")
     drafts = stages > 1 and speculation.mode == "adaptive"
     if serving.draft_model and (draft := open_draft_model(serving.draft_model, checkpoint)):
-        tell(
-            f"Drafter: {draft.describe()}."
-            if drafts
-            else f"{draft.checkpoint.name} is unused: {_WHEN_IT_DRAFTS}"
-        )
-    elif drafts and not serving.drafter and (draft := usable_draft_model(None, checkpoint, tell)):
-        tell(f"Drafter: {draft.describe()}.")
-    elif drafts:
-        tell(_about_the_drafter(checkpoint, serving.drafter))
+        tell(_IF_IT_FITS if drafts else f"{draft.checkpoint.name} is unused: {_WHEN_IT_DRAFTS}")
+    elif drafts and not serving.drafter and usable_draft_model(None, checkpoint, tell):
+        tell(_IF_IT_FITS)
+    elif drafts and (advice := _advice_on_distilling(checkpoint, serving.drafter)):
+        tell(advice)
 
 
 def _check_template(checkpoint: Checkpoint, file: Path | None) -> None:
@@ -95,7 +96,7 @@ def _tell_defaults(defaults: Defaults, tell: Callable[[str], None]) -> None:
         tell(f"Of the model's generation config, Relay ignores {', '.join(defaults.ignored)}.")
 
 
-def _about_the_drafter(checkpoint: Checkpoint, path: Path | None) -> str:
+def _advice_on_distilling(checkpoint: Checkpoint, path: Path | None) -> str | None:
     command = f"relay distill --model {checkpoint.path} --minutes"
     try:
         drafter, why = read_drafter(checkpoint, path), f"{checkpoint.name} has no drafter"
@@ -103,8 +104,14 @@ def _about_the_drafter(checkpoint: Checkpoint, path: Path | None) -> str:
         drafter, why = None, str(error)
     if drafter is None:
         return f"{why}, so drafts come by retrieval. For more speed, even while serving: {command} 20"
-    better = "" if checkpoint.path == TOY else f" For a better one: {command} {4 * drafter.label.minutes:.0f}"
-    return f"Drafter: {drafter.label.describe()}.{better}"
+    minutes = 4 * drafter.label.minutes
+    return None if checkpoint.path == TOY else f"For a better drafter: {command} {minutes:.0f}"
+
+
+def _refuse_passphrase() -> NoReturn:
+    raise UserError(
+        "the key for HTTPS needs a passphrase; give --ssl-keyfile one without, from `openssl pkey`"
+    )
 
 
 def check_api(api: ApiOptions) -> None:
@@ -114,6 +121,8 @@ def check_api(api: ApiOptions) -> None:
         raise UserError("--ssl-keyfile needs --ssl-certfile")
     if api.ssl_certfile:
         try:
-            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(api.ssl_certfile, api.ssl_keyfile)
+            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(
+                api.ssl_certfile, api.ssl_keyfile, _refuse_passphrase
+            )
         except OSError as error:
             raise UserError(f"cannot serve HTTPS ({error}); check --ssl-certfile and --ssl-keyfile") from None

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import httpx
+import msgspec
 
 from relay.agent.child import Child
 from relay.agent.etcd_in_use import EtcdInUse
@@ -13,6 +14,7 @@ from relay.agent.gossip import Gossiper
 from relay.control.joining.roster import Roster
 from relay.gateway.errors import NOT_SERVING
 from relay.gateway.keys import own_headers
+from relay.gateway.monitoring.status import Status
 
 EVERY_S = 0.25
 TIMEOUT_S = 5.0
@@ -33,6 +35,7 @@ class Readiness:
         self.problem: str | None = STARTING
         self._url, self._gossiper, self._etcd, self._in_use = url, gossiper, etcd, in_use
         self._tell, self._context = tell, 0
+        self._drafters: list[str] = []
         self._operator = own_headers(url)  # Before the gateway starts, which may have to inherit it.
 
     async def watch(self) -> None:
@@ -57,10 +60,20 @@ class Readiness:
                     with suppress(OSError):  # It holds, and is saved later.
                         self._gossiper.merge(Roster(longest_context=context))
                     self._tell(ABOUT_CONTEXT.format(context))
+                if self.problem or not self._drafters:
+                    await self._tell_drafters(http)
                 return None
             return str(response.json()["error"]["message"]).removeprefix(NOT_SERVING)
         except (httpx.HTTPError, ValueError, LookupError):
             return STARTING
+
+    async def _tell_drafters(self, http: httpx.AsyncClient) -> None:
+        with suppress(httpx.HTTPError, msgspec.DecodeError):
+            status = msgspec.json.decode((await http.get(f"{self._url}/status")).content, type=Status)
+            for line in status.about_drafters():
+                if line not in self._drafters:
+                    self._tell(line)
+            self._drafters = status.about_drafters()
 
     def _why_no_quorum(self) -> str:
         if urls := self._in_use.choice.urls:

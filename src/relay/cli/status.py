@@ -46,8 +46,8 @@ def status(
         console.print(f"Its cities are emulated: {cluster.emulated}.")
     if cluster.problem:
         console.print(f"Why: {cluster.problem}", markup=False)
-    for drafter in sorted({ring.report["drafter"] for ring in cluster.rings if ring.report}):
-        console.print(f"Drafter: {drafter}.", markup=False)
+    for line in cluster.about_drafters():
+        console.print(line, markup=False)
     console.print(_ring_table(cluster), _node_table(cluster))
     if (prompts := _prompt_table(cluster)).row_count:
         console.print(prompts)
@@ -62,12 +62,14 @@ def fetch_status(url: str, api_key: str | None) -> bytes:
     import httpx
 
     from relay.gateway.keys import own_headers
+    from relay.transport.http_client import client_for
 
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
     try:
-        response = httpx.get(f"{url}/status", headers=headers, timeout=TIMEOUT_S)
-        if response.status_code in (401, 403) and (own := own_headers(url)):
-            response = httpx.get(f"{url}/status", headers=own, timeout=TIMEOUT_S)
+        with client_for(url, timeout=TIMEOUT_S) as http:
+            response = http.get(f"{url}/status", headers=headers)
+            if response.status_code in (401, 403) and (own := own_headers(url)):
+                response = http.get(f"{url}/status", headers=own)
     except (httpx.TransportError, httpx.InvalidURL) as error:
         raise UserError(
             f"No gateway answers at {url} ({error}). Start `relay serve`, or pass --url."

@@ -27,6 +27,9 @@ def up(
         with supervise(options, terminal) as cluster:
             terminal.say(f"Healthy. Logs are in {cluster.logs}")
             terminal.say(ABOUT_CONTEXT.format(probes.context(cluster.urls[0])))
+            status = probes.status(cluster.urls[0])
+            for line in status.about_drafters() if status else ():
+                terminal.say(line)
             if demo:
                 show(terminal.console, cluster.urls[0], cluster.options.api_keys)
             urls = " and ".join(cluster.urls)

@@ -1,4 +1,5 @@
-"""Metrics of the rings, from what their first stages report. Every gateway gives the same figures.
+"""Metrics of the rings, from what their first stages report. Every gateway gives the same figures,
+but for the requests that wait at itself.
 
 A first stage's totals start again with each generation. Those given here never fall.
 """
@@ -56,7 +57,6 @@ _RING_GAUGES: dict[str, tuple[str, Callable[[RingStatus], float]]] = {
         "Requests past their prompt.",
         lambda ring: ring.sequences - ring.waiting_prompts,
     ),
-    "vllm:num_requests_waiting": ("Requests whose prompt is waiting.", lambda ring: ring.waiting_prompts),
     "vllm:kv_cache_usage_perc": (
         "Share of the KV cache granted to sequences.",
         lambda ring: ring.reserved_pages / max(ring.capacity_pages, 1),
@@ -82,6 +82,13 @@ _STAGE_GAUGES: dict[str, tuple[str, Callable[[Load], float]]] = {
     "relay:link_row_seconds": ("A row's time on the link into a stage.", lambda load: load.link_row_s),
     "relay:link_queue_seconds": ("That link's delay beyond its least.", lambda load: load.link_queue_s),
 }
+
+
+def waiting_by_ring(rings: Mapping[int, RingStatus], queued: int) -> dict[str, int]:
+    """Routers and autoscalers read one series, or the sum. So the gateway's queue is shared out."""
+    at_rings = {str(ring): status.waiting_prompts for ring, status in sorted(rings.items())} or {"none": 0}
+    share, rest = divmod(queued, len(at_rings))
+    return {ring: count + share + (at < rest) for at, (ring, count) in enumerate(at_rings.items())}
 
 
 class RingTotals:
@@ -144,6 +151,11 @@ class RingMetrics(Collector):
         queued = GaugeMetricFamily("relay:queued_requests", "Waiting here to begin.", labels=["model_name"])
         queued.add_metric([self._model_name], self._cluster.queued)
         yield queued
+        meaning = "Requests that wait at this gateway, or whose prompt is waiting at the ring."
+        waiting = GaugeMetricFamily("vllm:num_requests_waiting", meaning, labels=["model_name", "ring"])
+        for label, count in waiting_by_ring(rings, self._cluster.queued).items():
+            waiting.add_metric([self._model_name, label], count)
+        yield waiting
         for name, (meaning, read_ring) in _RING_GAUGES.items():
             family = GaugeMetricFamily(name, meaning, labels=["model_name", "ring"])
             for ring, status in rings.items():

@@ -56,6 +56,10 @@ class Status(Struct, frozen=True):
     is_stuck: bool = False  # Waiting will not end the problem.
     queued: int = 0  # Requests that wait at this gateway to begin.
 
+    def about_drafters(self) -> list[str]:
+        """Those that the rings do use, which depends on their first stages' memory."""
+        return sorted({f"Drafter: {ring.report['drafter']}." for ring in self.rings if ring.report})
+
 
 def describe(cluster: "Rings", model_name: str, fingerprint: str) -> Status:
     plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.stages]

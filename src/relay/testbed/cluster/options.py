@@ -31,6 +31,10 @@ class Options(ApiOptions, ClusterOptions):
         int | None,
         Option(min=0, max=65535, help="The first gateway's; 0 takes a free one.", show_default="8000"),
     ] = None
+    node_port: Annotated[
+        int | None,
+        Option(min=1, max=65535, help="Nodes use the first free ports from here.", show_default="at random"),
+    ] = None
     state_dir: Annotated[Path | None, Option(help="For logs, keys and etcd.", show_default=".relay/PORT")] = (
         None
     )

@@ -90,7 +90,7 @@ class Supervisor:
         self._places = Places(profile.sites, options.wan)
         self._ports, self._group = Ports(), ProcessGroup()
         self.api_ports = [options.port or 0, *(self._ports.reserve() for _ in range(options.gateways - 1))]
-        self._node_port = self._ports.reserve(PORT_BLOCKS) + 1
+        self._node_port = options.node_port or self._ports.reserve(PORT_BLOCKS) + 1
         # In one process, or every node would compile the same kernels at the same time.
         self._warming = self._group.spawn([*PYTHON, "-c", _WARM], self._log("kernels"), NODE_ENVIRONMENT)
         self._hosts: list[EmulatedHost] = []

@@ -108,9 +108,7 @@ class Label(Struct, frozen=True):
         text = f"distilled for {self.minutes:.3g} minutes, hit rate {self.hit_rate:.2f}"
         if first_layers in (None, fitted):
             return text
-        return (
-            f"{text} after {fitted} layers, but the first stage has {first_layers}: distill again with --url"
-        )
+        return f"{text} after {fitted} layers, but the first stage has {first_layers}"
 
 
 @dataclass(frozen=True, slots=True)

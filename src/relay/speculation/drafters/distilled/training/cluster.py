@@ -20,6 +20,7 @@ from relay.model.checkpoint import Checkpoint
 from relay.speculation.drafters.distilled.training.collecting import LONGEST_SAMPLE
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
 from relay.speculation.drafters.distilled.training.split import StageRun
+from relay.transport.http_client import client_for
 
 TENANT = "relay-distill"
 TIMEOUT_S = 1200.0  # For one whole answer.
@@ -39,7 +40,7 @@ class ClusterTeacher:
             checkpoint.path, range(first_layers), self.capacity_slots
         )
         self._lock = threading.Lock()
-        self._client = httpx.Client(headers=dict(headers), timeout=TIMEOUT_S, limits=httpx.Limits())
+        self._client = client_for(url, headers=dict(headers), timeout=TIMEOUT_S, limits=httpx.Limits())
 
     def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
         (prompt,), (sampling,) = prompts, samplings
