@@ -54,7 +54,7 @@ A link that suddenly narrows drops up to two fifths more packets before it settl
 
 ## What is left
 
-With 160 requests in place of 100, the p99 is 4.2 to 5.3 s off, and 4.2 to 5.6 s on. So a pair can still pass 1.25, and one of five gave 1.33. That is expected to fail, in `tests/known_issues/test_floor.py`.
+With 160 requests in place of 100, the p99 is 4.2 to 5.3 s off, and 4.2 to 5.6 s on. So a pair can still pass 1.25, and one of five gave 1.33. `python -m tests.known_issues.benchmark` measures that.
 
 The stall after the first overflow enters the first stage's estimate of a row's time on the link, by a different amount in each run. It has been seen at 135 and 150 µs, where the truth is about 120, and it takes
 several seconds to fall. Capping that estimate at what rows lately took still gave 3.3 to 5.3 s on `steady`, and at 0.85 of that, 2.6 to 6.6 s. The transport knows a full link's capacity, and telling the first stage has not been tried.

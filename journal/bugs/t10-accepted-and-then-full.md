@@ -62,7 +62,7 @@ The second alone was worse through three gateways: few ended late, but the ring 
 ## Test
 
 `tests/simulator/test_refusals.py`, and `test_admission_counts_on_no_spare_that_has_died_though_its_lease_still_runs` in `tests/simulator/test_recovery_limit.py`.
-The first thing left is expected to fail, in `tests/known_issues/test_time.py`.
+`python -m tests.known_issues.benchmark` measures the first thing left.
 
 ## Cost
 

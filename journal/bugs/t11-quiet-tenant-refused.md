@@ -26,9 +26,9 @@ A pass looks at 32 tenants in turn, and then at 32 more: newcomers first, and ot
 - The kept third is three places in the audit, and none where one stream costs more than the whole reserve.
 - Each gateway has only its share of the reserve, and knows only its own clients. Through three, the audit's quiet tenant lost one request of four in five virtual runs of six.
   In four more it was each time the second request, 10 s into the flood. It is then a stranger to two of the gateways, and the other's kept third is less than one stream.
-  To mend it, gateways would have to tell each other who has asked. That was not tried. It is expected to fail, in the same file.
+  To mend it, gateways would have to tell each other who has asked. That was not tried. `python -m tests.known_issues.benchmark` measures it.
 - A tenant that asks twice within 8 s counts as asking often for 30 s. In the audit's `flood` with seed 92 the quiet tenant did, and one of its 22 requests got a 429.
-  No fix was tried. It is expected to fail, in the same file.
+  No fix was tried. It is expected to fail, in `tests/known_issues/test_time.py`.
 
 ## Test
 

@@ -8,6 +8,7 @@ import typer
 
 from relay.cli import build_app
 from relay.placement.states import POLICIES, TRANSITIONS, Seen
+from tests.known_issues.benchmark import FIGURES
 from tools.__main__ import app as tools
 
 ROOT = Path(__file__).parents[2]
@@ -104,7 +105,7 @@ def test_every_bug_is_in_the_index_and_each_open_one_in_the_readme():
     assert [bug.name for bug in unmended if f"](journal/bugs/{bug.name})" not in readme] == []
 
 
-def test_the_index_has_each_bugs_own_state_and_just_the_open_ones_are_expected_to_fail():
+def test_the_index_has_each_bugs_own_state_and_just_the_open_ones_are_expected_to_fail_or_measured():
     index = (ROOT / "journal/bugs/README.md").read_text()
     rows = re.findall(r"^\| \[(\w+)\]\((.+?)\) \|.*\| \**(.+?)\** \|[^|]*\|$", index, re.MULTILINE)
     tests = "".join(path.read_text() for path in ROOT.glob("tests/*/test_*.py"))
@@ -114,7 +115,7 @@ def test_the_index_has_each_bugs_own_state_and_just_the_open_ones_are_expected_t
     }
     assert {name for name, _, state in rows if state != "mended"} == set(
         re.findall(r'known_issue\(\s*"([A-Z]\d+)', tests)
-    )
+    ) | {figure.bug for figure in FIGURES}
 
 
 def test_stale_names_are_noticed():

@@ -2,11 +2,9 @@
 
 import pytest
 
-from relay.testbed.profile import Profile
 from tests.known_issues.marks import known_issue
 from tests.simulator.floods import (
     CAPACITY,
-    assert_few_end_late,
     assert_recovers_in_time,
     audits_flood,
     cold_cluster,
@@ -53,14 +51,6 @@ def test_twins_keep_every_gap_of_300_streams_within_a_second_on_slower_machines(
     assert twins_gap_s(row_us=520) <= 1
 
 
-@known_issue("T10")
-def test_requests_that_three_gateways_accept_for_the_places_that_come_free_are_served():
-    profile = Profile(hops_ms=(10, 25, 30, 15), layer_step_ms=1.5, layer_row_us=400)
-
-    for seed in 5, 0, 6:  # Any change of scheduling may spare one of them.
-        assert_few_end_late(audits_flood(seed, 26, gateway_count=3, profile=profile), 0)
-
-
 @known_issue("T11")
 def test_tenants_that_ask_once_are_served_as_a_flood_begins_on_a_ring_with_no_pages_kept():
     sim = cold_cluster()
@@ -68,14 +58,6 @@ def test_tenants_that_ask_once_are_served_as_a_flood_begins_on_a_ring_with_no_pa
     flood(sim, 120, 40)
 
     assert all(each.tokens for each in quiet)
-
-
-@known_issue("T11")
-def test_a_tenant_that_asks_every_ten_seconds_is_served_as_a_flood_begins_through_three_gateways():
-    for seed in range(4):  # Any change of scheduling may spare one of them.
-        sim = audits_flood(seed, 11, gateway_count=3)
-
-        assert all(each.tokens for each in sim.streams if each.job.tenant == "quiet")
 
 
 @known_issue("T11")

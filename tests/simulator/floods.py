@@ -8,6 +8,7 @@ from tools.simulator.client import Stream
 
 ROW_S, PROMPT_TOKENS, OUTPUT_TOKENS = 0.003, 60, 40
 CAPACITY = 1 / (ROW_S * (PROMPT_TOKENS + OUTPUT_TOKENS))  # Completions a second, if steps cost nothing.
+MOST_LATE = 0.01  # Of the requests that are accepted, the share that may end with `full`.
 
 
 def cold_cluster(**settings) -> Simulation:
@@ -37,9 +38,17 @@ def assert_recovers_in_time(sim: Simulation) -> None:
     assert all(each.ended() or len(each.tokens) > before + 1 for each, before in lengths.items())
 
 
+def count_served(sim: Simulation) -> int:
+    return sum(bool(each.tokens) for each in sim.streams)
+
+
+def share_ended_late(sim: Simulation) -> float:
+    late = len(ended_after_s(sim.streams))
+    return late / (count_served(sim) + late)
+
+
 def assert_few_end_late(sim: Simulation, least_served: int) -> None:
-    served, late = sum(bool(each.tokens) for each in sim.streams), len(ended_after_s(sim.streams))
-    assert late <= 0.01 * (served + late) and served >= least_served
+    assert share_ended_late(sim) <= MOST_LATE and count_served(sim) >= least_served
 
 
 def flood(sim: Simulation, prompt_tokens: int, output_tokens: int) -> None:
