@@ -3,7 +3,7 @@
 import json
 
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.syntax import MARKS, CallFormat
+from relay.grammar.calls.formats import MARKS, CallFormat
 from relay.grammar.lark.grammars import json_grammar
 from tests.gateway.calls import tool
 from tests.gateway.conversations import CHECKPOINT, parse

@@ -6,8 +6,10 @@ from functools import cache
 import pytest
 
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.parser import Call, OutputParser
-from relay.gateway.api.tools.syntax import MARKS, CallFormat, Syntax
+from relay.gateway.api.tools.parser import OutputParser
+from relay.gateway.api.tools.parts import Call
+from relay.gateway.api.tools.syntax import Syntax
+from relay.grammar.calls.formats import MARKS, CallFormat
 from tests.gateway.conversations import CHECKPOINT, allows, parse
 from tests.gateway.families import FOLDER, FORMATS
 from tests.gateway.scripted import ScriptedGateway
@@ -48,9 +50,38 @@ def written(form: CallFormat, calls: list[tuple[str, dict]]) -> str:
     return marks.begin + ("; " if marks.between is None else marks.between).join(whole) + marks.end
 
 
+def _slips() -> dict[str, tuple[CallFormat, str, list]]:
+    """Each with its format, and the calls that it stands for."""
+    first, second = (json.dumps({"name": name, "arguments": arguments}) for name, arguments in CALLS)
+    found = {
+        "lines": (TAGGED, f"<tool_call>\n{first}\n{second}\n</tool_call>", CALLS),
+        "commas": (TAGGED, f"<tool_call>{first}, {second}</tool_call>", CALLS),
+        "list": (TAGGED, f"<tool_call>[{first},\n{second}]</tool_call>", CALLS),
+        "list-of-one": (TAGGED, f"<tool_call>[{first}]</tool_call>", CALLS[:1]),
+        "lists": (TAGGED, f"<tool_call>[{first}], [{second}]</tool_call>", CALLS),
+        "list-with-no-closing-tag": (TAGGED, f"<tool_call>[{first}, {second}]", CALLS),
+        "llama-commas": (BARE, f"{first}, {second}", CALLS),
+        "mistral-lists": (CallFormat.MISTRAL_LIST, f"[TOOL_CALLS][{first}][TOOL_CALLS][{second}]", CALLS),
+    }
+    for form, marks in MARKS.items():
+        if marks.named is None or form is CallFormat.HARMONY:
+            continue
+        joint, whole = marks.end_call + marks.between + marks.call, written(form, CALLS)
+        if marks.after_name:
+            found[f"{form}-one-tag"] = form, "\n".join(whole.rsplit(joint, 1)), CALLS
+        if marks.parameter:
+            found[f"{form}-first-unclosed"] = form, whole.replace(joint, marks.call), CALLS
+            unclosed = written(form, CALLS[:1]).removesuffix(marks.end_call + marks.end)
+            found[f"{form}-last-unclosed"] = form, unclosed, CALLS[:1]
+    return found
+
+
+SLIPS = _slips()
+
+
 def finished(syntax: Syntax, text: str) -> list[Call]:
     (parser := OutputParser(syntax)).feed(text, is_last=True)
-    return parser.finished
+    return parser.parts.finished
 
 
 TEXT, NUMBER = {"type": "string"}, {"type": "integer"}

@@ -8,8 +8,10 @@ import pytest
 
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.parser import OutputParser, joined
-from relay.gateway.api.tools.syntax import CallFormat, Syntax
+from relay.gateway.api.tools.parser import OutputParser
+from relay.gateway.api.tools.parts import joined
+from relay.gateway.api.tools.syntax import Syntax
+from relay.grammar.calls.formats import CallFormat
 from tests.gateway.conversations import CHECKPOINT
 
 SCHEMA = {

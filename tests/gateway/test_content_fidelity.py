@@ -7,8 +7,8 @@ import pytest
 
 from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.syntax import CallFormat
 from relay.gateway.errors import ApiError
+from relay.grammar.calls.formats import CallFormat
 from tests.gateway.calls import NUMBER, TEXT, WITH_TAGS, may_write, tool, written
 from tests.gateway.calls import gateway_for as gateway_for
 from tests.gateway.conversations import CHECKPOINT, HELLO, prompt

@@ -15,8 +15,8 @@ from relay.backend.reference import decode, whole_model
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import make_choices
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.syntax import CallFormat
 from relay.gateway.interface import Progress
+from relay.grammar.calls.formats import CallFormat
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.model.token_bytes import TAGS
 from tests.gateway.conversations import (

@@ -2,7 +2,7 @@
 
 import pytest
 
-from relay.gateway.api.tools.syntax import CallFormat
+from relay.grammar.calls.formats import CallFormat
 from tests.gateway.conversations import parse, prompt
 from tests.gateway.conversations import served as served
 from tests.gateway.families import ALL, FOLDER, FORMATS, GPT_OSS, TOOLS, model_of

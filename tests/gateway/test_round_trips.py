@@ -15,7 +15,8 @@ from hypothesis import strategies as st
 
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools.grammars import optional_calls
-from relay.gateway.api.tools.syntax import MARKS, CallFormat, Syntax
+from relay.gateway.api.tools.syntax import Syntax
+from relay.grammar.calls.formats import MARKS, CallFormat
 from relay.grammar.lark.grammars import json_grammar
 from tests.gateway.arguments import MODEL, NULL, ONLY_F, RATE, allowed, arguments_in, call_with
 from tests.gateway.calls import TEXT, WITH_TAGS, may_write, tool, written

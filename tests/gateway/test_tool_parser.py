@@ -8,8 +8,9 @@ from hypothesis import strategies as st
 
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.tools.parser import OutputParser
-from relay.gateway.api.tools.schemas import parameter_types
-from relay.gateway.api.tools.syntax import CallFormat, Syntax
+from relay.gateway.api.tools.syntax import Syntax
+from relay.grammar.calls.formats import CallFormat
+from relay.grammar.calls.parameters import parameter_types
 from tests.gateway.families import SCHEMA, deltas
 
 TAGGED, XML, BARE, *_ = CallFormat

@@ -2,8 +2,9 @@
 
 import pytest
 
-from relay.gateway.api.tools.syntax import CallFormat, Syntax
+from relay.gateway.api.tools.syntax import Syntax
 from relay.gateway.errors import ApiError
+from relay.grammar.calls.formats import CallFormat
 from tests.gateway.arguments import ONLY_F, RATE, allowed, arguments_in, call_with
 from tests.gateway.calls import CALLS, NUMBER, TAGGED, finished, may_write, tool, written
 from tests.gateway.calls import gateway_for as gateway_for

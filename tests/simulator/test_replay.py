@@ -12,7 +12,7 @@ from msgspec.structs import fields
 from relay.backend.interface import Sampling
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools.grammars import after_reasoning, forced_calls, optional_calls
-from relay.gateway.api.tools.syntax import CallFormat
+from relay.grammar.calls.formats import CallFormat
 from relay.grammar.lark.grammars import (
     GrammarError,
     choice_grammar,

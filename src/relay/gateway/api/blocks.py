@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
-from relay.gateway.api.tools.parser import Delta
+from relay.gateway.api.tools.parts import Delta
 
 BlockKind = Literal["reasoning", "text", "call"]
 

@@ -26,8 +26,8 @@ from jinja2.visitor import NodeTransformer
 
 from relay.errors import UserError
 from relay.gateway.api.authorship import Authored, joined, own, plain, traced
-from relay.gateway.api.tools.syntax import format_of, reasoning_of
 from relay.gateway.errors import bad_field
+from relay.grammar.calls.formats import format_of, reasoning_of
 
 DEFAULT_NOW = "2024-07-26"  # The day that Llama 3's templates assume when they have no clock.
 MAX_TEMPLATE_CHARS = 2**19  # Three times the longest that llama.cpp ships.

@@ -19,7 +19,8 @@ from relay.gateway.api.detokenizer import Detokenizer, FinishReason
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import SchemaCheck, flaw_in_form, schema_question
-from relay.gateway.api.tools.parser import Delta, OutputParser, joined
+from relay.gateway.api.tools.parser import OutputParser
+from relay.gateway.api.tools.parts import Delta, Parts, joined
 from relay.gateway.api.tools.syntax import Syntax
 from relay.gateway.errors import ApiError, invalid_output, invalid_tool_call
 from relay.gateway.interface import Progress
@@ -91,7 +92,7 @@ class Choice:
     @property
     def calls(self) -> int:
         """How many tool calls it has begun."""
-        return self._parser.calls if self._parser else 0
+        return self._parser.parts.calls if self._parser else 0
 
     def call_id(self, call: int) -> str:
         """A function of the request, so that a resumed stream names its calls as the broken one did."""
@@ -108,7 +109,7 @@ class Choice:
             return piece
         for number in self._unchecked:
             assert self._parser
-            call = self._parser.finished[number]
+            call = self._parser.parts.finished[number]
             if flaw := await check(schema_question(call.arguments, self._syntax.schemas[call.name])):
                 piece = piece._replace(deltas=self._reject(number, flaw, piece.deltas))
                 break
@@ -128,9 +129,13 @@ class Choice:
 
     @property
     def _is_answer_whole(self) -> bool:
-        """The model ended it, and not one of the request's own stops."""
-        is_text = self.finish_reason == "stop" and not self.calls and self.output.stop_string is None
-        return is_text and self.output.tokens[-1] in self._end_tokens
+        return self._is_end_of_turn and not (self.error or self.calls)
+
+    @property
+    def _is_end_of_turn(self) -> bool:
+        """The model ended the output, and not one of the request's own stops."""
+        has_stopped = self.output.finish_reason == "stop" and self.output.stop_string is None
+        return has_stopped and self.output.tokens[-1] in self._end_tokens
 
     def scored_prompt(self, logprobs: Sequence[Logprobs]) -> Iterator[Piece]:
         scored = list(zip(self.job.prompt, [None, *logprobs], strict=False))
@@ -175,10 +180,12 @@ class Choice:
     def _parse(self, text: str) -> list[Delta]:
         if self._parser is None:
             return [Delta("text", text)] if text else []
-        was_reasoning = self._parser.is_reasoning
-        deltas = self._parser.feed(text, is_last=self.output.finish_reason is not None)
-        self.reasoning_tokens += was_reasoning or self._parser.is_reasoning
-        return self._release(self._judge(self._parser, deltas))
+        was_reasoning = self._parser.parts.is_reasoning
+        deltas = self._parser.feed(
+            text, is_last=self.output.finish_reason is not None, is_end_of_turn=self._is_end_of_turn
+        )
+        self.reasoning_tokens += was_reasoning or self._parser.parts.is_reasoning
+        return self._release(self._judge(self._parser.parts, deltas))
 
     def _release(self, deltas: list[Delta]) -> list[Delta]:
         """A faulty call may be the rest of a value of an earlier one. So none ends unless all pass."""
@@ -188,17 +195,17 @@ class Choice:
             ready, self._held = ready + self._held, []
         return ready
 
-    def _judge(self, parser: OutputParser, deltas: list[Delta]) -> list[Delta]:
+    def _judge(self, parts: Parts, deltas: list[Delta]) -> list[Delta]:
         """Returns those that come before any error."""
         for number in (delta.call for delta in deltas if delta.kind == "end"):
-            if flaw := flaw_in_form(call := parser.finished[number], self._syntax):
+            if flaw := flaw_in_form(call := parts.finished[number], self._syntax):
                 return self._reject(number, flaw, deltas)
             if call.name in self._syntax.schemas:
                 self._unchecked.append(number)
-        if self.finish_reason == "stop" and len(parser.finished) < max(parser.calls, self._syntax.must_call):
+        if self.finish_reason == "stop" and len(parts.finished) < max(parts.calls, self._syntax.must_call):
             self._is_call_cut = self.output.stop_string is not None
             if not self._is_call_cut:
-                self.error = invalid_tool_call(len(parser.finished), "is unfinished or malformed")
+                self.error = invalid_tool_call(len(parts.finished), "is unfinished or malformed")
         return deltas
 
     def _reject(self, call: int, flaw: str, deltas: Sequence[Delta]) -> list[Delta]:

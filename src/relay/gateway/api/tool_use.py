@@ -7,9 +7,11 @@ from relay.gateway.api.bodies import Function, GenerationBody
 from relay.gateway.api.conversation import Rendered
 from relay.gateway.api.replies import encode
 from relay.gateway.api.structured_output import OutputConstraint, constraint_of
-from relay.gateway.api.tools import checks, grammars, schemas
-from relay.gateway.api.tools.syntax import MARKS, THOUGHTS, Syntax, around_thought
+from relay.gateway.api.tools import checks, grammars
+from relay.gateway.api.tools.syntax import Syntax
 from relay.gateway.errors import bad_field
+from relay.grammar.calls.formats import MARKS, THOUGHTS, around_thought
+from relay.grammar.calls.parameters import parameter_types
 
 MAX_TOOLS_BYTES = 8 * 2**20  # As the parser keeps them. A `$ref` can repeat a long list any number of times.
 
@@ -51,7 +53,7 @@ def syntax_of_chat(use: ToolUse, rendered: Rendered, constraint: OutputConstrain
     if not tools and rendered.reasoning == "none":
         return None
     is_xml = MARKS[rendered.call_format].parameter
-    types = {tool.name: schemas.parameter_types(tool.parameters) if is_xml else {} for tool in tools}
+    types = {tool.name: parameter_types(tool.parameters) if is_xml else {} for tool in tools}
     tools_bytes = sum(len(name) + each.size_bytes for tool in types.values() for name, each in tool.items())
     if tools_bytes > MAX_TOOLS_BYTES:
         raise bad_field("tools", "their schemas unfold into too many parameters and values")

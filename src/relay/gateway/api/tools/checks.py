@@ -12,9 +12,10 @@ from typing import Any, NoReturn
 import jsonschema_rs
 import msgspec
 
-from relay.gateway.api.tools.parser import Call
-from relay.gateway.api.tools.schemas import Schema
-from relay.gateway.api.tools.syntax import MARKS, Syntax
+from relay.gateway.api.tools.parts import Call
+from relay.gateway.api.tools.syntax import Syntax
+from relay.grammar.calls.formats import MARKS
+from relay.grammar.calls.parameters import Schema
 
 MAX_FLAW_CHARS = 300
 _OLDER_DRAFTS = ("http://json-schema.org/draft-07/schema#", "http://json-schema.org/draft-04/schema#")

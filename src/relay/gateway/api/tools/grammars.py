@@ -12,17 +12,8 @@ from llguidance import LLMatcher, regex_to_lark
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools import lenient
 from relay.gateway.api.tools.checks import flaw_in_schema
-from relay.gateway.api.tools.schemas import (
-    MAX_DEPTH,
-    MAX_VARIANTS,
-    NOTES,
-    Schema,
-    constants,
-    takes_anything,
-    types_of,
-    variants,
-)
-from relay.gateway.api.tools.syntax import (
+from relay.gateway.errors import ApiError, bad_field
+from relay.grammar.calls.formats import (
     AFTER_BARE_NAME,
     BARE_NAME,
     BEFORE_BARE_NAME,
@@ -36,7 +27,16 @@ from relay.gateway.api.tools.syntax import (
     Reasoning,
     around_thought,
 )
-from relay.gateway.errors import ApiError, bad_field
+from relay.grammar.calls.parameters import (
+    MAX_DEPTH,
+    MAX_VARIANTS,
+    NOTES,
+    Schema,
+    constants,
+    takes_anything,
+    types_of,
+    variants,
+)
 from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES, json_rule
 from relay.grammar.lark.schema_numbers import subschemas
 from relay.grammar.lark.schema_rules import MAX_RULES_BYTES, MAX_SPELLED, MAX_UNORDERED, Spellings, each_once

@@ -8,7 +8,7 @@ from typing import Any
 
 from llguidance import LLMatcher
 
-from relay.gateway.api.tools.schemas import NOTES, Schema
+from relay.grammar.calls.parameters import NOTES, Schema
 from relay.grammar.lark.grammars import json_grammar, json_rule
 from relay.grammar.lark.schema_numbers import copy_of, subschemas
 from relay.grammar.lark.schema_rules import Spellings

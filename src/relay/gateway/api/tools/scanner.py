@@ -18,6 +18,10 @@ class Scanner:
     def __init__(self) -> None:
         self._put_back: list[str] = []
 
+    @property
+    def unread_chars(self) -> int:
+        return len(self._put_back)
+
     def next(self) -> Step[str]:
         return self._put_back.pop() if self._put_back else (yield)
 

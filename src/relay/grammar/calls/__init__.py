@@ -1,0 +1,1 @@
+"""Tool calls and thoughts, as states around the recognizer of JSON."""
