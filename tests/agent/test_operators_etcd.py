@@ -105,6 +105,7 @@ def test_a_member_with_no_leader_is_left(path: str, status: int) -> None:
     assert asyncio.run(ask_twice()) == b"{}"
 
 
+@pytest.mark.long
 def test_watches_end_when_their_member_is_left() -> None:
     async def fall_silent(request: web.BaseRequest) -> web.StreamResponse:
         if request.path == "/v3/watch":

@@ -38,6 +38,7 @@ def test_no_output_replaces_a_models_file(name: str, workload: Path, tmp_path: P
     assert (model / name).read_bytes() == before
 
 
+@pytest.mark.long
 def test_a_reference_replaces_an_earlier_one_but_not_its_workload(workload: Path, tmp_path: Path) -> None:
     for _ in range(2):
         relay("reference", workload, "--processes=1", f"--out={tmp_path / 'out'}")

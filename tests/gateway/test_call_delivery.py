@@ -115,6 +115,7 @@ def test_nor_do_unpaired_braces_and_quotes_together(gateway_for, form):
     assert [*answers(gateway)] == [TOLD] * 6
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("arguments", [{"cmd": "rm @"}, {"env": {"x": ["@"]}, "n": 1}])
 @pytest.mark.parametrize("form", CallFormat)
 def test_nor_does_any_short_rest(form, arguments):

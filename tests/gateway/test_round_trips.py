@@ -76,6 +76,7 @@ def nestings(inner):
     )
 
 
+@pytest.mark.long
 @settings(max_examples=300, deadline=None)
 @given(st.recursive(leaves, nestings, max_leaves=6), st.data())
 def test_a_document_is_allowed_in_either_spelling_just_if_it_is_valid(case, data):
@@ -176,6 +177,7 @@ def near_bounds() -> list[str]:
     ]
 
 
+@pytest.mark.long
 @settings(max_examples=150, deadline=None)
 @given(ranges)
 @example({"type": "number", "minimum": 0.5, "exclusiveMaximum": 1})

@@ -153,6 +153,8 @@ def test_drafts_of_any_depth_are_exact_and_run_once():
     assert drafting.model.rerun_rows == 0
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 def test_ten_thousand_rows_have_the_same_bits_alone_in_chunks_and_run_again():
     model, tokens = small(), some_tokens(10_000)
     expected = alone(model, tokens)

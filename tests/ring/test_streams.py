@@ -32,6 +32,8 @@ def test_any_split_under_any_speculation_writes_the_unsplit_models_tokens(stages
     finish_exactly(sim)
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 def test_stale_repeated_and_delayed_windows_change_no_token():
     sim = Simulation(seed=2, speculation=SpeculationConfig.parse("fixed:6"))
     sim.network.message_faults.chance = 0.1

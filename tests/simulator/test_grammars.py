@@ -76,6 +76,7 @@ def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
         jsonschema_rs.validate(schema, json.loads(text), validate_formats=True)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("stages", [1, 4])
 def test_a_regex_and_a_choice_are_obeyed(stages):
     pattern, choices = r"[0-9]{3}-(é|ab)+\.", ["yes", "no way", "né"]
@@ -98,6 +99,7 @@ def test_forced_tokens_travel_as_drafts_and_no_draft_breaks_the_grammar():
     assert stream.arrivals_s[-1] - stream.arrivals_s[0] < 2 * sim.statuses[0].trip_s
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("victim", [0, 3, "gateway"])
 def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim):
     sim = Simulation(checkpoint=TOY, gateway_count=2)

@@ -29,6 +29,7 @@ def cached_rows(sim: Simulation) -> int:
     return sum(status.tally.cached_rows for status in sim.statuses)
 
 
+@pytest.mark.long
 def test_without_faults_no_stage_runs_a_row_twice_for_its_state():
     answers, stages = Answers(Random(0), vocabulary=64, hit_rate=0.8), []
 

@@ -87,6 +87,7 @@ def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     assert [stream.tokens for stream in sim.streams] == [unbroken[stream.job] for stream in sim.streams]
 
 
+@pytest.mark.long
 @settings(max_examples=200)
 @given(
     st.sampled_from([*filter(None, GRAMMARS.values())]) | st.integers(0, 999).map(draw_schema).map(lark_json),
@@ -126,6 +127,7 @@ def test_a_grammar_may_mention_such_features_in_its_text():
     grammars_of(TOY).check('start: "a[max_tokens=3]" /<[1]>stop=/ // stop="x"\n# max_tokens=1')
 
 
+@pytest.mark.long
 def test_a_mask_is_the_same_whatever_other_streams_have_done_with_the_grammar():
     """The regex has a lexer state for each of millions of endings. After a digit, a space is forced."""
     grammar = regex_grammar(r"([0-9] [a-z])*[0-4] [a-z]([0-9] [a-z]){20}\.")

@@ -90,6 +90,7 @@ def test_rows_that_were_recalled_to_be_scored_do_not_make_others_seem_cheap():
     assert sim.statuses[-1].loads[0].cost.row_s > 0.9 * sim.checkpoint.config.layers * ROW_US / 1e6
 
 
+@pytest.mark.long
 def test_scores_are_no_part_of_the_work_by_which_twins_are_compared():
     sim, _ = after_short_scores(stages=2)
     before = sim.statuses[-1].loads[-1].work

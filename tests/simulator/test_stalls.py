@@ -105,6 +105,7 @@ def slow_profile(step_ms: float, row_us: float) -> Profile:
     return Profile(hops_ms=(5, 5, 5, 5), layer_step_ms=step_ms, layer_row_us=row_us)
 
 
+@pytest.mark.long
 def test_a_long_wait_in_the_queue_is_not_a_stall():
     sim = Simulation(stall_s=3, profile=slow_profile(step_ms=5, row_us=2000))
     streams = [sim.submit([first, *[1] * 400], max_tokens=2) for first in range(20)]
@@ -112,6 +113,7 @@ def test_a_long_wait_in_the_queue_is_not_a_stall():
     assert max(stream.arrivals_s[0] - stream.sent_s for stream in streams) > 4 * sim.stall_s
 
 
+@pytest.mark.long
 def test_steps_of_many_seconds_are_not_a_stall():
     sim = Simulation(stall_s=10, profile=slow_profile(step_ms=8000, row_us=1000))
     plans, stream = sim.plans, sim.submit_job(Job("a", tuple(PROMPT), 3, Sampling(1), speculate=False))
@@ -120,6 +122,7 @@ def test_steps_of_many_seconds_are_not_a_stall():
     assert sim.plans == plans
 
 
+@pytest.mark.long
 def test_a_large_draft_model_that_takes_long_to_catch_up_has_not_hung():
     """It reads a cached prompt at once, as it may on a ring that has saved much, after a step of one row."""
     model, layer, passes_s = tiny_checkpoint(4096, layers=8), Cost(0.5, 0.04), []

@@ -96,6 +96,7 @@ def test_a_plan_with_a_forged_version_does_not_break_the_next_failover(sender, l
     serve_exactly(sim)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("flaw", ["layers", "version", "a worker twice", "no cache"])
 def test_a_bad_plan_in_etcd_crashes_nobody_and_is_written_over(flaw):
     sim = Simulation()

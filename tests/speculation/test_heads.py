@@ -219,6 +219,8 @@ def test_a_head_gets_the_true_states_of_a_prompts_end_even_from_the_prefix_cache
         assert min(ring.fed) >= len(prompt) - MAX_LEAD_IN_ROWS
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.parametrize("stage", range(4))
 def test_a_head_gets_them_again_after_any_stage_is_replaced(stage, tmp_path):
     ring, prompt = (

@@ -68,6 +68,7 @@ def block_of(*frames: bytes) -> bytes:
     return queue.cut(2**17, Priority.NORMAL)
 
 
+@pytest.mark.long
 async def test_small_frames_all_arrive_but_never_fill_a_pass(credentials):
     frames = [number.to_bytes(60) for number in range(600)]
     async with calling(credentials, victim := Victim(WORK_S)) as send:
