@@ -154,6 +154,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Workers do not talk to etcd](guarding-etcd.md). etcd's own roles could not confine a worker, so a proxy checks each
   call.
 - [One command a machine](joining.md). A machine joins with a signed token, and fetches only its own layers.
+- [Users' files, and the Hub](users-files.md). A model's files are read as `transformers` reads them, and the Hub is asked
+  first, for only the files that will be read.
 - [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
   opens no port.
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's

@@ -70,6 +70,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W42](w42-new-setting-cuts-an-answer.md) | After a new setting, a resumed answer was cut short and called finished | mended | yes |
 | [W43](w43-tokenizer-read-again.md) | A spare read the tokenizer again, unchecked, and its grammars chose other tokens | mended | yes |
 | [W44](w44-text-around-a-call.md) | Text before and after a call was run together | mended | yes |
+| [W45](w45-templates-misread.md) | A model's chat template was passed over, or its file's wrapping reached the prompt | mended |  |
+| [W46](w46-greedy-model-sampled.md) | A model that asks for greedy output was sampled, and its limit on output was ignored | mended |  |
+| [W47](w47-hubs-cache-misjudged.md) | A Hub id was served without its chat template, or refused though its files were cached | mended |  |
+| [W48](w48-edited-files-misread.md) | Four kinds of edited file were misread in silence | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -173,3 +177,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D6](d6-chat-cut-in-silence.md) | `relay chat` did not say that a limit had cut its reply | mended |  |
 | [D7](d7-token-after-a-move.md) | The advice for when every gateway has moved worked only with `serve`'s token | mended |  |
 | [D8](d8-needless-tracebacks.md) | Nodes logged tracebacks after ordinary faults | mended | yes |
+| [D9](d9-waiting-gauge.md) | `vllm:num_requests_waiting` left out those that wait at the gateway | mended |  |
+| [D10](d10-drafter-named-too-early.md) | Start-up named a drafter that was then dropped for memory | mended |  |
+| [D11](d11-loopback-through-a-proxy.md) | With `http_proxy` set, commands could not reach a gateway on loopback | mended |  |
+| [D12](d12-noise-at-start-up.md) | A first start filled its log, and told a newcomer to distil again | mended |  |

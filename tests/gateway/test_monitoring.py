@@ -1,11 +1,18 @@
-"""Roles and counters, in the states that a live cluster passes through too quickly to be caught in."""
+"""Roles and counters, mostly in the states that a live cluster passes through too quickly to be caught in."""
 
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
 
 from relay.control.plan import Member, Peer, Plan, StageSpec, Suspicion, View
 from relay.gateway.monitoring.ring_metrics import RingTotals, waiting_by_ring
 from relay.gateway.monitoring.status import list_nodes
 from relay.ring.messages import Cost, RingStatus, Tally
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
+from tests.gateway.readings import connect
 
 FIRST, LAST, TWIN, SPARE, GATEWAY = (Peer(name, 1, "perth", "10.0.0.1:80") for name in "htbsg")
 PLAN = Plan(0, 7, 7, (StageSpec(FIRST, 0, 4, Cost(0, 0)), StageSpec(LAST, 4, 8, Cost(0, 0))), 100)
@@ -69,3 +76,19 @@ def test_the_waiting_gauge_sums_to_all_that_wait_whatever_the_rings():
 def test_a_worker_that_the_gateway_does_not_hear_is_not_healthy_though_etcd_still_lists_it():
     nodes = list_nodes(View(MEMBERS, {0: PLAN, 1: OTHER}), unheard={LAST, SPARE})
     assert [node.name for node in nodes if node.health == "suspected"] == ["t", "s"]
+
+
+@pytest.mark.long
+def test_a_flooded_gateway_shows_its_queue_under_vllms_name():
+    def gauges() -> dict[str, float]:
+        families = text_string_to_metric_families(http.get("/metrics").text)
+        return {family.name: sum(sample.value for sample in family.samples) for family in families}
+
+    bodies = [{"prompt": [10 + n] * 800, "max_tokens": 1} for n in range(40)]
+    options = Options(profile="lan,layer_row_us=20", stages=1, spares=0)
+    with local_cluster(options) as cluster, connect(cluster.url) as http, ThreadPoolExecutor(40) as pool:
+        asked = [pool.submit(http.post, "/v1/completions", json=body) for body in bodies]
+        seen = [gauges() for _ in iter(lambda: all(each.done() for each in asked), True)]
+
+    assert max(each["relay:queued_requests"] for each in seen) > 10
+    assert all(each["vllm:num_requests_waiting"] >= each["relay:queued_requests"] for each in seen)

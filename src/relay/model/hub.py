@@ -5,8 +5,9 @@ Files are asked for by name, and only those that Relay will read. So the cache n
 
 import glob
 import re
+import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from huggingface_hub.errors import (
     RepositoryNotFoundError,
     RevisionNotFoundError,
 )
+from huggingface_hub.utils.tqdm import disable_progress_bars
 
 from relay.model.checkpoint import Checkpoint, open_checkpoint, reading
 from relay.model.errors import CONVERT_A_HEAD, CheckpointError
@@ -89,7 +91,8 @@ class _Snapshot:
 
     def fetch(self, names: list[str]) -> Path:
         """Those of them that the repository has. Returns its folder."""
-        with self._explaining():
+        shows_bars = sys.stderr.isatty() and any(name.endswith((".safetensors", ".gguf")) for name in names)
+        with self._explaining(), nullcontext() if shows_bars else disable_progress_bars():
             folder = snapshot_download(
                 self.model.repository,
                 revision=self.model.revision,
