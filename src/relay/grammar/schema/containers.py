@@ -5,11 +5,11 @@
 - Once an object could close, no further key is usual: a model that meant another would invent a value.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from relay.grammar.schema.keywords import Part, Parts, Shape, counts, is_writable, listed, named
-from relay.grammar.schema.patterns import Patterns, finds
+from relay.grammar.schema.patterns import Patterns, Place, finds
 from relay.grammar.schema.strings import StringShape
 from relay.grammar.work import Cache, attempt, spend
 
@@ -17,6 +17,7 @@ BARRED_KEYS_UNITS = 20_000
 MAX_KEY_PATTERNS = 16  # Of a closed object. With more, any key may be begun.
 
 Seen = frozenset[str]
+HasValue = Callable[[Sequence[object]], object]  # Whether some value meets all these schemas.
 
 
 class Context(Protocol):
@@ -38,10 +39,9 @@ class ArrayShape(Shape):
     def item(self, at: int) -> tuple[Shape, ...]:
         return self._context.shapes(self._schemas(at)) if at < self._most else ()
 
-    def needs(self) -> Iterator[list[object]]:
-        """The schemas of each value that it must hold."""
+    def can_be_filled(self, has_value: HasValue) -> bool:
         longest = max((len(first) for first, _ in self._lists), default=0)
-        return map(self._schemas, range(min(self.least, longest + 1)))
+        return all(has_value(self._schemas(at)) for at in range(min(self.least, longest + 1)))
 
     def _schemas(self, at: int) -> list[object]:
         spend(1 + len(self._lists) // 4)
@@ -86,9 +86,13 @@ class ObjectShape(Shape):
                 return self._context.cache.get((self.key, name), self._member, name)
         return ()
 
-    def needs(self) -> Iterator[list[object]]:
-        """The schemas of each value that it must hold."""
-        return (self._schemas(name) for name in self._declared if name in self._required)
+    def can_be_filled(self, has_value: HasValue) -> bool:
+        spend(len(self._declared) // 8)
+        if not all(has_value(self._schemas(name)) for name in self._declared if name in self._required):
+            return False
+        if self._least <= len(self._required) or self._undeclared(has_value):
+            return True
+        return sum(1 for name in self._declared if has_value(self._schemas(name))) >= self._least
 
     def _member(self, name: str) -> tuple[Shape, ...]:
         spend(len(name) // 64)
@@ -119,9 +123,9 @@ class ObjectShape(Shape):
             StringShape(listed=sorted({*left} - {*usual}), is_usual=False),
         ]
         if has_room and not due:
-            keys += self._undeclared(
-                is_usual=not left and (len(seen) < self._least or not (seen or self._declared))
-            )
+            is_usual = len(seen) + len(left) < self._least or not (seen or self._declared)
+            kinds = self._undeclared(self._context.shapes)
+            keys += [StringShape(starts=each, is_usual=is_usual) for each in kinds]
         return tuple(each for each in keys if each.is_possible)
 
     def _allowed(self) -> list[str]:
@@ -146,10 +150,12 @@ class ObjectShape(Shape):
                 usual.append(name)
         return [*usual, due[0]]
 
-    def _undeclared(self, is_usual: bool) -> list[StringShape]:
+    def _undeclared(self, has_value: HasValue) -> list[tuple[Place, ...]]:
+        """For each kind of undeclared key that may come, the patterns that it must have."""
         for part in self._parts:
             sources = named(part, "patternProperties")
-            if part.get("additionalProperties") is False and len(sources) <= MAX_KEY_PATTERNS:
-                starts = map(self._context.patterns.start, sources)
-                return [StringShape(starts=(start,), is_usual=is_usual) for start in starts]
-        return [StringShape(is_usual=is_usual)]
+            if len(sources) <= MAX_KEY_PATTERNS and not has_value([part.get("additionalProperties", True)]):
+                start = self._context.patterns.start
+                starts = [(start(source), schema) for source, schema in sources.items()]
+                return [(each,) for each, schema in starts if not each.is_exact or has_value([schema])]
+        return [()]

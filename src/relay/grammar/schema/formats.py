@@ -3,9 +3,11 @@
 _LEAP_YEAR = r"(\d\d(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)"
 _DAY = r"((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)"
 _DATE = rf"(\d{{4}}-{_DAY}|{_LEAP_YEAR}-02-29)"
-_TIME = r"([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?([zZ]|[+-]([01]\d|2[0-3]):[0-5]\d)"
-_HOURS = r"T(\d+H(\d+M)?(\d+S)?|\d+M(\d+S)?|\d+S)"
-_DURATION = rf"P((\d+Y(\d+M)?(\d+D)?|\d+M(\d+D)?|\d+D)({_HOURS})?|{_HOURS}|\d+W)"
+_TIME = r"([01]\d|2[0-3]):([0-5]\d:[0-5]\d|59:60)(\.\d+)?([zZ]|[+-]([01]\d|2[0-3]):[0-5]\d)"
+# As ISO 8601 and Pydantic have it: it may skip a unit, and have a sign or a fraction of a second.
+_SECONDS = r"\d+(\.\d+)?S"
+_HOURS = rf"T(\d+H(\d+M)?({_SECONDS})?|\d+M({_SECONDS})?|{_SECONDS})"
+_DURATION = rf"-?P((\d+Y(\d+M)?(\d+D)?|\d+M(\d+D)?|\d+D)({_HOURS})?|{_HOURS}|\d+W)"
 
 _HEX = "[0-9a-fA-F]"
 _OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
@@ -13,7 +15,9 @@ _IPV4 = rf"({_OCTET}\.){{3}}{_OCTET}"
 _LABEL = "[a-zA-Z0-9]([a-zA-Z0-9-]{0,61}[a-zA-Z0-9])?"
 _HOSTNAME = rf"{_LABEL}(\.{_LABEL})*"
 _ATOM = r"[a-zA-Z0-9!#$%&'*+/=?^_`{|}~-]+"
-_EMAIL = rf'({_ATOM}(\.{_ATOM})*|"([ !#-\[\]-~]|\\[ -~])*")@({_HOSTNAME}|\[({_IPV4}|IPv6:[0-9a-fA-F:.]+)\])'
+_EMAIL = (
+    rf'({_ATOM}(\.{_ATOM})*|"([ !#-\[\]-~]|\\[ -~])*")@({_HOSTNAME}|\[({_IPV4}|[iI][pP]v6:[0-9a-fA-F:.]+)\])'
+)
 _IN_URI = rf"([a-zA-Z0-9._~!$&'()*+,;=:@/?-]|%{_HEX}{_HEX})"
 _AUTHORITY = rf"//({_IN_URI}*@)?\[[a-zA-Z0-9:.]+\]"  # Only here may brackets come.
 _URI = rf"[a-zA-Z][a-zA-Z0-9+.-]*:({_AUTHORITY})?{_IN_URI}*(#{_IN_URI}*)?"

@@ -72,7 +72,7 @@ class NumberShape(Shape):
         return not rest and self._has_between(units, units)
 
     def may_reach(self, text: bytes) -> bool:
-        """Whether the text begins a valid number in plain digits: no exponent, -0 or point in an integer."""
+        """Whether the text begins a valid number in plain digits: with no exponent, -0 or idle zeros."""
         is_negative = text.startswith(b"-")
         whole, point, fraction = text[is_negative:].partition(b".")
         if b"e" in text or b"E" in text or len(text) > MAX_USUAL_BYTES:
@@ -83,9 +83,11 @@ class NumberShape(Shape):
             return not (self._is_whole and text == b"-0")
         if len(fraction) > self._places:
             return False
+        needs_more = (point and text[-1] in b".0") or text in (b"-", b"-0")  # To be worth writing.
         for low, high in self._sizes(whole, point, fraction, -self._least if is_negative else self._most):
             spend(2)
-            if self._has_between(-high, -max(low, 1)) if is_negative else self._has_between(low, high):
+            low += needs_more
+            if self._has_between(-high, -low) if is_negative else self._has_between(low, high):
                 return True
         return False
 

@@ -9,9 +9,11 @@ from typing import NamedTuple
 from relay.grammar.schema.characters import ALL, Ranges, all_but, common
 from relay.grammar.schema.keywords import UNLIMITED
 from relay.grammar.schema.pattern_terms import Anchor, Characters, Group, Repeat, Term, Thread
+from relay.grammar.schema.unicode_properties import with_property
 from relay.grammar.work import spend
 
 MAX_NESTING = 32
+UNITS_PER_PROPERTY = 4000
 
 ANYTHING = Repeat(Characters(ALL), 0, UNLIMITED)
 
@@ -24,7 +26,7 @@ _COUNTS = {"*": (0, UNLIMITED), "+": (1, UNLIMITED), "?": (0, 1)}
 _COUNT = re.compile(r"(?:([*+?])|\{([0-9]{1,9})(,([0-9]{0,9}))?\})\??")
 _GROUP = re.compile(r"\((?:\?(?::|P?<\w+>|(<?[=!])))?")
 _CODE = re.compile(r"x([0-9a-fA-F]{2})|u([0-9a-fA-F]{4})|[ux]\{([0-9a-fA-F]{1,5})\}")
-_PROPERTY = re.compile(r"[pP](\{[\w=]+\}|[A-Z])")
+_PROPERTY = re.compile(r"([pP])(?:\{(?:Script=|sc=)?[A-Z][a-z]*(?:_[A-Z][a-z]+)?\}|[A-Z])")
 _BACK_REFERENCE = re.compile(r"\\([1-9][0-9]*|k<\w+>)")
 _BOUNDARY = re.compile(r"\\[bB](?!\{)")
 _SET_OPERATION = re.compile(r"\[|&&|--|~~")  # The validator reads these in a class as Rust does.
@@ -92,43 +94,40 @@ class _Parser:
         if character == ".":
             return Characters(common(all_but(_only(10)), ALL))
         ranges = self._class() if character == "[" else self._member(character)
-        return self._widened(Characters(ALL)) if ranges is None else Characters(common(ranges, ALL))
+        return Characters(common(ranges, ALL))
 
-    def _class(self) -> Ranges | None:
-        """None if it is not known."""
+    def _class(self) -> Ranges:
         is_negated, members = self._takes("^"), []
         if self._takes("]"):
             raise _Unreadable
         while not self._takes("]"):
             members.append(self._range())
-        if None in members:
-            return None
-        others = all_but(each for member in members for each in member or ())
+        others = all_but(each for member in members for each in member)
         return others if is_negated else all_but(others)
 
-    def _range(self) -> Ranges | None:
+    def _range(self) -> Ranges:
         first = self._in_class()
         if self._source.startswith("-]", self._at) or not self._source.startswith("-", self._at):
             return first
-        if self._match(_SET_OPERATION) or not (first and _is_one(first)):
+        if self._match(_SET_OPERATION) or not _is_one(first):
             raise _Unreadable
         self._takes("-")
-        if not ((last := self._in_class()) and _is_one(last) and first <= last):
+        if not (_is_one(last := self._in_class()) and first <= last):
             raise _Unreadable
         return ((first[0][0], last[0][0]),)
 
-    def _in_class(self) -> Ranges | None:
+    def _in_class(self) -> Ranges:
         if self._match(_SET_OPERATION):
             raise _Unreadable
         return self._member(self._next())
 
-    def _member(self, character: str) -> Ranges | None:
+    def _member(self, character: str) -> Ranges:
         if character != "\\":
             return _only(ord(character))
         if code := self._match(_CODE):
             return _only(int(code[1] or code[2] or code[3], 16))
-        if self._match(_PROPERTY):
-            return None
+        if found := self._match(_PROPERTY):
+            return _property(found)
         if (name := self._next()) in "dwsDWS":
             return _CLASSES[name] if name.islower() else all_but(_CLASSES[name.lower()])
         if name in _CONTROLS:
@@ -166,6 +165,13 @@ def _bounds(count: re.Match[str]) -> tuple[int, int]:
     if most < least:
         raise _Unreadable
     return least, most
+
+
+def _property(found: re.Match[str]) -> Ranges:
+    spend(UNITS_PER_PROPERTY)
+    if (ranges := with_property(found[0][1:].strip("{}"))) is None:
+        raise _Unreadable
+    return ranges if found[1] == "p" else all_but(ranges)
 
 
 def _only(code: int) -> Ranges:

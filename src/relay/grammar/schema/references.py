@@ -10,6 +10,7 @@ from relay.grammar.states import GrammarError
 MAX_ADDRESS_CHARS = 2048
 
 _OWN_ADDRESS = "https://schema.invalid/"
+_DRAFTS = ("http://json-schema.org/draft", "https://json-schema.org/draft")
 _HOLD_ONE = {"items", "additionalItems", "unevaluatedItems", "contains", "not", "if", "then", "else"}
 _HOLD_ONE |= {"additionalProperties", "unevaluatedProperties", "propertyNames"}
 _HOLD_A_LIST = {"allOf", "anyOf", "oneOf", "prefixItems", "items"}
@@ -69,6 +70,8 @@ class References:
         address, fragment = _joined(base, reference)
         first, *steps = unquote(fragment).split("/")
         if address not in self._by_address:
+            if address.startswith(_DRAFTS):
+                return True  # The validator knows these.
             raise GrammarError(f"the $ref {reference[:100]!r} points outside the schema")
         target = self._by_address.get(f"{address}#{first}" if first else address)
         for step in steps:

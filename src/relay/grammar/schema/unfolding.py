@@ -47,9 +47,9 @@ class Unfolder:
         if not isinstance(shape, ArrayShape | ObjectShape) or len(outer) == MAX_PROBE_DEPTH:
             return True
         spend(3)
-        return shape.key not in outer and all(
-            any(self._can_be_met(each, (*outer, shape.key)) for each in self._unfolded(schemas))
-            for schemas in shape.needs()
+        path = (*outer, shape.key)
+        return shape.key not in outer and shape.can_be_filled(
+            lambda schemas: any(self._can_be_met(each, path) for each in self._unfolded(schemas))
         )
 
     def _unfolded(self, schemas: Sequence[object]) -> tuple[Shape, ...]:
