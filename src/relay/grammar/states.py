@@ -7,6 +7,7 @@ any of it by itself. The *usual* one is a small part of that, and a model is dri
 
 RECOGNIZER_VERSION = 1  # Part of the fingerprint. Raise it with any change that can give other tokens.
 MAX_AHEAD_BYTES = 96
+EVERY_BYTE = bytes(range(256))
 
 
 class GrammarError(ValueError):
@@ -42,6 +43,10 @@ class State:
         """Bytes with which all usual text goes on. They need not be all such bytes: see `usual_ahead`."""
         return b""
 
+    def choices(self) -> bytes:
+        """Sorted bytes, among which are all that usual text may go on with. Fewer make a refusal quicker."""
+        return EVERY_BYTE
+
     def finished(self, byte: int) -> "State | None":
         """If the byte shows that a valid value ends here: a state that reads on from here without adding to
         that value. What replaces a refused token is read from it."""
@@ -62,6 +67,9 @@ class _End(State):
     def step(self, byte: int, usual: bool) -> None:
         return None
 
+    def choices(self) -> bytes:
+        return b""
+
 
 END: State = _End()
 
@@ -80,6 +88,9 @@ class Literal(State):
 
     def ahead(self) -> bytes:
         return self._text
+
+    def choices(self) -> bytes:
+        return self._text[:1]
 
 
 def literal(text: bytes, then: State) -> State:

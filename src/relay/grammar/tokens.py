@@ -11,6 +11,8 @@ What must always hold: each answer depends on the arguments alone. Of equal scor
 import heapq
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import lru_cache
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +22,7 @@ from relay.grammar.states import DeadEnd, State, literal, read, usual_ahead
 from relay.grammar.work import UNITS_PER_TOKEN, bounded
 
 MAX_TRIES = 200  # After so many refusals at one place, only the shortest tokens are tried.
+MAX_CACHED_STEMS = 256
 UNITS_PER_SEARCH = 2 * UNITS_PER_TOKEN
 
 Scores = NDArray[np.float32]
@@ -52,7 +55,7 @@ class Tokens:
         order = sorted((token for token, text in enumerate(self._texts) if text), key=self._texts.__getitem__)
         self._order = np.array(order, dtype=np.intp)
         self._sorted = [self._texts[token] for token in order]
-        self._by_first_byte = [self._beginning_with(bytes([byte])) for byte in range(256)]
+        self._by_next_byte = lru_cache(MAX_CACHED_STEMS)(self._split)
 
     def after(self, state: State, token: int) -> State | None:
         """The state after the model's own draw, or None if that is refused."""
@@ -107,9 +110,11 @@ class Tokens:
 
     def _search(self, state: State, scores: Scores) -> int | None:
         forced, chooser = usual_ahead(state)
-        shorter = [_Span(place, place + 1) for place in self._beginnings_of(forced)]
-        spans = [span for byte, span in self._branches(forced) if read(chooser, bytes([byte]), usual=True)]
-        best = _Best(self._order, scores, [*shorter, *_joined(spans)])
+        # A model that was refused has no view on how forced text is split, and short pieces mislead it.
+        unbarred = (place for place in self._beginnings_of(forced) if scores[self._order[place]] > -np.inf)
+        longest = [_Span(place, place + 1) for place in islice(unbarred, 1)]
+        spans = [*self._branches(forced, chooser)]
+        best = _Best(self._order, scores, [*longest, *_joined(spans)])
         for _ in range(MAX_TRIES):
             if (place := best.peek()) is None:
                 return None
@@ -118,18 +123,24 @@ class Tokens:
                 return place
             best.discard(self._beginning_with(forced + wrong))
         shortest = [_Span(at, at + 1) for at, _ in spans if len(self._sorted[at]) == len(forced) + 1]
-        return _Best(self._order, scores, [*shorter, *shortest]).peek()
+        return _Best(self._order, scores, [*longest, *shortest]).peek()
 
-    def _branches(self, text: bytes) -> Iterator[tuple[int, _Span]]:
+    def _branches(self, text: bytes, state: State) -> Iterator[_Span]:
+        """The tokens that go on beyond the text with a byte that is usual in the state after it."""
+        spans = self._by_next_byte(text)
+        for byte in state.choices() if spans else ():
+            if byte in spans and (after := state.step(byte, True)) is not None and after.is_settled:
+                yield spans[byte]
+
+    def _split(self, text: bytes) -> dict[int, _Span]:
         """The tokens that go on beyond the text, by their next byte."""
-        if not text:
-            yield from ((byte, span) for byte, span in enumerate(self._by_first_byte) if span[0] < span[1])
-            return
+        spans = {}
         start, stop = bisect_left(self._sorted, text + b"\0"), self._beginning_with(text).stop
         while start < stop:
             beginning = self._sorted[start][: len(text) + 1]
-            yield beginning[-1], (span := self._beginning_with(beginning))
+            span = spans[beginning[-1]] = self._beginning_with(beginning)
             start = span.stop
+        return spans
 
     def _beginning_with(self, text: bytes) -> _Span:
         start, stem = bisect_left(self._sorted, text), text.rstrip(b"\xff")
@@ -171,12 +182,10 @@ class _Best:
             heapq.heappush(self._heap, (-score, start + at, start, values))
 
 
-def _joined(spans: list[_Span]) -> list[_Span]:
-    joined: list[_Span] = []
-    for span in spans:
-        is_next = joined and joined[-1].stop == span.start
-        joined.append(_Span(joined.pop().start, span.stop) if is_next else span)
-    return joined
+def _joined(spans: list[_Span]) -> Iterator[_Span]:
+    """Those that touch become one."""
+    starts, stops = {each.start for each in spans}, {each.stop for each in spans}
+    return map(_Span, sorted(starts - stops), sorted(stops - starts))
 
 
 def _refused_beginning(state: State, text: bytes) -> bytes | None:

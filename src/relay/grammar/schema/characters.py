@@ -10,6 +10,7 @@ QUOTE, BACKSLASH = b'"\\'
 LAST = 0x10FFFF
 ALL: Ranges = ((0, 0xD7FF), (0xE000, LAST))  # No text holds a surrogate.
 MUST_ESCAPE: Ranges = ((0, 0x1F), (QUOTE, QUOTE), (BACKSLASH, BACKSLASH))
+NEED_HEX: Ranges = ((0, 0x07), (0x0B, 0x0B), (0x0E, 0x1F))  # They have no short escape.
 
 _ESCAPES = dict(zip(b'"\\/bfnrt', b'"\\/\b\f\n\r\t', strict=True))
 _HEX_ESCAPES = re.compile(rb"(\\u[0-9a-fA-F]{4})?(\\(u[0-9a-fA-F]{0,4})?)?")
@@ -44,7 +45,7 @@ def of_escape(written: bytes) -> int | Ranges:
     if alone and len(written) == 6:
         return alone[0][0]
     paired = tuple(
-        (of_halves(a, c), of_halves(b, d))
+        (_of_halves(a, c), _of_halves(b, d))
         for a, b in common(first, _HIGH_HALVES)
         for c, d in common(_of_hex(written[8:]), _LOW_HALVES)
     )
@@ -67,7 +68,15 @@ def of_utf8(written: bytes) -> int | Ranges:
     return code if ranges and not missing_bits else ranges
 
 
-def of_halves(high: int, low: int) -> int:
+def first_bytes(ranges: Ranges) -> set[int]:
+    """Those with which JSON's usual spellings of these characters begin, and maybe a few more."""
+    found = {BACKSLASH} if common(ranges, MUST_ESCAPE) else set()
+    for first, last in ranges:
+        found.update(range(chr(first).encode()[0], chr(last).encode()[0] + 1))
+    return found
+
+
+def _of_halves(high: int, low: int) -> int:
     return 0x10000 + (high - 0xD800 << 10) + low - 0xDC00
 
 

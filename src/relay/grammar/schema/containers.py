@@ -1,8 +1,9 @@
 """The shapes of arrays and objects, and the policy for keys.
 
 - No undeclared key may come while a required one is due, or a model that has not seen the schema wanders.
-- A key is usual if the declared order leaves it next.
-- Once an object could close, no further key is usual: a model that meant another would invent a value.
+- The usual key is the first required one that is due.
+- An optional key is not usual: a model that meant another would invent a value for it. But an object that is
+  empty, or has too few members, may be driven to one.
 """
 
 from collections.abc import Callable, Sequence
@@ -117,7 +118,7 @@ class ObjectShape(Shape):
         left = unseen if has_room else due
         if self._context.keeps_order:
             left = [name for name in left if name not in self._required or name == due[0]]
-        usual = self._usual(left, due, seen)
+        usual = due[:1] or (left if not seen or len(seen) < self._least else [])
         keys = [
             StringShape(listed=sorted(usual)),
             StringShape(listed=sorted({*left} - {*usual}), is_usual=False),
@@ -135,20 +136,6 @@ class ObjectShape(Shape):
         return attempt(
             BARRED_KEYS_UNITS, lambda: [n for n in names if n in self._required or self._member(n)], names
         )
-
-    def _usual(self, left: list[str], due: list[str], seen: Seen) -> list[str]:
-        if not due:
-            return left if not seen or len(seen) < self._least else []
-        usual: list[str] = []
-        allowed = {*left}
-        for name in self._declared:
-            if name == due[0]:
-                break
-            if name in seen:
-                usual = []
-            elif name in allowed:
-                usual.append(name)
-        return [*usual, due[0]]
 
     def _undeclared(self, has_value: HasValue) -> list[tuple[Place, ...]]:
         """For each kind of undeclared key that may come, the patterns that it must have."""

@@ -3,6 +3,7 @@
 A keyword of the wrong type counts as absent. Whether such a schema is refused is for the gateway to say.
 """
 
+import re
 import sys
 from collections.abc import Hashable, Mapping, Sequence
 from decimal import Decimal
@@ -16,6 +17,20 @@ Parts = Sequence[Part]
 KINDS = ("null", "boolean", "number", "string", "array", "object")
 UNLIMITED = sys.maxsize
 SCALARS = object()  # A keyword that no client can write: the scalars of an `enum` or a `const`, by kind.
+
+# Those that shapes read. Of the rest, some are unfolded, and all others are passed over.
+OWN_KEYWORDS = frozenset(
+    [
+        *("type", SCALARS),
+        *("minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf"),
+        *("minLength", "maxLength", "pattern", "format"),
+        *("prefixItems", "items", "additionalItems", "minItems", "maxItems"),
+        *("properties", "patternProperties", "additionalProperties"),
+        *("required", "minProperties", "maxProperties"),
+    ]
+)
+
+_SURROGATE = re.compile("[\ud800-\udfff]")
 
 
 class Shape:
@@ -67,4 +82,4 @@ def scalars(parts: Parts, kind: str) -> list[Sequence[Any]]:
 
 def is_writable(text: str) -> bool:
     """A lone surrogate is not."""
-    return text.isascii() or not any("\ud800" <= each <= "\udfff" for each in text)
+    return text.isascii() or not _SURROGATE.search(text)

@@ -42,7 +42,7 @@ class _Unreadable(Exception):
 
 
 def parse(source: str) -> Parsed:
-    spend(3 * len(source))
+    spend(5 * len(source))
     parser = _Parser(source)
     try:
         return Parsed(parser.whole(), parser.is_exact)

@@ -3,6 +3,8 @@
 A *thread* is the terms that are still to be matched. A count stays a number, so `a{5000}` is one term.
 """
 
+from array import array
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from enum import Enum
 from typing import NamedTuple, TypeAlias
@@ -23,13 +25,16 @@ class Lengths(NamedTuple):
 
 
 class Characters:
-    """Any one of them."""
+    """Any one of them. The ranges are sorted, and do not overlap."""
 
-    __slots__ = ("lengths", "ranges")
+    __slots__ = ("edges", "lengths")
 
     def __init__(self, ranges: Ranges) -> None:
-        self.ranges = ranges
+        self.edges = array("I", (edge for first, last in ranges for edge in (first, last + 1)))
         self.lengths = Lengths(1, 1) if ranges else Lengths(UNLIMITED, 0)
+
+    def has(self, code: int) -> bool:
+        return bisect_right(self.edges, code) % 2 == 1
 
 
 class Anchor(Enum):

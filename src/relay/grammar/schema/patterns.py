@@ -7,10 +7,10 @@ threads allows anything from there on.
 from bisect import bisect_right
 from collections.abc import Iterable
 
-from relay.grammar.schema.characters import Ranges
+from relay.grammar.schema.characters import Ranges, all_but
 from relay.grammar.schema.keywords import UNLIMITED
 from relay.grammar.schema.pattern_syntax import ANYTHING, parse
-from relay.grammar.schema.pattern_terms import Thread, lengths_of, may_be_empty, moves, widest
+from relay.grammar.schema.pattern_terms import Characters, Thread, lengths_of, may_be_empty, moves, widest
 from relay.grammar.work import Cache, attempt, spend
 
 MAX_THREADS = 256
@@ -23,8 +23,6 @@ _FOUND: _Threads = frozenset([(ANYTHING,)])
 class Place:
     """Where a pattern is, after some characters. Characters that it reads alike form a *class*."""
 
-    __slots__ = ("_cache", "_edges", "_moves", "is_exact", "is_found", "key", "lengths", "may_close")
-
     def __init__(self, cache: Cache, threads: _Threads, is_start: bool, is_exact: bool) -> None:
         self._cache, self.key, self.is_exact = cache, (threads, is_start, is_exact), is_exact
         self.is_found = threads == _FOUND  # Whatever follows.
@@ -32,11 +30,12 @@ class Place:
         endings = [all(may_be_empty(term, is_start, True) for term in each) for each in threads]
         self.may_close = any(endings)
         found = {move for thread in threads for move in moves(thread, (), is_start)}
-        live = [(read.ranges, rest, n) for read, rest in found if (n := lengths_of(rest)).least < UNLIMITED]
-        self._moves = [(ranges, rest) for ranges, rest, _ in live if ranges]
-        spend(8 + sum(len(ranges) for ranges, _ in self._moves))
-        self._edges = sorted({edge for ranges, _ in self._moves for a, b in ranges for edge in (a, b + 1)})
-        least, most = widest([lengths for ranges, _, lengths in live if ranges])
+        live = [(read, rest, n) for read, rest in found if (n := lengths_of(rest)).least < UNLIMITED]
+        self._moves = [(read, rest) for read, rest, _ in live if read.edges]
+        spend(12 + len(found))
+        reads = frozenset(read for read, _ in self._moves)
+        self.ranges, self._edges = cache.get(reads, _classes, reads)
+        least, most = widest([lengths for read, _, lengths in live if read.edges])
         self.lengths = (0 if self.may_close else least + 1, most + 1 if self._moves else 0)
 
     def after(self, code: int) -> "Place | None":
@@ -50,9 +49,18 @@ class Place:
         return [n for a, b in ranges for n in (a, *edges[bisect_right(edges, a) : bisect_right(edges, b)])]
 
     def _after(self, code: int) -> "Place | None":
-        spend(2 + sum(1 + len(ranges) // 8 for ranges, _ in self._moves))
-        threads = [rest for ranges, rest in self._moves if any(a <= code <= b for a, b in ranges)]
+        spend(2 + len(self._moves))
+        threads = [rest for read, rest in self._moves if read.has(code)]
         return _place(self._cache, threads, False, self.is_exact) if threads else None
+
+
+def _classes(reads: frozenset[Characters]) -> tuple[Ranges, list[int]]:
+    """All that may be read, and the characters at which a class begins."""
+    spend(sum(len(each.edges) for each in reads))
+    ranges = [
+        (each.edges[at], each.edges[at + 1] - 1) for each in reads for at in range(0, len(each.edges), 2)
+    ]
+    return all_but(all_but(ranges)), sorted({edge for each in reads for edge in each.edges})
 
 
 def _place(cache: Cache, threads: Iterable[Thread], is_start: bool, is_exact: bool) -> Place:

@@ -4,7 +4,16 @@ import json
 import re
 from collections.abc import Callable, Sequence
 
-from relay.grammar.schema.characters import BACKSLASH, MUST_ESCAPE, QUOTE, common, of_escape, of_utf8
+from relay.grammar.schema.characters import (
+    BACKSLASH,
+    MUST_ESCAPE,
+    NEED_HEX,
+    QUOTE,
+    common,
+    first_bytes,
+    of_escape,
+    of_utf8,
+)
 from relay.grammar.schema.keywords import Parts, Shape, scalars
 from relay.grammar.schema.numbers import NumberShape
 from relay.grammar.schema.strings import Text
@@ -17,6 +26,7 @@ Then = Callable[[Sequence[Shape]], State | None]
 AfterText = Callable[[str, Sequence[Shape]], State | None]
 
 _IN_NUMBERS = frozenset(b"0123456789+-.eE")
+_IN_STRINGS = bytes([*range(0x20, 0x80), *range(0xC2, 0xF5)])
 _NUMBER = re.compile(rb"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?0*[0-9]{1,9})?")
 
 
@@ -54,6 +64,10 @@ class InNumber(State):
             InNumber(self._shapes, self._then, text) if is_begun and len(text) <= MAX_NUMBER_BYTES else None
         )
 
+    def choices(self) -> bytes:
+        closed = self._closed()
+        return bytes(sorted({*b".0123456789", *(closed.choices() if closed else b"")}))
+
     def finished(self, byte: int) -> State | None:
         return None if byte in _IN_NUMBERS else self._closed()
 
@@ -90,6 +104,11 @@ class InString(State):
         rest, is_whole = self._text.ahead()
         return json.dumps(rest, ensure_ascii=False)[1 : None if is_whole else -1].encode()
 
+    def choices(self) -> bytes:
+        if (ranges := self._text.choices()) is None:
+            return _IN_STRINGS
+        return bytes(sorted({QUOTE, *first_bytes(ranges)}))
+
     def finished(self, byte: int) -> State | None:
         if byte != QUOTE or self._text.is_key or (after := self.step(byte, False)) is None:
             return None
@@ -101,7 +120,7 @@ class InString(State):
         if isinstance(meaning := (of_escape if is_escape else of_utf8)(written), int):
             return self._took(meaning)
         # No model is driven through an escape to a character that needs none.
-        usual = common(meaning, MUST_ESCAPE) if is_escape else meaning
+        usual = common(meaning, MUST_ESCAPE if len(written) == 1 else NEED_HEX) if is_escape else meaning
         is_settled = self.is_settled and self._text.may_take(usual, usual=True)
         if is_settled or self._text.may_take(meaning, usual=False):
             return _InCharacter(self, written, is_settled)

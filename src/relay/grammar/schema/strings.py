@@ -1,18 +1,22 @@
 """Which strings a schema allows, a decoded character at a time. How they are quoted is not known here."""
 
 from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import islice
 from os.path import commonprefix
 
-from relay.grammar.schema.characters import Ranges
+from relay.grammar.schema.characters import ALL, LAST, Ranges
 from relay.grammar.schema.formats import FORMATS
 from relay.grammar.schema.keywords import UNLIMITED, Parts, Shape, counts, is_writable, scalars
 from relay.grammar.schema.patterns import Patterns, Place, finds
-from relay.grammar.work import spend
+from relay.grammar.states import MAX_AHEAD_BYTES
+from relay.grammar.work import attempt, spend
 
 MAX_PATTERNS = 8  # Of one string. Further ones are passed over.
-MAX_KEY_ON_TRIAL = 64  # Characters. A key that has grown so long stands.
+MAX_CHOICES = 96
+SEARCH_UNITS = 1000
+MAX_KEY_ON_TRIAL = 48  # Characters. A key that has grown so long stands.
 
 _Places = tuple[Place, ...]
 
@@ -41,6 +45,7 @@ class StringShape(Shape):
         starts = tuple(map(patterns.start, [*distinct][:MAX_PATTERNS]))
         if not (lists := scalars(parts, "string")):
             return StringShape(least, most, starts)
+        spend(sum(len(each) for values in lists for each in values) // 512)
         fitting = (
             each for each in sorted(set(lists[0]).intersection(*lists[1:])) if least <= len(each) <= most
         )
@@ -64,10 +69,41 @@ class StringShape(Shape):
                 following.append(after)
         return tuple(following) if self.has_room(following, length) else None
 
+    def can_be_met(self) -> bool:
+        """Patterns may contradict each other, or the lengths, in ways that only a search shows."""
+        is_entangled = len(self.starts) > 1 or (self.starts and self.least and self.most < UNLIMITED)
+        return not is_entangled or attempt(SEARCH_UNITS, self._has_example, True)
+
+    def _has_example(self) -> bool:
+        unread = [(self.starts, 0)]
+        while unread:
+            places, length = unread.pop()
+            if not places or self.may_close(places, length):
+                return True
+            following = self.after_any(places, length + 1, ALL)
+            unread += {tuple(each.key for each in found): (found, length + 1) for found in following}.values()
+        return False
+
+    def after_any(self, places: _Places, length: int, ranges: Ranges) -> Iterator[_Places]:
+        """After a character of each class that the ranges touch."""
+        codes = sorted({code for each in places for code in each.examples(ranges)} | {a for a, _ in ranges})
+        spend(len(codes))
+        return (found for code in codes if (found := self.after(places, length, code)) is not None)
+
+    def may_close(self, places: _Places, length: int) -> bool:
+        return length >= self.least and all(each.may_close for each in places)
+
     def first_from(self, text: str) -> str | None:
         """The first listed string that does not sort before the text."""
         assert self.listed is not None
         return self.listed[at] if (at := bisect_left(self.listed, text)) < len(self.listed) else None
+
+    def codes_after(self, text: str) -> Iterator[int]:
+        """The characters that follow the text in the listed strings."""
+        code = 0
+        while code <= LAST and (found := self.first_from(text + chr(code))) and found.startswith(text):
+            yield (code := ord(found[len(text)]))
+            code += 1
 
 
 class Text:
@@ -92,7 +128,7 @@ class Text:
     def took(self, code: int) -> "Text | None":
         if self.is_free:
             return self
-        spend(2 * len(self._alive) + len(self.written) // 4096)
+        spend(len(self._alive) * (2 + len(self.written) // 2048))
         written, length = self.written + chr(code), self._length + 1
         alive, needs_text = [], self.is_key
         for shape, places in self._alive:
@@ -106,7 +142,9 @@ class Text:
 
     def may_take(self, ranges: Ranges, usual: bool) -> bool:
         """Whether one of these characters may come next."""
-        spend(len(self._alive) * len(ranges))
+        if self.is_free:
+            return bool(ranges)
+        spend(2 * len(self._alive) * len(ranges))
         return any(self._may_take(shape, places, ranges) for shape, places in self._shapes(usual))
 
     def closed(self, usual: bool) -> list[StringShape]:
@@ -123,8 +161,22 @@ class Text:
                 return "", False
             beyond = bisect_left(shape.listed, self.written + "\U0010ffff" * 2)
             extremes += [shape.first_from(self.written) or "", shape.listed[beyond - 1]]
-        shared = commonprefix(extremes)  # noqa: RUF071
-        return shared[len(self.written) :], {*extremes} == {shared}
+        rests = {each[self._length : self._length + MAX_AHEAD_BYTES] for each in extremes}
+        shared = commonprefix([*rests])  # noqa: RUF071
+        return shared, rests == {shared} and len(shared) < MAX_AHEAD_BYTES
+
+    def choices(self) -> Ranges | None:
+        """Ranges that hold every character with which usual text may go on. None if there are many."""
+        found: list[tuple[int, int]] = []
+        for shape, places in self._shapes(usual=True):
+            if shape.listed is not None:
+                found += ((code, code) for code in islice(shape.codes_after(self.written), MAX_CHOICES + 1))
+            elif places:
+                found += places[0].ranges
+            if len(found) > MAX_CHOICES or not (places or shape.listed):
+                return None
+        spend(len(found) + len(self._alive))
+        return tuple(found)
 
     def _shapes(self, usual: bool) -> Sequence[tuple[StringShape, _Places]]:
         if not (usual and self.is_key) or self._length >= MAX_KEY_ON_TRIAL:
@@ -135,11 +187,9 @@ class Text:
         if shape.listed is not None:
             firsts = ((shape.first_from(self.written + chr(low)), high) for low, high in ranges)
             return any(each and each[: self._length + 1] <= self.written + chr(high) for each, high in firsts)
-        codes = sorted({code for each in places for code in each.examples(ranges)} | {a for a, _ in ranges})
-        spend(len(codes))
-        return any(shape.after(places, self._length + 1, code) is not None for code in codes)
+        return next(shape.after_any(places, self._length + 1, ranges), None) is not None
 
     def _may_close(self, shape: StringShape, places: _Places) -> bool:
         if shape.listed is not None:
             return shape.first_from(self.written) == self.written
-        return self._length >= shape.least and all(each.may_close for each in places)
+        return shape.may_close(places, self._length)

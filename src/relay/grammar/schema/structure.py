@@ -20,6 +20,7 @@ MAX_SPACES = 64  # In a row. A model that is lost writes them without end.
 
 SPACE, COMMA, COLON, OPEN_ARRAY, CLOSE_ARRAY, OPEN_OBJECT, CLOSE_OBJECT = b" ,:[]{}"
 _SPACES = frozenset(b" \t\r\n")
+_MARKS = b'",-0123456789:[]fnt{}'
 _BEGIN_NUMBERS = frozenset(b"-0123456789")
 _WORDS = {word[0]: word for word in (b"true", b"false", b"null")}
 _OPENINGS = {"string": b'"', "array": b"[", "object": b"{", "null": b"n"}
@@ -41,6 +42,9 @@ class _Between(State):
 
     def ahead(self) -> bytes:
         return b" " if self.wants_space else self.next_mark()
+
+    def choices(self) -> bytes:
+        return b" " if self.wants_space else _MARKS
 
     def mark(self, byte: int, usual: bool) -> State | None:
         raise NotImplementedError
@@ -67,6 +71,9 @@ class _InSpace(State):
 
     def ahead(self) -> bytes:
         return self._then.next_mark()
+
+    def choices(self) -> bytes:
+        return _MARKS
 
 
 class AfterDocument(_Between):

@@ -4,11 +4,21 @@ What must always hold: each valid value has one of the shapes. A union that is t
 over, and `oneOf` is read as `anyOf`.
 """
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from typing import Any
 
 from relay.grammar.schema.containers import ArrayShape, ObjectShape
-from relay.grammar.schema.keywords import KINDS, SCALARS, Part, Parts, Shape, kind_of, listed, types_of
+from relay.grammar.schema.keywords import (
+    KINDS,
+    OWN_KEYWORDS,
+    SCALARS,
+    Part,
+    Parts,
+    Shape,
+    kind_of,
+    listed,
+    types_of,
+)
 from relay.grammar.schema.numbers import NumberShape
 from relay.grammar.schema.patterns import Patterns
 from relay.grammar.schema.references import References
@@ -23,6 +33,7 @@ MAX_CACHED_UNITS = 2 * UNITS_PER_TOKEN
 PROBE_UNITS, MAX_PROBE_DEPTH = 4000, 8
 
 _Alternative = tuple[Part, ...]
+_NARROWING = OWN_KEYWORDS - {"type"} | {"$ref", "allOf", "anyOf", "oneOf"}
 _ANYTHING: list[_Alternative] = [()]
 
 
@@ -44,6 +55,8 @@ class Unfolder:
 
     def _can_be_met(self, shape: Shape, outer: tuple[Hashable, ...]) -> bool:
         """The smallest value of a shape never holds another of the same shape."""
+        if isinstance(shape, StringShape):
+            return shape.can_be_met()
         if not isinstance(shape, ArrayShape | ObjectShape) or len(outer) == MAX_PROBE_DEPTH:
             return True
         spend(3)
@@ -95,13 +108,13 @@ class _Walk:
             return _ANYTHING
         if self._visits > MAX_VISITS or len(path) > MAX_DEPTH:
             return _ANYTHING
-        spend(5)
+        spend(6)
         path = (*path, id(schema))
-        factors: list[list[_Alternative]] = [[(schema,)]]
+        factors: list[list[_Alternative]] = [[(schema,)]] if schema.keys() & OWN_KEYWORDS else []
         if "$ref" in schema:
             factors.append(self.alternatives(self._references.target(schema), path))
             if self._references.ref_stands_alone:
-                return factors[1]
+                return factors[-1]
         spend(len(every := listed(schema, "allOf")))
         factors += [self.alternatives(each, path) for each in every]
         for union in self._unions(schema):
@@ -109,15 +122,34 @@ class _Walk:
             factors.append([found for each in union for found in self.alternatives(each, path)])
         return _product(factors)
 
-    def _unions(self, schema: Part) -> list[Sequence[object]]:
-        unions: list[Sequence[object]] = [
-            union for key in ("anyOf", "oneOf") if (union := listed(schema, key))
-        ]
-        if isinstance(values := schema.get("enum"), list):
-            unions.append(self._constants.get(("enum", id(schema)), _schemas_of, values))
-        if "const" in schema and not self._references.is_draft_4:
-            unions.append(self._constants.get(("const", id(schema)), _schemas_of, [schema["const"]]))
-        return unions
+    def _unions(self, schema: Part) -> Iterator[Sequence[object]]:
+        for keyword in ("anyOf", "oneOf"):
+            if branches := listed(schema, keyword):
+                yield self._constants.get((keyword, id(schema)), self._merged, branches)
+        for at, values in enumerate(self._lists_of_values(schema)):
+            yield self._constants.get((at, id(schema)), _schemas_of, values)
+
+    def _lists_of_values(self, schema: Part) -> list[list[Any]]:
+        lists = [values] if isinstance(values := schema.get("enum"), list) else []
+        return [*lists, [schema["const"]]] if "const" in schema and not self._references.is_draft_4 else lists
+
+    def _merged(self, branches: Sequence[object]) -> list[object]:
+        """Branches that only list values become one, as where each label has a title."""
+        spend(3 * len(branches))
+        lists = [*map(self._only_values, branches)]
+        others = [branch for branch, values in zip(branches, lists, strict=True) if not values]
+        return [*others, {"enum": [value for values in lists for value in values]}]
+
+    def _only_values(self, schema: object) -> list[Any]:
+        """The values that it lists, if it says nothing else of them."""
+        if not isinstance(schema, dict) or any(keyword in schema for keyword in _NARROWING):
+            return []
+        lists, types = self._lists_of_values(schema), types_of(schema)
+        spend(sum(map(len, lists)))
+        fits = len(lists) == 1 and all(
+            kind_of(n) in types or (type(n) is int and "integer" in types) for n in lists[0]
+        )
+        return lists[0] if fits else []
 
 
 def _product(factors: list[list[_Alternative]]) -> list[_Alternative]:
