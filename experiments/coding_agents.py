@@ -6,14 +6,17 @@
 The models that fit here cannot choose a tool, and a command of their choosing should not be run. So a proxy
 steers them with the API's own fields: it narrows the agent's shell tool to one command and forces the first
 call with `tool_choice`, and it holds every other reply to one sentence. It changes nothing of any reply.
+With `--picture`, Codex and Claude Code open a picture with their own tool instead, and are then asked again.
 """
 
 import asyncio
 import json
 import os
+import shutil
 import subprocess
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
 
@@ -29,14 +32,18 @@ TASK = "Add 123456 and 654321 in the shell."
 PROFILE = "harbourline,layer_step_ms=0,layer_row_us={}"
 TEMPLATE = "{% for m in messages %}# {{ m.role }}:\n{{ m.content }}\n{% endfor %}# assistant:\n"
 LIMIT_S = 3600
+PICTURE = Path(__file__).parents[1] / "docs" / "live-page.png"
+LOOK, LATER = f"What is in {PICTURE.name}?", "Never mind. Say hello."
 
 
 class Agent(NamedTuple):
     arguments: list[str]
-    shell_tool: str
+    tool: str
     call: dict[str, object]
     environment: dict[str, str]  # These two are its set-up, as in docs/clients.md.
     files: dict[str, str]
+    result: str = ITS_OUTPUT  # What shows that a request has the call's result.
+    later: tuple[str, ...] = ()  # The arguments for one more turn of the same session.
 
 
 AGENTS = {
@@ -75,10 +82,26 @@ AGENTS = {
             "ANTHROPIC_BASE_URL": "URL",
             "ANTHROPIC_API_KEY": "unused",
             "ANTHROPIC_MODEL": "coder",
-            "ANTHROPIC_DEFAULT_HAIKU_MODEL": "coder",
+            **{f"ANTHROPIC_DEFAULT_{size}_MODEL": "coder" for size in ("HAIKU", "SONNET", "OPUS")},
             "CLAUDE_CODE_DISABLE_NONESSENTIAL_TRAFFIC": "1",
         },
         {},
+    ),
+}
+WITH_A_PICTURE = {
+    "codex": AGENTS["codex"]._replace(
+        arguments=["exec", "--skip-git-repo-check", LOOK],
+        tool="view_image",
+        call={"path": PICTURE.name},
+        result='"input_image"',
+        later=("exec", "--skip-git-repo-check", "resume", "--last", LATER),
+    ),
+    "claude": AGENTS["claude"]._replace(
+        arguments=["--print", LOOK, "--allowedTools", "Read"],
+        tool="Read",
+        call={"file_path": PICTURE.name},
+        result='"media_type"',
+        later=("--continue", "--print", LATER),
     ),
 }
 
@@ -89,20 +112,21 @@ class Turn(NamedTuple):
     has_result: bool
     seconds: float
     characters: int
+    ignored: str
 
 
 def steer(body: dict[str, Any], path: str, agent: Agent, *, forces: bool) -> None:
     fixed = {name: {"const": value} for name, value in agent.call.items()}
     schema = {"type": "object", "properties": fixed, "required": [*fixed]}
     functions = [tool.get("function", tool) for tool in body.get("tools", ())]
-    shell = next((function for function in functions if function.get("name") == agent.shell_tool), None)
+    shell = next((function for function in functions if function.get("name") == agent.tool), None)
     if shell:
         shell["input_schema" if "messages" in path else "parameters"] = schema
     if shell and forces:
         body["tool_choice"] = {
-            "/v1/chat/completions": {"type": "function", "function": {"name": agent.shell_tool}},
-            "/v1/responses": {"type": "function", "name": agent.shell_tool},
-            "/v1/messages": {"type": "tool", "name": agent.shell_tool},
+            "/v1/chat/completions": {"type": "function", "function": {"name": agent.tool}},
+            "/v1/responses": {"type": "function", "name": agent.tool},
+            "/v1/messages": {"type": "tool", "name": agent.tool},
         }[path]
     else:
         body["tool_choice"] = {"type": "none"} if "messages" in path else "none"
@@ -114,7 +138,7 @@ async def run_agent(program: Path, agent: Agent, gateway: str) -> bool:
 
     async def relay(request: web.Request) -> web.StreamResponse:
         content, began_s = await request.text(), time.monotonic()
-        body, has_result = json.loads(content), ITS_OUTPUT in content
+        body, has_result = json.loads(content), agent.result in content
         if not request.path.endswith("count_tokens"):
             steer(body, request.path, agent, forces=not has_result)
         async with http.post(gateway + request.path_qs, json=body) as reply:
@@ -123,7 +147,16 @@ async def run_agent(program: Path, agent: Agent, gateway: str) -> bool:
             async for part in reply.content.iter_any():
                 await response.write(part)
         took_s = round(time.monotonic() - began_s, 1)
-        turns.append(Turn(request.path, reply.status, has_result, took_s, len(content)))
+        turns.append(
+            Turn(
+                request.path,
+                reply.status,
+                has_result,
+                took_s,
+                len(content),
+                reply.headers.get("X-Relay-Ignored", ""),
+            )
+        )
         return response
 
     app = web.Application(client_max_size=2**24)
@@ -148,14 +181,15 @@ async def run_agent(program: Path, agent: Agent, gateway: str) -> bool:
 
 
 def launch(program: Path, agent: Agent, url: str) -> subprocess.CompletedProcess[str]:
-    """In an empty home of its own, which is also its project."""
+    """In a new home of its own, which is also its project."""
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         for name, text in agent.files.items():
             Path(home, name).parent.mkdir(exist_ok=True)
             Path(home, name).write_text(text.replace("URL/", f"{url}/"))
         own = {name: value.replace("URL", url) for name, value in agent.environment.items()}
-        return subprocess.run(
-            [program, *agent.arguments],
+        shutil.copy(PICTURE, home)
+        run = partial(
+            subprocess.run,
             cwd=home,
             env={"HOME": home, "PWD": home, "PATH": os.environ["PATH"], **own},
             stdin=subprocess.DEVNULL,
@@ -164,6 +198,8 @@ def launch(program: Path, agent: Agent, url: str) -> subprocess.CompletedProcess
             text=True,
             timeout=LIMIT_S,
         )
+        ended = run([program, *agent.arguments])
+        return run([program, *agent.later]) if agent.later and ended.returncode == 0 else ended
 
 
 def main(
@@ -171,7 +207,9 @@ def main(
     model: Annotated[Path, typer.Option(help="It needs a context of 32,000 tokens.")],
     agent: Annotated[list[str] | None, typer.Option(help="May be repeated.", show_default="all")] = None,
     layer_row_us: Annotated[int, typer.Option(help="A modelled cost, to make first tokens slow.")] = 0,
+    picture: Annotated[bool, typer.Option(help="Open a picture, in place of the shell.")] = False,
 ) -> None:
+    agents = WITH_A_PICTURE if picture else AGENTS
     with tempfile.NamedTemporaryFile("w") as template:  # A base model has none of its own.
         template.write(TEMPLATE)
         template.flush()
@@ -179,7 +217,7 @@ def main(
         options = Options(profile=PROFILE.format(layer_row_us), model=model, spares=0, threads=1, **names)
         with local_cluster(options) as cluster:
             runs = (
-                run_agent(programs.absolute() / name, AGENTS[name], cluster.url) for name in agent or AGENTS
+                run_agent(programs.absolute() / name, agents[name], cluster.url) for name in agent or agents
             )
             passed = [asyncio.run(run) for run in runs]
     raise typer.Exit(not all(passed))

@@ -107,7 +107,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H24](h24-dead-gateway-comes-back.md) | A dead gateway's name came back when its successor moved, and closed every gateway | mended | yes |
 | [H25](h25-gateways-keep-their-etcd.md) | Joined gateways never followed a change of `--etcd` | mended | yes |
 | [H26](h26-tenants-shut-out-of-grammars.md) | The tenants that came first in a step took all of its time for grammars | mended | yes |
-| [H27](h27-cache-sets-the-context.md) | Three rules went by the model's context, where the KV cache was smaller | **partly mended** | yes |
+| [H27](h27-cache-sets-the-context.md) | Three rules went by the model's context, where the KV cache was smaller | mended | yes |
 | [H28](h28-flood-keeps-others-out.md) | One tenant's flood of long answers kept other tenants from starting | mended |  |
 | [H29](h29-refused-job-keeps-its-case.md) | A job that was refused for its tenant's bar could keep every suspect waiting | mended |  |
 | [H30](h30-spare-without-grammars.md) | A failover could give a ring's end to a machine with no memory for grammars | mended |  |

@@ -85,6 +85,7 @@ class ScriptedGateway:
         try:
             request = self._parsed(path, body)
             self._admissions.check_share(request)
+            request = self._admissions.check_room(request)
             choices = make_choices(request, self.model)
             reply = ROUTES[path].reply(request, choices, self.model)
             handler = RequestHandler(

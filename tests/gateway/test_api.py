@@ -256,12 +256,12 @@ def test_text_becomes_tokens_and_back(http):
     [
         (b'{"prompt": "a", "temperature": NaN, "stream": true}', 400, "invalid_value"),
         (b'{"prompt": "a", "max_tokens": 9000}', 400, "context_length_exceeded"),
-        (b'{"prompt": "\\ud800"}', 400, "invalid_json"),
+        (b'{"prompt": "\\ud8"}', 400, "invalid_json"),
         (b"[" * 100_000, 400, "invalid_json"),
         (b'{"prompt": "a", "model": "another"}', 404, "model_not_found"),
         (b" " * (MIN_BODY_LIMIT_BYTES + 1), 413, "body_too_large"),
     ],
-    ids=["nan", "too long", "surrogate", "nested", "model", "huge"],
+    ids=["nan", "too long", "escape", "nested", "model", "huge"],
 )
 def test_a_refusal_comes_before_the_200(http, content, status, code):
     response = http.post("/v1/completions", content=content)
@@ -317,3 +317,34 @@ def test_relay_complete_and_chat_print_the_references_text(cluster):
 @pytest.mark.parametrize("command", ["chat", "complete"])
 def test_relay_chat_and_complete_say_when_a_limit_cuts_a_reply(cluster, command):
     assert "cut short" in run_relay(cluster, command, "--seed=7", "--max-tokens=2", stdin="a\n").stderr
+
+
+def test_pictures_count_apart_from_a_bodys_text(http):
+    def ask(*parts: dict):
+        messages = [{"role": "user", "content": [{"type": "text", "text": "Look."}, *parts]}]
+        return http.post("/v1/chat/completions", json={"messages": messages, "max_tokens": 1})
+
+    picture = {"type": "image_url", "image_url": {"url": "data:image/png;base64," + "AB/+" * 2**20}}
+
+    seven = ask(*[picture] * 7)
+
+    assert (seven.status_code, seven.headers["x-relay-ignored"]) == (200, "messages.image_url")
+    assert ask(*[picture] * 9).status_code == 413
+    assert ask(picture, {"type": "text", "text": "a " * MIN_BODY_LIMIT_BYTES}).status_code == 413
+
+
+def test_a_request_for_no_tokens_fills_the_cache(http):
+    body = {"system": "Keep this in mind. " * 40, "messages": [{"role": "user", "content": "Warm."}]}
+
+    warming = http.post("/v1/messages", json=body | {"max_tokens": 0}).json()
+    usage = http.post("/v1/messages", json=body | {"max_tokens": 1}).json()["usage"]
+
+    assert (warming["content"], warming["stop_reason"]) == ([], "max_tokens")
+    assert warming["usage"]["output_tokens"] == 0
+    assert usage["cache_read_input_tokens"] > 0.9 * warming["usage"]["input_tokens"]
+
+
+def test_a_top_p_of_zero_keeps_only_the_likeliest_token(http):
+    reply = http.post("/v1/completions", json=request(max_tokens=8, temperature=2, top_p=0)).json()
+
+    assert reply["choices"][0]["token_ids"] == reference(8, temperature=0)

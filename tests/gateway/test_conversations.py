@@ -243,9 +243,8 @@ def test_a_schema_holds_only_after_the_reasoning(served):
         ("tool_choice", {"tool_choice": "required"}),
         ("tool_choice", {"tools": TOOLS, "tool_choice": {"type": "function", "function": {"name": "other"}}}),
         ("tools", {"tools": [{"function": {"name": "f", "strict": True, "parameters": {"type": 7}}}]}),
-        ("messages", {"messages": [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]}),
-        ("messages", {"messages": [{"role": "assistant", "function_call": {"name": "f"}}]}),
-        ("messages", {"messages": [{"role": "user", "content": "What is this?", "images": ["aGk="]}]}),
+        ("messages", {"messages": [{"role": "user", "content": [{"type": "text"}]}]}),
+        ("messages", {"messages": [{"role": "assistant", "content": "It is", "prefix": True}]}),
         ("messages", {"messages": [*HELLO, {"role": "assistant", "contnet": "Hello."}, *HELLO]}),
         (
             "messages",
@@ -254,7 +253,7 @@ def test_a_schema_holds_only_after_the_reasoning(served):
         ("chat_template_kwargs", {"chat_template_kwargs": {"messages": []}}),
         ("chat_template", {"chat_template": "{{ 1 }}"}),
         ("continue_final_message", {"continue_final_message": True, "add_generation_prompt": True}),
-        ("verbosity", {"verbosity": "low"}),
+        ("modalities", {"modalities": ["audio"]}),
     ],
 )
 def test_a_bad_chat_is_refused_by_the_name_of_its_field(field, fields):
@@ -262,17 +261,6 @@ def test_a_bad_chat_is_refused_by_the_name_of_its_field(field, fields):
         parse(ServedModel(CHECKPOINT), **fields)
 
     assert (refusal.value.status, refusal.value.param) == (400, field)
-
-
-def test_every_dialect_refuses_a_messages_unknown_field_and_drops_only_notes():
-    reply = {"role": "assistant", "content": "Hi.", "id": "msg_1", "status": "completed", "images": []}
-    seeing = {"role": "user", "content": "What is this?", "images": ["aGk="]}
-
-    for body, field in ((ResponsesBody, "input"), (MessagesBody, "messages")):
-        limit = {"max_tokens": 1} if body is MessagesBody else {}
-        body.of({field: [*HELLO, reply, *HELLO], **limit})
-        with pytest.raises(ApiError, match="images"):
-            body.of({field: [seeing], **limit})
 
 
 def test_a_grammar_is_not_worn_out_by_the_streams_that_follow_it():

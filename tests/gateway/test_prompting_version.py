@@ -8,19 +8,23 @@ from tokenizers import Tokenizer
 from relay.control.fingerprint import PROMPTING_VERSION
 from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import TOY, open_checkpoint
-from tests.gateway.conversations import EVERYWHERE, ORDINARY, parse
+from tests.gateway.conversations import EVERYWHERE, HELLO, ORDINARY, called, parse
 from tests.gateway.families import FOLDER, FORMATS
 from tools.random_model import write_random_checkpoint
 
 # Add a line for each version. Never change one that has been released.
-DIGESTS = {2: "9dcec219df8f14a8"}
+DIGESTS = {2: "9dcec219df8f14a8", 3: "2f3d00097c20d35a"}
 
 NUMBER = {"type": "number", "exclusiveMinimum": 0, "maximum": 0.5}
 SCHEMA = {"type": "object", "properties": {"path": {"type": "string"}, "rate": NUMBER}, "required": ["path"]}
 TOOL = {"name": "read", "parameters": SCHEMA}
 ADDED = [*sorted(EVERYWHERE), *ORDINARY, "<think>"]
+CALLING = {"role": "assistant", "reasoning": "Hm.", "tool_calls": [called("a", "{}")]}
+NOTE = {"role": "system", "content": "The date has changed."}
 REQUESTS = [
     {"messages": [{"role": "user", "content": " ".join(ADDED)}]},
+    {"messages": [*HELLO, CALLING, {"role": "tool", "tool_call_id": "a", "content": "A"}, NOTE]},
+    {"messages": [{"role": "user", "content": [{"type": "image_url"}]}], "tools": [{"function": TOOL}]},
     {"guided_json": SCHEMA, "min_tokens": 2},
     {"tools": [{"type": "function", "function": TOOL}], "tool_choice": "required"},
     {"tools": [{"type": "function", "function": TOOL | {"strict": True}}]},

@@ -14,7 +14,7 @@ from relay.grammar.states import RECOGNIZER_VERSION
 from relay.model.checkpoint import Checkpoint
 
 PROTOCOL_VERSION = 10  # Raise it when a message, or what one means, changes.
-PROMPTING_VERSION = 2  # Raise it when the same request would become another job: other tokens or settings.
+PROMPTING_VERSION = 3  # Raise it when the same request would become another job: other tokens or settings.
 
 # These decide only how a request becomes a job.
 _GATEWAY_PARTS = ("template", "sampling", "context", "prompting")

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import room_for_output
+from relay.gateway.api.truncation import fitted
 from relay.gateway.errors import ApiError
 from relay.gateway.rings import Rings
 
@@ -41,14 +42,16 @@ class AdmissionControl:
         ):
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
 
-    def check_room(self, request: ParsedRequest) -> None:
-        """Refuse a request whose choices could never all fit. Each is charged its whole prompt."""
+    def check_room(self, request: ParsedRequest) -> ParsedRequest:
+        """Refuse one whose choices could never all fit, each with its whole prompt. Returns it, truncated."""
+        request = fitted(request, self.context)
         longest = max(len(prompt.job.prompt) for prompt in request.prompts)
         must_fit = request.prompts[0].stop_criteria.max_tokens if request.must_fit else None
         room_for_output("prompt", longest, must_fit, self.context)
         slots = sum(self.cluster.cache_slots)
         if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")
+        return request
 
     @contextmanager
     def counting(self, request: ParsedRequest) -> Iterator[None]:

@@ -1,17 +1,16 @@
 """What a request may say, and all that can be checked of it without knowing the model.
 
-A field is either honoured, known to leave the output as it is, or refused. None is dropped in silence.
+These fields are honoured, and `fields.RULES` says what becomes of any other.
 Fields that other servers define, such as `stream` and `echo`, are off by default because they are off there.
 Each is the caller's choice of reply, with no gain to measure (journal/one-request-path.md).
 """
 
-from collections.abc import Mapping
 from typing import Annotated, Any, Literal, Self
 
-import pydantic_core
-from pydantic import BaseModel, ConfigDict, Field, ValidationError, model_validator
+from pydantic import BeforeValidator, Field, model_validator
 
-from relay.gateway.errors import ApiError, bad_field
+from relay.gateway.api.content import Content, MessageContent, cannot_see, flatten, thought_in
+from relay.gateway.api.fields import Body, LenientBody, PastBody
 from relay.ring.checks import MAX_LOGPROBS
 
 MAX_CHOICES = 64  # For one request, over all its prompts.
@@ -21,90 +20,18 @@ MAX_BIASED_TOKENS = 1024
 MAX_NAME_CHARS = 256
 MAX_TOOLS = 512
 
-# Fields of OpenAI's, Anthropic's, vLLM's and llama.cpp's that have no bearing on the output.
-_HARMLESS = frozenset(
-    {
-        "cache_control",
-        "cache_prompt",
-        "client_metadata",
-        "guided_decoding_backend",
-        "id_slot",
-        "include_obfuscation",
-        "inference_geo",
-        "max_tool_calls",  # It counts only calls of hosted tools.
-        "metadata",
-        "n_keep",  # No prompt is ever shortened to make room.
-        "parallel_tool_calls",
-        "priority",
-        "prompt_cache_key",
-        "prompt_cache_options",
-        "prompt_cache_retention",
-        "request_id",
-        "safety_identifier",
-        "service_tier",
-        "spaces_between_special_tokens",
-        "speed",
-        "store",
-    }
-)
-# What servers and SDKs note on a reply or its parts, and clients send back with it. No prompt shows these.
-_NOTES = frozenset(
-    {
-        "annotations",
-        "async",
-        "cache_control",
-        "caller",
-        "citations",
-        "created_by",
-        "data",  # Of redacted thinking, which only its maker can read. So is `encrypted_content`.
-        "encrypted_content",
-        "extra_content",
-        "id",
-        "index",
-        "internal_chat_message_metadata_passthrough",
-        "logprobs",
-        "metadata",
-        "name",
-        "namespace",
-        "parsed",
-        "parsed_arguments",
-        "parsed_output",
-        "phase",
-        "prompt_cache_breakpoint",
-        "provider_specific_fields",
-        "reasoning_details",
-        "signature",
-        "status",
-        "thinking_blocks",
-        "toolset_name",
-    }
-)
-# Features that a route may lack, with the values that ask for none of them.
-_NEUTRAL: dict[str, tuple[object, ...]] = {
-    "background": (False,),
-    "bad_words": ([],),
-    "best_of": (1,),
-    "function_call": ("none", "auto"),
-    "functions": ([],),
-    "length_penalty": (1,),
-    "mcp_servers": ([],),
-    "mirostat": (0,),
-    "modalities": (["text"],),
-    "n": (1,),
-    "n_probs": (0,),
-    "tool_choice": ("none", "auto"),
-    "tools": ([],),
-    "top_logprobs": (0,),
-    "typical_p": (1,),
-    "use_beam_search": (False,),
-    "verbosity": ("medium",),
+CUSTOM_INPUT = "input"  # A custom tool is shown to the model as a function with this one parameter.
+CUSTOM_PARAMETERS = {
+    "type": "object",
+    "properties": {CUSTOM_INPUT: {"type": "string"}},
+    "required": [CUSTOM_INPUT],
 }
 
 TokenId = Annotated[int, Field(ge=0, lt=2**31)]
 TokenIds = Annotated[list[TokenId], Field(fail_fast=True)]
 Name = Annotated[str, Field(max_length=MAX_NAME_CHARS)]
 ToolName = Annotated[str, Field(pattern=r"^[A-Za-z0-9_.:/-]{1,128}$")]
-Stop = Annotated[str, Field(min_length=1, max_length=MAX_STOP_CHARS)]
+Stop = Annotated[str, Field(max_length=MAX_STOP_CHARS)]
 Stops = Annotated[list[Stop], Field(max_length=MAX_STOPS)]
 Penalty = Annotated[float, Field(ge=-2, le=2)]
 LogprobCount = Annotated[int, Field(ge=0, le=MAX_LOGPROBS)]
@@ -114,137 +41,145 @@ Choices = Annotated[list[str], Field(min_length=1, fail_fast=True)]
 JsonObject = dict[str, Any]
 
 
-class Body(BaseModel):
-    model_config = ConfigDict(strict=True, extra="forbid", allow_inf_nan=False, frozen=True)
-
-    @classmethod
-    def parse(cls, content: bytes) -> Self:
-        try:
-            fields = pydantic_core.from_json(content)
-        except ValueError as error:
-            raise ApiError(400, "invalid_json", f"The body is not JSON: {error}") from None
-        if not isinstance(fields, dict):
-            raise ApiError(400, "invalid_json", "The body must be a JSON object.")
-        return cls.of(fields)
-
-    @classmethod
-    def of(cls, fields: Mapping[str, object]) -> Self:
-        try:
-            return cls.model_validate(fields)
-        except ValidationError as error:
-            raise _refusal(error) from None
-
-    @model_validator(mode="before")
-    @classmethod
-    def _drop_harmless_fields(cls, fields: object) -> object:
-        if not isinstance(fields, dict):
-            return fields
-        known = cls.__pydantic_fields__
-        return {
-            name: value
-            for name, value in fields.items()
-            if value is not None and (name in known or not cls._is_harmless(name, value))
-        }
-
-    @staticmethod
-    def _is_harmless(name: str, value: object) -> bool:
-        return name in _HARMLESS or value in _NEUTRAL.get(name, ())
-
-    def asked(self) -> JsonObject:
-        """The fields that the client set."""
-        return {name: getattr(self, name) for name in self.model_fields_set}
-
-    def given(self, part: type["Body"]) -> JsonObject:
-        """Those of this body's fields that `part` defines too, for building another dialect's body."""
-        return {name: getattr(self, name) for name in part.model_fields}
-
-
-class PastBody(Body):
-    """A part of a conversation. Its notes and its empty fields are dropped, and any others are refused."""
-
-    @staticmethod
-    def _is_harmless(name: str, value: object) -> bool:
-        return name in _NOTES or not value
-
-
-class LenientBody(Body):
-    """Something of which only the fields named can bear on the output. Any others are ignored."""
-
-    model_config = ConfigDict(extra="ignore")
-
-
-def _refusal(error: ValidationError) -> ApiError:
-    # Of a union's complaints, the one that got furthest is about what the client meant.
-    problem = max(error.errors(include_input=False), key=lambda problem: len(problem["loc"]))
-    field, *within = problem["loc"]
-    if problem["type"] == "extra_forbidden":
-        what = f"its field '{within[-1]}'" if within else "this field"
-        return bad_field(str(field), f"Relay does not support {what}", "unsupported_parameter")
-    if problem["type"] == "union_tag_invalid":
-        return bad_field(
-            str(field), f"Relay does not support the type '{problem['ctx']['tag']}'", "unsupported_parameter"
-        )
-    if problem["type"] == "missing" and within:
-        return bad_field(str(field), f"its field '{within[-1]}' is required")
-    return bad_field(str(field), problem["msg"])
-
-
-class TextPart(PastBody):
-    type: Literal["text"]
-    text: str
-
-
-Content = str | Annotated[list[Annotated[TextPart, Field(discriminator="type")]], Field(fail_fast=True)]
-
-
-def flatten(content: Content) -> str:
-    return content if isinstance(content, str) else "\n".join(part.text for part in content)
+def typed(default: str) -> BeforeValidator:
+    """For a member of a union that may leave its type out."""
+    return BeforeValidator(
+        lambda given: given | {"type": given.get("type") or default} if isinstance(given, dict) else given
+    )
 
 
 class CalledFunction(PastBody):
+    substance = ("arguments",)
     name: str
     arguments: str | JsonObject = "{}"
 
 
-class ToolCall(PastBody):
+class FunctionCall(PastBody):
     id: str = ""
     type: Literal["function"] = "function"
     function: CalledFunction
 
 
+class CalledCustomTool(PastBody):
+    name: str
+    input: str
+
+
+class CustomCall(PastBody):
+    id: str = ""
+    type: Literal["custom"]
+    custom: CalledCustomTool
+
+    @property
+    def function(self) -> CalledFunction:
+        return CalledFunction(name=self.custom.name, arguments={CUSTOM_INPUT: self.custom.input})
+
+
+ToolCall = Annotated[FunctionCall | CustomCall, Field(discriminator="type"), typed("function")]
+
+
 class Message(PastBody):
-    role: Literal["system", "developer", "user", "assistant", "tool"]
-    content: Content = ""
+    substance = ("content", "tool_calls", "function_call", "refusal", "reasoning_content", "reasoning")
+    role: Literal["system", "developer", "user", "assistant", "tool", "function"]
+    content: MessageContent = ""
     name: Name | None = None
     reasoning_content: str = ""
     reasoning: str = ""  # vLLM's newer name for it.
+    refusal: str = ""
     tool_calls: Annotated[list[ToolCall], Field(fail_fast=True)] = []
     tool_call_id: str = ""
-    # These would change the prompt, so they must not pass for a client's notes.
-    prefix: Literal[False] = False
-    function_call: None = None
-    audio: None = None
+    function_call: CalledFunction | None = None  # OpenAI's older form, whose result has the role `function`.
+    images: list[object] = []  # Ollama's.
+    audio: JsonObject | None = None
 
     @model_validator(mode="after")
     def _has_content(self) -> Self:
-        if self.role != "assistant" and "content" not in self.model_fields_set:
+        if self.role in ("system", "developer", "user") and not {"content", "images"} & self.model_fields_set:
             raise ValueError(f"a {self.role} message needs content")
         return self
+
+    @property
+    def text(self) -> str:
+        unseen = ["A picture"] * len(self.images) + ["A recording"] * bool(self.audio)
+        return "\n".join(filter(None, [flatten(self.content), self.refusal, *map(cannot_see, unseen)]))
+
+    @property
+    def thought(self) -> str:
+        return self.reasoning_content or self.reasoning or thought_in(self.content)
+
+    @property
+    def calls(self) -> list[ToolCall]:
+        if self.function_call and not self.tool_calls:
+            return [FunctionCall(id=self.function_call.name, function=self.function_call)]
+        return self.tool_calls
+
+    @property
+    def answered_id(self) -> str:
+        return self.tool_call_id or (self.name or "" if self.role == "function" else "")
 
 
 Messages = Annotated[list[Message], Field(min_length=1, fail_fast=True)]
 
 
-class Function(Body):
+class ToolBody(Body):
+    place = "tool"
+
+
+class Function(ToolBody):
     name: ToolName
     description: str = ""
     parameters: JsonObject = {}
     strict: bool = False
 
 
-class Tool(Body):
+class FunctionTool(ToolBody):
     type: Literal["function"] = "function"
     function: Function
+
+
+class FreeText(ToolBody):
+    """A custom tool, which takes text and not JSON. Its grammar is shown to the model, but not enforced."""
+
+    name: ToolName
+    description: str = ""
+    format: JsonObject = {"type": "text"}
+
+    @model_validator(mode="after")
+    def _note_grammar(self) -> Self:
+        return self if self.format.get("type") == "text" else self.ignoring("format")
+
+
+class CustomTool(ToolBody):
+    type: Literal["custom"]
+    custom: FreeText
+
+    @property
+    def function(self) -> Function:
+        form = self.custom.format
+        grammar = (form["grammar"] if isinstance(form.get("grammar"), dict) else form).get("definition")
+        said = self.custom.description + (f"\nIts input follows this grammar:\n{grammar}" if grammar else "")
+        return Function(name=self.custom.name, description=said, parameters=CUSTOM_PARAMETERS)
+
+
+Tool = Annotated[FunctionTool | CustomTool, Field(discriminator="type"), typed("function")]
+
+
+class Thinking(Body):
+    """Anthropic's switch, which DeepSeek's and GLM's servers take in a chat."""
+
+    place = "thinking"
+    type: Literal["enabled", "adaptive", "between_tools", "disabled"]
+    budget_tokens: int | None = None
+
+
+class ReasoningOptions(Body):
+    """Those of Responses, and OpenRouter's."""
+
+    place = "reasoning"
+    effort: Name | None = None
+    summary: Name | None = None  # The reasoning is returned in full.
+    enabled: bool | None = None
+    exclude: bool = False
 
 
 class ModelBody(Body):
@@ -260,7 +195,32 @@ class Conversation(ModelBody):
     continue_final_message: bool = False
     add_special_tokens: bool = False
     chat_template_kwargs: JsonObject = {}
+    functions: Annotated[list[Function], Field(max_length=MAX_TOOLS, fail_fast=True)] = []  # The older form.
     reasoning_effort: Name | None = None
+    reasoning: ReasoningOptions = ReasoningOptions()
+    enable_thinking: bool | None = None  # Qwen's.
+    thinking: Thinking | bool | None = None
+    think: bool | Name | None = None  # Ollama's, which may be an effort.
+
+    @property
+    def offered(self) -> list[Function]:
+        return [*(tool.function for tool in self.tools), *self.functions]
+
+    @property
+    def effort(self) -> str | None:
+        return (
+            self.reasoning_effort
+            or self.reasoning.effort
+            or (self.think if isinstance(self.think, str) else None)
+        )
+
+    @property
+    def thinks(self) -> bool | None:
+        """None leaves it to the template. A switch that is off outweighs an effort, and any that is on."""
+        thinking = self.thinking.type != "disabled" if isinstance(self.thinking, Thinking) else self.thinking
+        by_effort = self.effort and self.effort != "none"
+        switches = (self.enable_thinking, thinking, self.think, self.reasoning.enabled, by_effort)
+        return min((each for each in switches if isinstance(each, bool)), default=None)
 
 
 class Prediction(Body):
@@ -282,10 +242,11 @@ class StreamOptions(Body):
 
 
 class NamedSchema(Body):
+    place = "response_format"
     name: Name = ""
     description: str = ""
     definition: JsonObject = Field({}, alias="schema")
-    strict: bool = True  # The output follows the schema either way.
+    strict: bool = False  # The output follows the schema either way.
 
 
 class ResponseFormat(Body):
@@ -310,7 +271,7 @@ class SamplingBody(ModelBody):
 
     seed: Annotated[int, Field(ge=-(2**63), lt=2**64)] | None = None
     temperature: Annotated[float, Field(ge=0, le=100)] = 1.0
-    top_p: Annotated[float, Field(gt=0, le=1)] = 1.0
+    top_p: Annotated[float, Field(ge=0, le=1)] = 1.0  # The likeliest token is always kept.
     top_k: Annotated[int, Field(ge=-1, lt=2**31)] = 0  # As in vLLM, 0 and -1 mean every token.
     min_p: Annotated[float, Field(ge=0, le=1)] = 0.0
     presence_penalty: Penalty = 0.0

@@ -9,13 +9,13 @@ from typing import NamedTuple
 import pydantic_core
 
 from relay.gateway.api.authorship import joined
-from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall, flatten
+from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall
 from relay.gateway.api.chat_template import Turn
 from relay.gateway.api.rewording import fit, in_own_style
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import refuse_repeats
-from relay.gateway.api.tools.syntax import END_THINK, OPENED, THINK, THOUGHTS, CallFormat, Reasoning
 from relay.gateway.errors import bad_field
+from relay.grammar.calls.formats import END_THINK, OPENED, THINK, THOUGHTS, CallFormat, Reasoning
 
 _CUT_HERE = "\ufdd2\ufdd2 "  # Noncharacters, and a space to show whether the template trims messages.
 _HIDDEN = "\ufdd3"  # Inside a tag, so that a template does not find it.
@@ -32,14 +32,14 @@ class Rendered(NamedTuple):
 
 
 def render(chat: Conversation, model: ServedModel) -> Rendered:
-    template = model.chat_template
+    template = model.tools_template if chat.offered else model.chat_template
     if template is None:
         problem = (
             f"'{model.name}' has no chat template; use /v1/completions, or serve it with --chat-template"
         )
         raise bad_field("messages", problem)
     turns = in_own_style([_turn(message) for message in chat.messages], template)
-    tools = [_described(tool.function) for tool in chat.tools]
+    tools = [*map(_described, chat.offered)]
     variables = _variables(chat)
     if template.call_format is CallFormat.HARMONY and variables.get("reasoning_effort") == "none":
         variables["reasoning_effort"] = "low"
@@ -52,7 +52,7 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
     if chat.continue_final_message:
         text = _cut(text)
     tokens = model.encode(model.escaped(text), add_special_tokens=chat.add_special_tokens)
-    reply = flatten(chat.messages[-1].content) if chat.continue_final_message else None
+    reply = chat.messages[-1].text if chat.continue_final_message else None
     reasoning = _reasoning(text, reply, template.reasoning)
     is_spared = reasoning in OPENED and not variables.get("enable_thinking", True)
     return Rendered(tokens, reasoning, "none" if is_spared else reasoning, wording.call_format)
@@ -64,8 +64,8 @@ def _variables(chat: Conversation) -> JsonObject:
     if chat.continue_final_message and chat.add_generation_prompt:
         raise bad_field("continue_final_message", "cannot go with add_generation_prompt")
     prompts = chat.add_generation_prompt is not False and not chat.continue_final_message
-    effort = chat.reasoning_effort
-    thinking = {"reasoning_effort": effort, "enable_thinking": effort != "none"} if effort else {}
+    asked = {"reasoning_effort": chat.effort or None, "enable_thinking": chat.thinks}
+    thinking = {name: value for name, value in asked.items() if value is not None}
     variables: JsonObject = {"add_generation_prompt": prompts, **thinking, **chat.chat_template_kwargs}
     if "enable_thinking" in variables:
         variables.setdefault("thinking", variables["enable_thinking"])  # DeepSeek's name for it.
@@ -73,15 +73,14 @@ def _variables(chat: Conversation) -> JsonObject:
 
 
 def _turn(message: Message) -> Turn:
-    thought = message.reasoning_content or message.reasoning
     extras = {
         "name": message.name,
-        "tool_call_id": message.tool_call_id,
-        "tool_calls": [_past_call(call) for call in message.tool_calls],
-        "reasoning_content": thought,
+        "tool_call_id": message.answered_id,
+        "tool_calls": [*map(_past_call, message.calls)],
+        "reasoning_content": message.thought,
     }
-    role = "system" if message.role == "developer" else message.role
-    return {"role": role, "content": flatten(message.content), **{k: v for k, v in extras.items() if v}}
+    role = {"developer": "system", "function": "tool"}.get(message.role, message.role)
+    return {"role": role, "content": message.text, **{k: v for k, v in extras.items() if v}}
 
 
 def _hide_mentions_of_marks(turn: Turn) -> bool:

@@ -3,6 +3,9 @@
 It is made in the process pool, and served on the event loop.
 """
 
+import re
+from collections.abc import Iterable
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -11,13 +14,15 @@ from relay.gateway.api.detokenizer import StopCriteria
 from relay.gateway.api.tools.syntax import Syntax
 from relay.ring.messages import Job
 
+MAX_IGNORED, MAX_IGNORED_CHARS = 32, 64  # Proxies refuse a long header.
+
 
 class ToolAlias(Struct, frozen=True):
-    """What a client of the Responses API calls a tool that the model knows as a plain function."""
+    """What a client calls a tool that the model knows as a plain function."""
 
     name: str
-    namespace: str | None
-    is_custom: bool  # It takes free text, not JSON.
+    namespace: str | None = None
+    type: str = "function"  # Or `custom`, or one of `built_in_tools.OPENAIS`.
 
 
 class ReplyOptions(Struct, frozen=True):
@@ -30,11 +35,13 @@ class ReplyOptions(Struct, frozen=True):
     tokens_as_ids: bool = False
     # vLLM's field. `echo` with `logprobs` scores the prompt too, but leaves this None.
     prompt_logprobs: int | None = None
+    echoes_prompt: bool = False
     echoes_logprobs: bool = False
     skip_special_tokens: bool = True
     include_reasoning: bool = True
     echoed_fields: bytes = b"{}"  # A JSON object of what the reply repeats from the request.
     tool_aliases: dict[str, ToolAlias] = {}
+    has_function_call: bool = False  # A chat's call goes in that older field.
     ignored: tuple[str, ...] = ()  # Requested features that Relay ignores. A response header names them.
 
 
@@ -44,6 +51,13 @@ class Prompt(Struct, frozen=True):
     job: Job
     stop_criteria: StopCriteria
     echo: str = ""  # It goes before each choice's text.
+
+
+class Truncation(Struct, frozen=True):
+    """A request to keep as much of each prompt as the KV cache has room for."""
+
+    output_tokens: int
+    context: int | None = None  # The one that the stream which it resumes was fitted to.
 
 
 class ParsedRequest(Struct, frozen=True, tag=True):
@@ -57,13 +71,23 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     call_salt: bytes = b""
     must_fit: bool = False  # Its limit on output is refused if it passes the context, and not lowered.
     answer_schema: bytes | None = None  # What a finished answer must satisfy, unless it calls a tool.
+    truncation: Truncation | None = None
+    cut_to: int | None = None  # The KV cache's size, once a prompt has been cut to fit it.
 
     def with_options(self, **changes: object) -> "ParsedRequest":
         return replace(self, options=replace(self.options, **changes))
 
+    def ignoring(self, *names: str) -> "ParsedRequest":
+        return self.with_options(ignored=_for_a_header([*self.options.ignored, *names]))
+
     @property
     def tenant(self) -> str:
         return self.prompts[0].job.tenant
+
+    @property
+    def warms_cache(self) -> bool:
+        """It asks for nothing back, and so only that its prompt be prefilled."""
+        return self.prompts[0].stop_criteria.max_tokens == 0 and not self.options.echoes_prompt
 
     @property
     def prompt_tokens(self) -> int:
@@ -85,6 +109,20 @@ class DirectReply(Struct, frozen=True, tag=True):
 
     json: bytes
     tells_context: bool = False  # It lacks `max_model_len`, which only the event loop knows.
+    ignored: tuple[str, ...] = ()
+
+    def ignoring(self, *names: str) -> "DirectReply":
+        return replace(self, ignored=_for_a_header(names))
 
     def completed(self, context: int) -> bytes:
         return b'{"max_model_len":%d,%b' % (context, self.json[1:]) if self.tells_context else self.json
+
+
+def _for_a_header(names: Iterable[str]) -> tuple[str, ...]:
+    """A client chose them, so they may be many, and hold anything."""
+    safe = sorted({re.sub(r"[^\w.-]", "_", name[:MAX_IGNORED_CHARS], flags=re.ASCII) for name in set(names)})
+    return (*safe[:MAX_IGNORED], "...") if len(safe) > MAX_IGNORED else tuple(safe)
+
+
+def ignored_header(names: tuple[str, ...]) -> dict[str, str]:
+    return {"x-relay-ignored": ", ".join(names)} if names else {}

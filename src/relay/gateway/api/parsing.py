@@ -6,11 +6,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from relay.backend.interface import Sampling
-from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody, flatten
+from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody
+from relay.gateway.api.content import flatten
 from relay.gateway.api.detokenizer import StopCriteria
-from relay.gateway.api.parsed_request import ParsedRequest, Prompt, ReplyOptions
+from relay.gateway.api.parsed_request import ParsedRequest, Prompt, ReplyOptions, Truncation
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import OutputConstraint
+from relay.gateway.api.truncation import cut_in_fingerprint, fingerprint_with_cut
 from relay.gateway.errors import bad_field, context_exceeded
 from relay.grammar.lark.grammars import GrammarError
 from relay.grammar.spec import Grammar
@@ -66,7 +68,14 @@ def parse_generation(
     schema = dialect.constraint.schema if dialect.constraint else None
     must_fit = dialect.max_tokens is not None and not dialect.cuts_to_fit and not resumed
     return ParsedRequest(
-        tuple(prompts), seeds, options, resumed, scored, must_fit=must_fit, answer_schema=schema
+        tuple(prompts),
+        seeds,
+        options,
+        resumed,
+        scored,
+        must_fit=must_fit,
+        truncation=_truncation(body, dialect, model),
+        answer_schema=schema,
     )
 
 
@@ -89,7 +98,9 @@ def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> 
     if len(body.resume.token_ids) > model.context:
         raise bad_field("resume", "has more tokens than the context")
     model.check_tokens("resume", body.resume.token_ids)
-    if body.resume.system_fingerprint not in (None, model.system_fingerprint):
+    truncation = _truncation(body, dialect, model)
+    cut = fingerprint_with_cut(model.system_fingerprint, truncation.context if truncation else None)
+    if body.resume.system_fingerprint not in (None, model.system_fingerprint, cut):
         problem = f"this gateway's system_fingerprint is {model.system_fingerprint}, so its tokens may differ"
         raise bad_field("resume", problem, "fingerprint_mismatch")
     if choices > 1:
@@ -121,6 +132,14 @@ def _truncated(
     if not 0 < kept <= context:
         raise bad_field("truncate_prompt_tokens", f"must leave between 1 and {context} tokens")
     return tuple(prompt[-kept:])
+
+
+def _truncation(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> Truncation | None:
+    if body.truncate_prompt_tokens != -1:
+        return None
+    began_under = body.resume.system_fingerprint if body.resume else None
+    context = None if began_under is None else cut_in_fingerprint(began_under) or model.context
+    return Truncation(dialect.max_tokens or 1, context)
 
 
 def _token_limit(prompt_tokens: int, dialect: DialectFields, context: int) -> int:
@@ -190,7 +209,7 @@ def _stop_criteria(
     return StopCriteria(
         max_tokens,
         stop_tokens=ends.union(body.stop_token_ids, () if body.ignore_eos else model.end_tokens),
-        stops=(body.stop,) if isinstance(body.stop, str) else tuple(body.stop),
+        stops=tuple(filter(None, [body.stop] if isinstance(body.stop, str) else body.stop)),
         keep_stop=body.include_stop_str_in_output,
         min_tokens=body.min_tokens,
         chosen_tokens=frozenset(body.stop_token_ids).difference(model.end_tokens),

@@ -5,7 +5,7 @@ What must always hold: the event loop never parses a body, so no body can stall 
 
 import asyncio
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -15,19 +15,21 @@ from starlette.requests import ClientDisconnect, Request
 
 from relay.gateway.api.fairness import Ledger, Turns
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
-from relay.gateway.api.process_pool import ProcessPool, TooCostly, longest_s
+from relay.gateway.api.process_pool import ProcessPool, TooCostly
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 
 # Tokenizing takes nearly 200 times a text's size in memory, so a body gets only what the context can use.
 BODY_BYTES_PER_POSITION = 32
 MIN_BODY_LIMIT_BYTES = 2**20
+MAX_MEDIA_BYTES = 32 * 2**20  # A history's pictures and files, besides. Anthropic's clients keep within it.
 MAX_UPLOAD_S = 30.0
 ALL_BODIES_BYTES = 128 * 2**20  # Arriving, or waiting for a helper. A tenant alone may have half.
 REQUEST_OVERHEAD_BYTES = 16 * 2**10  # So that empty bodies count too.
 SHORT_BODY_BYTES = 64 * 2**10
 HELPERS_FOR_A_LANE = 2  # A long body takes both, for the memory that it needs.
 
+_BASE64 = re.compile(rb'[",][A-Za-z0-9+/=\\]{256,}+')  # All of a string, or the rest of a `data:` URL.
 _USER = re.compile(rb'"user"\s{0,8}:\s{0,8}"([^"]{0,256})"')
 
 # A route's work in a helper, given the body, the model and the tenant of the request's key.
@@ -55,9 +57,9 @@ _decode_answer = msgspec.msgpack.Decoder(ParsedRequest | DirectReply | _Refusal)
 
 
 class Preprocessor:
-    def __init__(self, model: ServedModel, routes: Mapping[str, Prepare]) -> None:
-        self._limit_bytes = max(MIN_BODY_LIMIT_BYTES, model.context * BODY_BYTES_PER_POSITION)
-        self._pool = ProcessPool(partial(_work, model, routes))
+    def __init__(self, model: ServedModel, routes: Mapping[str, Prepare], with_media: Container[str]) -> None:
+        self._limit_bytes, self._with_media = _limit_bytes(model), with_media
+        self._pool = ProcessPool(partial(_work, model, routes, with_media), self._limit_bytes)
         self._bodies = Ledger()
         self._turns = Turns(HELPERS_FOR_A_LANE)
 
@@ -68,27 +70,25 @@ class Preprocessor:
         content = bytearray()
         try:
             with self._bodies.holding(lane, REQUEST_OVERHEAD_BYTES):
-                await self._read(request, lane, content)
+                await self._read(request, lane, content, MAX_MEDIA_BYTES * (route in self._with_media))
                 return await self.prepare(route, tenant, content)
         finally:
             self._bodies.add(lane, -len(content))
             content.clear()  # A refusal's traceback would keep it until the next collection.
 
-    async def _read(self, request: Request, lane: _Lane, content: bytearray) -> None:
+    async def _read(self, request: Request, lane: _Lane, content: bytearray, media_bytes: int) -> None:
         try:
             async with asyncio.timeout(MAX_UPLOAD_S):
-                self._check_room(lane, 0)
+                self._check_share(lane)
                 async for part in request.stream():
                     content += part
                     self._bodies.add(lane, len(part))
-                    self._check_room(lane, len(content))
+                    _check_size(len(content), self._limit_bytes + media_bytes)
+                    self._check_share(lane)
         except (TimeoutError, ClientDisconnect):
             raise ApiError(408, "body_incomplete", f"A body must arrive within {MAX_UPLOAD_S:g} s.") from None
 
-    def _check_room(self, lane: _Lane, body_bytes: int) -> None:
-        if body_bytes > self._limit_bytes:
-            problem = f"The prompt is too long: a body may have {self._limit_bytes} bytes at most."
-            raise ApiError(413, "body_too_large", problem)
+    def _check_share(self, lane: _Lane) -> None:
         if self._bodies.is_over_share(lane, ALL_BODIES_BYTES):
             raise ApiError(429, "full", "Too many of your requests are arriving at once. Try again shortly.")
 
@@ -99,7 +99,7 @@ class Preprocessor:
         lane = _Lane(tenant if tenant is not None or is_long else _claimed_user(content), is_long)
         turn = self._turns.take(lane, HELPERS_FOR_A_LANE if is_long else 1)
         try:
-            async with asyncio.timeout(longest_s(len(content))), turn:
+            async with asyncio.timeout(self._pool.longest_s(len(content))), turn:
                 reply = await self._pool.run(msgspec.msgpack.encode((route, tenant, content)))
         except TooCostly:
             raise ApiError(*_TOO_COSTLY) from None
@@ -114,16 +114,31 @@ class Preprocessor:
 _TOO_COSTLY = (400, "too_costly", "This request takes too much time or memory to prepare. Simplify it.")
 
 
+def _limit_bytes(model: ServedModel) -> int:
+    return max(MIN_BODY_LIMIT_BYTES, model.context * BODY_BYTES_PER_POSITION)
+
+
+def _check_size(body_bytes: int, limit_bytes: int, but: str = "") -> None:
+    if body_bytes > limit_bytes:
+        problem = f"The prompt is too long: a body may have {limit_bytes} bytes at most{but}."
+        raise ApiError(413, "body_too_large", problem)
+
+
 def _claimed_user(content: bytearray) -> bytes | None:
     """Without API keys, `user` names the tenant. This quick search only picks the body's queue."""
     return bytes(found[1]) if (found := _USER.search(content)) else None
 
 
-def _work(model: ServedModel, routes: Mapping[str, Prepare], question: bytes) -> bytes:
+def _work(
+    model: ServedModel, routes: Mapping[str, Prepare], with_media: Container[str], question: bytes
+) -> bytes:
     """Runs in the process pool."""
     route, tenant, content = _decode_question(question)
     answer: ParsedRequest | DirectReply | _Refusal
     try:
+        if route in with_media and len(content) > _limit_bytes(model):
+            media_bytes = sum(found.end() - found.start() for found in _BASE64.finditer(content))
+            _check_size(len(content) - media_bytes, _limit_bytes(model), ", besides pictures and files")
         answer = routes[route](content, model, tenant)
     except ApiError as error:
         answer = _Refusal(error.status, error.code, str(error)[:2000], error.param and error.param[:256])

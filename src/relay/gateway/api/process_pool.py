@@ -11,6 +11,7 @@ and shares the tokenizer's memory. Each of these processes exits when its socket
 import asyncio
 import faulthandler
 import gc
+import math
 import os
 import resource
 import signal
@@ -29,6 +30,7 @@ BASE_CPU_S = 2.0
 CPU_S_PER_BYTE = 3 / 2**20
 BASE_MEMORY_BYTES = 256 * 2**20
 MEMORY_PER_BYTE = 256  # Tokenizing takes nearly 200 times a text's size.
+SKIPPED_BYTE_PRICE = 1 / 16  # Of a byte that is only read, as a picture's is, against one of text.
 MAX_GROWTH_BYTES = 32 * 2**20  # A helper that has grown by more is replaced, which gives its memory back.
 PATIENCE = 5.0  # A helper is waited for this many times as long as it may compute.
 MAX_WAIT_S = 60.0  # For a turn. It is added to the time that the work itself may take.
@@ -36,6 +38,7 @@ MAX_WAIT_S = 60.0  # For a turn. It is added to the time that the work itself ma
 _LENGTH_BYTES = _PID_BYTES = 4
 
 Work = Callable[[bytes], bytes]
+Life = Callable[[socket.socket], None]  # All that a forked process does.
 
 
 class TooCostly(Exception):
@@ -70,21 +73,30 @@ class _Helper:
         self.writer.transport.abort()
 
 
-def _cpu_s(question_bytes: int) -> float:
-    return BASE_CPU_S + CPU_S_PER_BYTE * question_bytes
+class _Allowance(NamedTuple):
+    """What a helper may spend on a question."""
+
+    cpu_s: float
+    memory_bytes: int
 
 
-def longest_s(question_bytes: int) -> float:
-    """A deadline for a wait for a turn, and then for both tries of `ProcessPool.run`."""
-    return MAX_WAIT_S + 2 * PATIENCE * _cpu_s(question_bytes)
+def _allowance(max_text_bytes: float, question_bytes: int) -> _Allowance:
+    text_bytes = min(question_bytes, max_text_bytes)
+    priced = text_bytes + SKIPPED_BYTE_PRICE * (question_bytes - text_bytes)
+    return _Allowance(BASE_CPU_S + CPU_S_PER_BYTE * priced, int(BASE_MEMORY_BYTES + MEMORY_PER_BYTE * priced))
 
 
 class ProcessPool:
-    def __init__(self, work: Work) -> None:
-        self._work = work
-        self._parent = _fork_parent(work)
+    def __init__(self, work: Work, max_text_bytes: float = math.inf) -> None:
+        self._allowance = partial(_allowance, max_text_bytes)
+        self._be_helper = partial(_be_helper, work, self._allowance)
+        self._parent = _fork_parent(self._be_helper)
         self._idle: list[_Helper] = []
         self._vacancies = asyncio.Semaphore(HELPERS)
+
+    def longest_s(self, question_bytes: int) -> float:
+        """A deadline for a wait for a turn, and then for both tries of `run`."""
+        return MAX_WAIT_S + 2 * PATIENCE * self._allowance(question_bytes).cpu_s
 
     async def run(self, question: bytes) -> bytes:
         """Raises TooCostly or TimeoutError if a second helper fails too. One death may be another's doing."""
@@ -95,7 +107,7 @@ class ProcessPool:
 
     async def _ask(self, helper: _Helper, question: bytes) -> bytes:
         try:
-            async with asyncio.timeout(PATIENCE * _cpu_s(len(question))):
+            async with asyncio.timeout(PATIENCE * self._allowance(len(question)).cpu_s):
                 answer, stays = await helper.ask(question)
         except (asyncio.IncompleteReadError, ConnectionError):
             helper.writer.close()
@@ -134,17 +146,17 @@ class ProcessPool:
         with suppress(ProcessLookupError):
             os.kill(self._parent.pid, signal.SIGKILL)
         self._parent.connection.close()
-        self._parent = _fork_parent(self._work)
+        self._parent = _fork_parent(self._be_helper)
 
 
-def _fork_parent(work: Work) -> _Parent:
+def _fork_parent(be_helper: Life) -> _Parent:
     ours, theirs = socket.socketpair()
     ours.setblocking(False)
     with theirs:
-        return _Parent(_fork(partial(_be_parent, work), theirs), ours)
+        return _Parent(_fork(partial(_be_parent, be_helper), theirs), ours)
 
 
-def _fork(life: Callable[[socket.socket], None], connection: socket.socket) -> int:
+def _fork(life: Life, connection: socket.socket) -> int:
     """Run `life` in a child that holds no other file of ours, least of all the listening socket."""
     if pid := os.fork():
         return pid
@@ -162,17 +174,17 @@ def _fork(life: Callable[[socket.socket], None], connection: socket.socket) -> i
         os._exit(0)
 
 
-def _be_parent(work: Work, gateway: socket.socket) -> None:
+def _be_parent(be_helper: Life, gateway: socket.socket) -> None:
     os.environ["TOKENIZERS_PARALLELISM"] = "false"
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGCHLD):  # Ignoring the last leaves no zombies.
         signal.signal(number, signal.SIG_IGN)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     while descriptors := socket.recv_fds(gateway, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as connection:
-            _fork(partial(_be_helper, work), connection)
+            _fork(be_helper, connection)
 
 
-def _be_helper(work: Work, gateway: socket.socket) -> None:
+def _be_helper(work: Work, allowance: Callable[[int], _Allowance], gateway: socket.socket) -> None:
     memory = psutil.Process().memory_info
     at_birth, stays = memory(), True
     gateway.sendall(os.getpid().to_bytes(_PID_BYTES))
@@ -181,9 +193,9 @@ def _be_helper(work: Work, gateway: socket.socket) -> None:
     faulthandler.register(signal.SIGPROF, gateway.fileno(), all_threads=False, chain=True)
     with gateway.makefile("rb") as questions:
         while stays and (length := int.from_bytes(questions.read(_LENGTH_BYTES))):
-            _limit_memory(at_birth.vms + BASE_MEMORY_BYTES + MEMORY_PER_BYTE * length)
+            _limit_memory(at_birth.vms + allowance(length).memory_bytes)
             # Processor time, so that a busy machine does not make a request look costly. Its signal is fatal.
-            signal.setitimer(signal.ITIMER_PROF, _cpu_s(length))
+            signal.setitimer(signal.ITIMER_PROF, allowance(length).cpu_s)
             answer = work(questions.read(length))
             signal.setitimer(signal.ITIMER_PROF, 0)  # That text must not fall within an answer.
             stays = memory().rss - at_birth.rss < MAX_GROWTH_BYTES

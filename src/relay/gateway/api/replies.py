@@ -11,8 +11,9 @@ import msgspec
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
-from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.parsed_request import ParsedRequest, ignored_header
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.truncation import fingerprint_with_cut
 from relay.gateway.errors import ApiError
 
 Json = dict[str, Any]
@@ -34,10 +35,11 @@ class Reply(ABC):
 
     def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
         self.id = f"{self.id_prefix}{secrets.token_hex(12)}"
-        self.headers = {"x-request-id": self.id, "request-id": self.id}
-        if request.options.ignored:
-            self.headers["x-relay-ignored"] = ", ".join(request.options.ignored)
+        self.headers = {"x-request-id": self.id, "request-id": self.id} | ignored_header(
+            request.options.ignored
+        )
         self.blocks = Blocks()  # Those of this reply, in a dialect that sends blocks.
+        self._fingerprint = fingerprint_with_cut(model.system_fingerprint, request.cut_to)
         self._created = int(time.time())
         self._request, self._choices, self._model = request, choices, model
 
@@ -79,7 +81,7 @@ class Reply(ABC):
         ]
         scores = [self._kept_scores(choice) for choice in self._choices]
         fields: Json = {"committed": prefixes[0], "seed": self._request.seeds[0]}
-        fields["system_fingerprint"] = self._model.system_fingerprint
+        fields["system_fingerprint"] = self._fingerprint
         if len(prefixes) > 1:
             fields["choices"] = [
                 {"index": choice.index, "seed": choice.seed, "committed": prefixes[choice.index]}
@@ -110,6 +112,7 @@ class Reply(ABC):
             "reasoning": reasoning,
             "tool_calls": calls,
             "scored_tokens": 0 if tokens else choice.streamed_scores,
+            "system_fingerprint": self._request.truncation and self._fingerprint,
         }
         extras = {name: value for name, value in extras.items() if value}
         return {"text": choice.committed_text, "token_ids": tokens, **extras}

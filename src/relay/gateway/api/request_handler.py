@@ -133,9 +133,13 @@ class RequestHandler(Response):
             choice.pass_over(part)
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
-        if not choice.has_ended or choice.job.sampling.prompt_logprobs is not None:
+        if not choice.has_ended or self._awaits_prefill(choice):
             stream = self._streams[choice.index] = await self._admissions.cluster.start(choice.job, resumed)
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
+
+    def _awaits_prefill(self, choice: Choice) -> bool:
+        """Even if it asks for no token."""
+        return self._request.warms_cache or choice.job.sampling.prompt_logprobs is not None
 
     async def _relay(self, choice: Choice, writer: Writer, buffer: SendBuffer) -> None:
         if choice.index not in self._streams:  # It asked for nothing, or resumed from all there is.
@@ -179,11 +183,13 @@ class RequestHandler(Response):
     ) -> Progress:
         """If the prompt is to be scored, that comes with the first token, and is written before it."""
         progress = await stream.read(KEEP_ALIVE_S)
-        if choice.job.sampling.prompt_logprobs is None:
+        if not self._awaits_prefill(choice):
             return progress
         while not progress.tokens:
             writer.put(choice, Piece((), (), (), (), (), is_prompt=True))
             progress = await stream.read(KEEP_ALIVE_S)
+        if choice.job.sampling.prompt_logprobs is None:
+            return progress
         async for piece in time_sliced(choice.scored_prompt(progress.prompt_logprobs), self._request.tenant):
             buffer.check_share()
             writer.put(choice, piece)

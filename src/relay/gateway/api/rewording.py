@@ -3,7 +3,7 @@
 Agents send tools, late system messages, and two user messages in a row. A template may refuse those, or drop
 them without a word. What must always hold: nothing is left out of a prompt, and a new message does not change
 how the earlier ones are worded, or their cache would be lost. So the fixes that a template needs are learned
-from the template, by `_PROBES`, and not from the conversation. Each leaves alone the turns that do not need it.
+from the template, by `_PROBES`, and not from the conversation. Each fix leaves other turns as they are.
 """
 
 import json
@@ -19,9 +19,8 @@ from typing import Literal, NamedTuple, cast
 from relay.gateway.api.authorship import joined, own
 from relay.gateway.api.bodies import JsonObject
 from relay.gateway.api.chat_template import ChatTemplate, Turn, last_reply
-from relay.gateway.api.tools.schemas import properties
-from relay.gateway.api.tools.syntax import CALL, END_CALL, MARKS, CallFormat, Marks
 from relay.gateway.errors import ApiError, bad_field
+from relay.grammar.calls.formats import CALL, END_CALL, MARKS, CallFormat, Marks
 
 REMINDER, END_REMINDER = "<system-reminder>", "</system-reminder>"  # As Claude Code marks its notes.
 
@@ -76,7 +75,7 @@ class Wording(NamedTuple):
 
     @property
     def call_format(self) -> CallFormat:
-        """The one that the prompt asks for. In Harmony all else is inside a message, where no call is read."""
+        """The one that the prompt asks for. In Harmony any other is inside a message, where none is read."""
         own_format = self.template.call_format
         keeps_own = self.tool_style != "in plain words" or own_format is CallFormat.HARMONY
         return own_format if own_format and keeps_own else CallFormat.TAGGED_JSON
@@ -407,9 +406,11 @@ def _with_tools_described(turns: list[Turn], tools: Sequence[JsonObject], marks:
 def _filled_in(function: JsonObject) -> JsonObject:
     """With the fields that a client may leave out, but that Hermes' templates need."""
     parameters = deepcopy({"type": "object", "properties": {}, **function.get("parameters", {})})
-    for schema in properties(parameters).values():  # gpt-oss's adds these defaults to a string.
-        if schema.keys() & {"enum", "oneOf"} and not isinstance(schema.get("default", ""), str):
-            cast(JsonObject, schema)["default"] = json.dumps(schema["default"])
+    declared = parameters["properties"]
+    for schema in declared.values() if isinstance(declared, dict) else ():
+        is_a_choice = isinstance(schema, dict) and schema.keys() & {"enum", "oneOf"}
+        if is_a_choice and not isinstance(schema.get("default", ""), str):  # gpt-oss's adds it to a string.
+            schema["default"] = json.dumps(schema["default"])
     return function | {"description": function.get("description", ""), "parameters": parameters}
 
 

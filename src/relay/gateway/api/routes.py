@@ -9,9 +9,10 @@ from typing import Any, NamedTuple
 import msgspec
 from fastapi import APIRouter, Request, Response
 from fastapi.responses import JSONResponse
+from msgspec.structs import replace
 
 from relay.gateway.api.admission import AdmissionControl
-from relay.gateway.api.bodies import Body, SamplingBody
+from relay.gateway.api.bodies import SamplingBody
 from relay.gateway.api.choice import make_choices
 from relay.gateway.api.dialects import (
     chat,
@@ -22,7 +23,9 @@ from relay.gateway.api.dialects import (
     responses,
     tokens,
 )
-from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
+from relay.gateway.api.fairness import time_sliced
+from relay.gateway.api.fields import Body
+from relay.gateway.api.parsed_request import DirectReply, ParsedRequest, ignored_header
 from relay.gateway.api.preprocessor import Preprocessor
 from relay.gateway.api.replies import Json, Reply, encode
 from relay.gateway.api.request_handler import RequestHandler
@@ -40,10 +43,16 @@ class Route(NamedTuple):
     parse: Callable[[Any, ServedModel, str | None], ParsedRequest | DirectReply]
     reply: type[Reply] | None = None  # None if `parse` returns a `DirectReply`.
 
+    @property
+    def has_history(self) -> bool:
+        return self.body is not tokens.TokenizeBody and bool(
+            {"messages", "input"} & {*self.body.model_fields}
+        )
+
     def prepare(self, content: bytes, model: ServedModel, tenant: str | None) -> ParsedRequest | DirectReply:
         if isinstance(body := self.body.parse(content), SamplingBody):
             body = body.model_copy(update=model.sampling_defaults | body.asked())
-        return self.parse(body, model, tenant)
+        return self.parse(body, model, tenant).ignoring(*body.ignored())
 
 
 ROUTES = {
@@ -65,7 +74,8 @@ ROUTES = {
 def open_preprocessor(model: ServedModel) -> Preprocessor:
     """It forks, so call this before the process has threads or much memory."""
     routes = {path: route.prepare for path, route in ROUTES.items()}
-    return Preprocessor(model, {**routes, _SCHEMA_CHECK: _answer_schema_question})
+    with_media = {path for path, route in ROUTES.items() if route.has_history}
+    return Preprocessor(model, {**routes, _SCHEMA_CHECK: _answer_schema_question}, with_media)
 
 
 def _answer_schema_question(question: bytes, _model: ServedModel, _tenant: str | None) -> DirectReply:
@@ -128,16 +138,27 @@ class Api:
             parsed = await self._preprocessor.take(path, request)
             if isinstance(parsed, DirectReply):
                 json = parsed.completed(self._admissions.context)
-                return DirectResponse(json, self._admissions.unsent_bytes, request.scope.get("tenant", ""))
+                whole = DirectResponse(json, self._admissions.unsent_bytes, request.scope.get("tenant", ""))
+                whole.headers.update(ignored_header(parsed.ignored))
+                return whole
             assert route.reply is not None
             self._admissions.check_share(parsed)
-            self._admissions.check_room(parsed)
+            parsed = await self._with_echoes_cut(self._admissions.check_room(parsed))
             choices = make_choices(parsed, self._model)
             reply = route.reply(parsed, choices, self._model)
             check = partial(self._check_schema, parsed.tenant)
             return RequestHandler(parsed, choices, reply, check, self._admissions, self._metrics, arrived_s)
 
         return handle
+
+    async def _with_echoes_cut(self, request: ParsedRequest) -> ParsedRequest:
+        if not (request.cut_to and request.options.echoes_prompt):
+            return request
+        prompts = [
+            replace(prompt, echo=self._model.decode(prompt.job.prompt))
+            async for prompt in time_sliced(request.prompts, request.tenant)
+        ]
+        return replace(request, prompts=tuple(prompts))
 
     async def _check_schema(self, tenant: str, question: bytes) -> str | None:
         try:

@@ -4,22 +4,27 @@ import hashlib
 from collections.abc import Mapping, Sequence
 from typing import Annotated, Literal
 
+import msgspec
 from msgspec.structs import replace
 from pydantic import Field
 
+from relay.gateway.api.blocks import Block
 from relay.gateway.api.bodies import (
-    Body,
+    CUSTOM_INPUT,
+    CUSTOM_PARAMETERS,
     Conversation,
     Function,
     GenerationBody,
+    JsonObject,
     LogprobCount,
+    Thinking,
     TokenLimit,
-    flatten,
 )
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.conversation import render
 from relay.gateway.api.dialects.chunks import ChunkedReply
-from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.fields import Body, LenientBody
+from relay.gateway.api.parsed_request import ParsedRequest, ToolAlias
 from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.served_model import ServedModel
@@ -27,18 +32,36 @@ from relay.gateway.api.tool_use import ToolUse, constraint_of_chat, syntax_of_ch
 from relay.gateway.errors import bad_field
 
 
-class ToolReference(Body):
+class ToolReference(LenientBody):
+    """Some clients repeat the whole tool."""
+
     name: str
 
 
-class NamedTool(Body):
+class NamedFunction(Body):
     type: Literal["function"]
     function: ToolReference
+
+    @property
+    def name(self) -> str:
+        return self.function.name
+
+
+class NamedCustomTool(Body):
+    type: Literal["custom"]
+    custom: ToolReference
+
+    @property
+    def name(self) -> str:
+        return self.custom.name
+
+
+NamedTool = NamedFunction | NamedCustomTool
 
 
 class ToolSubset(Body):
     mode: Literal["auto", "required"]
-    tools: list[NamedTool]
+    tools: list[Annotated[NamedTool, Field(discriminator="type")]]
 
 
 class AllowedTools(Body):
@@ -55,6 +78,18 @@ class ChatBody(Conversation, GenerationBody):
     ) = "auto"
     parallel_tool_calls: bool = True
     include_reasoning: bool = True
+    function_call: Literal["none", "auto"] | ToolReference | None = None  # The older form of `tool_choice`.
+
+    @property
+    def has_older_form(self) -> bool:
+        """It offers `functions`, so its reply has a `function_call`."""
+        return bool(self.functions) and not self.tools
+
+    @property
+    def choice(self) -> str | NamedTool | AllowedTools:
+        if isinstance(self.function_call, ToolReference):
+            return NamedFunction(type="function", function=self.function_call)
+        return self.function_call if self.function_call and self.functions else self.tool_choice
 
 
 def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
@@ -63,7 +98,7 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
     model.check_name(body.model)
     use, rendered = _tool_use(body), render(body, model)
     constraint = constraint_of_chat(body, use, rendered)
-    if constraint and body.continue_final_message and flatten(body.messages[-1].content):
+    if constraint and body.continue_final_message and body.messages[-1].text:
         raise bad_field("continue_final_message", f"cannot go with the constraint in {constraint.field}")
     dialect = DialectFields(
         [rendered.tokens],
@@ -75,34 +110,51 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
     )
     request = parse_generation(body, dialect, model, tenant)
     last = body.messages[-1]
-    echo = flatten(last.content) if body.echo and last.role == "assistant" else ""
-    return replace(
-        request.with_options(include_reasoning=body.include_reasoning),
+    echo = last.text if body.echo and last.role == "assistant" else ""
+    customs = [tool.function.name for tool in body.tools if tool.type == "custom"]
+    request = replace(
+        request.with_options(
+            include_reasoning=body.include_reasoning and not body.reasoning.exclude,
+            has_function_call=body.has_older_form,
+            tool_aliases={name: ToolAlias(name, type="custom") for name in customs},
+        ),
         prompts=(replace(request.prompts[0], echo=echo),),
         syntax=syntax_of_chat(use, rendered, constraint),
         call_salt=hashlib.sha256(encode(rendered.tokens)).digest(),
     )
+    if rendered.reasoning != "none" and isinstance(body.thinking, Thinking) and body.thinking.budget_tokens:
+        request = request.ignoring("thinking.budget_tokens")
+    # Anything but that one string would be lost on the way to the client.
+    return with_checks(request, dict.fromkeys(customs, CUSTOM_PARAMETERS | {"additionalProperties": False}))
+
+
+def with_checks(request: ParsedRequest, schemas: Mapping[str, JsonObject]) -> ParsedRequest:
+    """Holds these tools' calls to these schemas, since the reply is made from their arguments."""
+    if not request.syntax:
+        return request
+    checked = request.syntax.schemas | {name: encode(schema) for name, schema in schemas.items()}
+    return replace(request, syntax=replace(request.syntax, schemas=checked))
 
 
 def _tool_use(body: ChatBody) -> ToolUse:
     tools = _callable(body)
     return ToolUse(
         tools,
-        barred=frozenset(tool.function.name for tool in body.tools) - {tool.name for tool in tools},
+        barred=frozenset(tool.name for tool in body.offered) - {tool.name for tool in tools},
         must_call=_must_call(body),
-        is_parallel=body.parallel_tool_calls,
-        is_named=isinstance(body.tool_choice, NamedTool),
+        is_parallel=body.parallel_tool_calls and not body.has_older_form,
+        is_named=isinstance(body.choice, NamedTool),
     )
 
 
 def _callable(body: ChatBody) -> list[Function]:
     """The tools that `tool_choice` lets the model call. It sees them all, so its prompt stays cached."""
-    tools = {tool.function.name: tool.function for tool in body.tools}
-    match body.tool_choice:
-        case NamedTool(function=named):
+    tools = {tool.name: tool for tool in body.offered}
+    match body.choice:
+        case NamedFunction() | NamedCustomTool() as named:
             names = [named.name]
         case AllowedTools(allowed_tools=subset):
-            names = [tool.function.name for tool in subset.tools]
+            names = [tool.name for tool in subset.tools]
         case mode:
             names = [] if mode == "none" else [*tools]
     if unknown := set(names) - tools.keys():
@@ -113,9 +165,9 @@ def _callable(body: ChatBody) -> list[Function]:
 
 
 def _must_call(body: ChatBody) -> bool:
-    if isinstance(body.tool_choice, AllowedTools):
-        return body.tool_choice.allowed_tools.mode == "required"
-    return body.tool_choice not in ("none", "auto")
+    if isinstance(body.choice, AllowedTools):
+        return body.choice.allowed_tools.mode == "required"
+    return body.choice not in ("none", "auto")
 
 
 class ChatReply(ChunkedReply):
@@ -134,25 +186,56 @@ class ChatReply(ChunkedReply):
     def _delta(self, choice: Choice, piece: Piece) -> Json:
         # Clients join the deltas, so a role is sent only once.
         said: Json = {} if choice.index in self._begun else {"role": "assistant"}
-        calls: dict[int, Json] = {}
         said |= self._reasoning("".join(delta.text for delta in piece.deltas if delta.kind == "reasoning"))
-        for kind, text, call in piece.deltas:
-            if kind == "call":
-                calls[call] = {"index": call, **_call(choice, call, text, "")}
-            elif kind == "arguments":
-                calls.setdefault(call, {"index": call, "function": {}})["function"]["arguments"] = text
-        if calls:
-            said["tool_calls"] = [*calls.values()]
+        calls = self._grown_calls(choice, piece)
+        said |= self._said_calls(calls)
         if (text := piece.text) or not (calls or "reasoning" in said):
             said["content"] = text
         return {"delta": said}
 
+    def _grown_calls(self, choice: Choice, piece: Piece) -> list[Json]:
+        """A custom tool's input is known only at its end, so such a call is sent whole."""
+        calls: dict[int, Json] = {}
+        aliases = self._request.options.tool_aliases
+        begun = choice.committed_blocks.of("call") if aliases else []
+        customs = {block.call: block for block in begun if block.name in aliases}
+        for kind, text, call in piece.deltas:
+            if call in customs:
+                if kind == "end":
+                    calls[call] = {"index": call, **self._whole_call(choice, customs[call])}
+            elif kind == "call":
+                calls[call] = {"index": call, **_call(choice, call, text, "")}
+            elif kind == "arguments":
+                calls.setdefault(call, {"index": call, "function": {}})["function"]["arguments"] = text
+        return [*calls.values()]
+
+    def _whole_call(self, choice: Choice, block: Block) -> Json:
+        call = _call(choice, block.call, block.name, block.content)
+        if block.name not in self._request.options.tool_aliases:
+            return call
+        return {
+            "id": call["id"],
+            "type": "custom",
+            "custom": {"name": block.name, "input": custom_input(block)},
+        }
+
+    def _said_calls(self, calls: list[Json]) -> Json:
+        if not calls:
+            return {}
+        is_older = self._request.options.has_function_call
+        return {"function_call": calls[0]["function"]} if is_older else {"tool_calls": calls}
+
     def _message(self, choice: Choice) -> Json:
         blocks = self._kept[choice.index]
-        said: Json = {"role": "assistant", "content": blocks.joined("text"), "refusal": None}
-        if calls := [_call(choice, block.call, block.name, block.content) for block in blocks.of("call")]:
-            said |= {"content": said["content"] or None, "tool_calls": calls}
-        unused = dict.fromkeys(("annotations", "audio", "function_call", "reasoning", "reasoning_content"))
+        said: Json = {
+            "role": "assistant",
+            "content": blocks.joined("text"),
+            "refusal": None,
+            "annotations": [],
+        }
+        if calls := [self._whole_call(choice, block) for block in blocks.of("call")]:
+            said |= {"content": said["content"] or None} | self._said_calls(calls)
+        unused = dict.fromkeys(("audio", "function_call", "reasoning", "reasoning_content"))
         return {"message": unused | said | self._reasoning(blocks.joined("reasoning"))}
 
     def _reasoning(self, text: str) -> Json:
@@ -167,7 +250,7 @@ class ChatReply(ChunkedReply):
             for token, logprobs in zip(piece.tokens, piece.logprobs, strict=True)
             if logprobs
         ]
-        return {"content": content}
+        return {"content": content, "refusal": []}
 
     def _entry(self, token: int, logprob: float) -> Json:
         return {
@@ -180,3 +263,7 @@ class ChatReply(ChunkedReply):
 def _call(choice: Choice, call: int, name: str, arguments: str) -> Json:
     function = {"name": name, "arguments": arguments}
     return {"id": f"call_{choice.call_id(call)}", "type": "function", "function": function}
+
+
+def custom_input(call: Block) -> str:
+    return str(msgspec.json.decode(call.content)[CUSTOM_INPUT]) if call.is_finished else ""

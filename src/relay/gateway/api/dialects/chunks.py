@@ -47,7 +47,7 @@ class ChunkedReply(Reply):
             "object": self.chunk_object if request.options.stream else self.whole_object,
             "created": self._created,
             "model": model.name,
-            "system_fingerprint": model.system_fingerprint,
+            "system_fingerprint": self._fingerprint,
             "seed": request.seeds[0],
         }
         self._kept_logprobs: dict[int, dict[str, _GrowingList]] = defaultdict(dict)
@@ -131,7 +131,9 @@ class ChunkedReply(Reply):
     def _choice(self, choice: Choice, tokens: Sequence[int], said: Json) -> Json:
         fields: Json = {"index": choice.index, "finish_reason": choice.finish_reason, **said}
         if choice.finish_reason == "stop" and choice.calls:
-            fields["finish_reason"] = "tool_calls"
+            fields["finish_reason"] = (
+                "function_call" if self._request.options.has_function_call else "tool_calls"
+            )
         fields["stop_reason"] = choice.output.stop_reason
         fields["token_ids"] = tokens if self._request.options.return_token_ids else None
         if len(self._request.seeds) > 1:

@@ -39,8 +39,6 @@ class CompletionBody(GenerationBody):
 
 
 def parse_completion(body: CompletionBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
-    if body.max_tokens == 0 and not body.echo:
-        raise bad_field("max_tokens", "must be at least 1, unless the prompt is echoed")
     is_batch = isinstance(body.prompt, list) and body.prompt and not isinstance(body.prompt[0], int)
     prompts = cast(list[str | list[int]], body.prompt if is_batch else [body.prompt])
     encoded = [_encode_prompt(prompt, body, model) for prompt in prompts]
@@ -62,7 +60,7 @@ def parse_completion(body: CompletionBody, model: ServedModel, tenant: str | Non
         replace(each, echo=sent if is_as_sent and isinstance(sent, str) else model.decode(each.job.prompt))
         for sent, each in zip(prompts, request.prompts, strict=True)
     )
-    return replace(request, prompts=tuple(echoing))
+    return replace(request, prompts=tuple(echoing)).with_options(echoes_prompt=True)
 
 
 def _with_hidden_states(request: ParsedRequest, body: CompletionBody) -> ParsedRequest:

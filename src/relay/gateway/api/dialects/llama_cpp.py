@@ -9,9 +9,10 @@ from pydantic import Field, field_validator
 
 from relay.gateway.api import fim
 from relay.gateway.api.blocks import Blocks
-from relay.gateway.api.bodies import Body, JsonObject, SamplingBody, Stops, TokenIds
+from relay.gateway.api.bodies import JsonObject, SamplingBody, Stops, TokenIds
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.dialects.completions import CompletionBody
+from relay.gateway.api.fields import Body
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json, Reply, encode, event
@@ -20,7 +21,6 @@ from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import constraint_of
 from relay.gateway.api.tools.syntax import Syntax
 
-_IGNORED = ("samplers", "t_max_prompt_ms", "t_max_predict_ms")
 _ANY_SEED = (-1, 2**32 - 1)
 
 
@@ -31,6 +31,7 @@ class ExtraFile(Body):
 
 
 class PlainBody(SamplingBody):
+    place = "llama"
     prompt: str | TokenIds
     n_predict: Annotated[int, Field(ge=-2)] = -1  # Either negative: until the context is full.
     max_tokens: Annotated[int, Field(ge=0)] | None = None
@@ -43,15 +44,9 @@ class PlainBody(SamplingBody):
 
     temperature: Annotated[float, Field(le=100)] = 0.8
     top_k: Annotated[int, Field(ge=-1, lt=2**31)] = 40
-    top_p: Annotated[float, Field(gt=0, le=1)] = 0.95
+    top_p: Annotated[float, Field(ge=0, le=1)] = 0.95
     min_p: Annotated[float, Field(ge=0, le=1)] = 0.05
     repeat_penalty: Annotated[float, Field(ge=0.01, le=100)] | None = None
-
-    # Editors always send these. The order of samplers is fixed, and no output may depend on a clock.
-    samplers: list[str] = []
-    t_max_prompt_ms: float = 0
-    t_max_predict_ms: float = 0
-    repeat_last_n: int = -1  # A penalty always looks at the whole text, which is what -1 asks for.
 
     @field_validator("logit_bias", mode="before")
     @classmethod
@@ -108,10 +103,8 @@ def _parse(
         [prompt], field, limit, None, constraint_of(completion), cuts_to_fit=True, ends=ends
     )
     request = parse_generation(completion, dialect, model, tenant)
-    ignored = tuple(name for name in _IGNORED if getattr(body, name))
-    ignored += ("repeat_last_n",) if body.repeat_last_n != -1 else ()
     syntax = Syntax(min_indent=body.n_indent) if body.n_indent else None
-    return replace(request, syntax=syntax).with_options(ignored=ignored)
+    return replace(request, syntax=syntax)
 
 
 def properties(model: ServedModel, context: int) -> Json:
@@ -177,7 +170,7 @@ class PlainReply(Reply):
             "stop_type": "word" if word is not None else "eos" if is_end_of_text else "limit",
             "stopping_word": word or "",
             "model": self._model.name,
-            "system_fingerprint": self._model.system_fingerprint,
+            "system_fingerprint": self._fingerprint,
             "truncated": False,
             "tokens_cached": self._cached_tokens,
             "timings": {

@@ -1,88 +1,148 @@
 """Anthropic's `/v1/messages` and its `count_tokens`, as a chat."""
 
+import re
 from collections.abc import Iterable, Iterator
 from itertools import groupby
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
 import msgspec
-from pydantic import Field
+from pydantic import Field, model_validator
 
 from relay.gateway.api.blocks import Block
 from relay.gateway.api.bodies import (
     MAX_NAME_CHARS,
     MAX_TOOLS,
-    Body,
-    Content,
     Conversation,
     JsonObject,
-    LenientBody,
     ModelBody,
-    PastBody,
     SamplingBody,
     Stops,
-    TextPart,
-    TokenLimit,
+    Thinking,
+    ToolBody,
     ToolName,
+    typed,
+)
+from relay.gateway.api.content import (
+    Content,
+    TextPart,
+    ThinkingPart,
     flatten,
+    others_as_text,
+    text_part,
+    thought_in,
 )
 from relay.gateway.api.conversation import render
 from relay.gateway.api.dialects.block_events import BlockReply
+from relay.gateway.api.dialects.built_in_tools import ANTHROPICS, HostedTool, check_hosted, others_as_hosted
 from relay.gateway.api.dialects.chat import ChatBody, parse_chat
+from relay.gateway.api.fields import Body, LenientBody, PastBody
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
 from relay.gateway.api.replies import Json, encode
+from relay.gateway.api.rewording import REMINDER
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 
 # Claude Code's first system block is for Anthropic's accounts. It varies, so no prompt would stay cached.
 _BILLING_NOTE = "x-anthropic-billing-header:"
 _SIGNATURE = "relay"  # Clients keep only thinking that has one. We never check it.
+# Its `user_id` names the session too: in a JSON object, or at the end. No session is a tenant.
+_SESSION = re.compile(r',?\s*"(?:parent_)?session_id"\s*:\s*"[^"]*"|_session_[0-9a-f-]{36}$')
 
 
-class ThinkingPart(PastBody):
-    type: Literal["thinking", "redacted_thinking"]
-    thinking: str = ""
+class AnyClientTool(ToolBody):
+    name: ToolName
+    input_examples: list[JsonObject] = []
+    strict: bool = False
+
+
+class ClientTool(AnyClientTool):
+    type: Literal["custom"]
+    description: str = ""
+    input_schema: JsonObject
+
+
+class BuiltInTool(AnyClientTool):
+    type: Literal[
+        "bash_20241022",
+        "bash_20250124",
+        "memory_20250818",
+        "text_editor_20241022",
+        "text_editor_20250124",
+        "text_editor_20250429",
+        "text_editor_20250728",
+    ]
+
+    @property
+    def description(self) -> str:
+        return ANTHROPICS[self.type.rpartition("_")[0]].description
+
+    @property
+    def input_schema(self) -> JsonObject:
+        return ANTHROPICS[self.type.rpartition("_")[0]].parameters
+
+
+AnyTool = Annotated[
+    ClientTool | BuiltInTool | HostedTool,
+    Field(discriminator="type"),
+    others_as_hosted(ClientTool, BuiltInTool),
+    typed("custom"),
+]
 
 
 class ToolUsePart(PastBody):
     type: Literal["tool_use"]
     id: str
     name: str
-    input: JsonObject
-
-
-class FoundToolPart(PastBody):
-    type: Literal["tool_reference"]
-    tool_name: str
-
-    @property
-    def text(self) -> str:
-        return f"You can call {self.tool_name}."
+    input: JsonObject | str
 
 
 class ToolResultPart(PastBody):
+    substance = ("content",)
     type: Literal["tool_result"]
     tool_use_id: str
-    content: str | list[Annotated[TextPart | FoundToolPart, Field(discriminator="type")]] = ""
+    content: Content = ""
     is_error: bool = False
 
 
-Part = Annotated[TextPart | ThinkingPart | ToolUsePart | ToolResultPart, Field(discriminator="type")]
+class ChangedTool(PastBody):
+    type: str
+    name: str = ""
+    definition: AnyTool | None = None
+
+
+class ToolChangePart(PastBody):
+    type: Literal["tool_addition", "tool_removal"]
+    tool: ChangedTool
+
+
+Part = Annotated[
+    TextPart | ThinkingPart | ToolUsePart | ToolResultPart | ToolChangePart,
+    Field(discriminator="type"),
+    others_as_text(
+        "thinking", "redacted_thinking", "tool_use", "tool_result", "tool_addition", "tool_removal"
+    ),
+]
+
+
+class TurnConfig(PastBody):
+    effort: str | None = None
 
 
 class MessageParam(PastBody):
     role: Literal["user", "assistant", "system"]
-    content: str | Annotated[list[Part], Field(fail_fast=True)]
+    content: str | Annotated[list[Part], Field(fail_fast=True)] = []
+    clear_at: Literal["never", "next_user_message"] = "never"
+    output_config: TurnConfig = TurnConfig()
 
+    @model_validator(mode="after")
+    def _has_content(self) -> Self:
+        if not {"content", "output_config"} & self.model_fields_set:
+            raise ValueError("a message needs content")
+        return self
 
-class ClientTool(Body):
-    type: Literal["custom"] = "custom"  # The others are run by Anthropic's servers.
-    name: ToolName
-    description: str = ""
-    input_schema: JsonObject
-    input_examples: list[JsonObject] = []
-    strict: bool = False
-    defer_loading: bool = False  # The model is shown it from the start all the same.
-    eager_input_streaming: bool = True
+    @property
+    def parts(self) -> list[Part]:
+        return [text_part(self.content)] if isinstance(self.content, str) else self.content
 
 
 class ToolUseChoice(Body):
@@ -91,37 +151,36 @@ class ToolUseChoice(Body):
     disable_parallel_tool_use: bool = False
 
 
-class Thinking(Body):
-    type: Literal["enabled", "adaptive", "disabled"]
-    budget_tokens: int | None = None
-    display: str | None = None
-
-
 class OutputSchema(Body):
     type: Literal["json_schema"]
     definition: JsonObject = Field(alias="schema")
 
 
 class OutputConfig(Body):
+    place = "output_config"
     effort: str | None = None
     format: OutputSchema | None = None
 
 
-class KeepThinking(Body):
-    """The one edit to the context that changes nothing."""
+class ContextEdit(LenientBody):
+    """None is made. Claude Code's own, to keep every thought, asks for nothing."""
 
-    type: Annotated[str, Field(pattern="^clear_thinking_")]
-    keep: Literal["all"]
+    type: str
+    keep: object = None
+
+    @model_validator(mode="after")
+    def _note(self) -> Self:
+        return self if self.keep in ("all", {"type": "all"}) else self.ignoring(self.type)
 
 
 class ContextEdits(Body):
-    edits: list[KeepThinking] = []
+    edits: list[ContextEdit] = []
 
 
 class CountTokensBody(ModelBody):
     messages: Annotated[list[MessageParam], Field(min_length=1, fail_fast=True)]
     system: Content = ""
-    tools: Annotated[list[ClientTool], Field(max_length=MAX_TOOLS, fail_fast=True)] = []
+    tools: Annotated[list[AnyTool], Field(max_length=MAX_TOOLS, fail_fast=True)] = []
     tool_choice: ToolUseChoice = ToolUseChoice(type="auto")
     thinking: Thinking = Thinking(type="disabled")
     output_config: OutputConfig = OutputConfig()
@@ -135,7 +194,7 @@ class Metadata(LenientBody):
 
 
 class MessagesBody(CountTokensBody, SamplingBody):
-    max_tokens: TokenLimit
+    max_tokens: Annotated[int, Field(ge=0)]  # With 0, it only fills the cache.
     stop_sequences: Stops = []
     metadata: Metadata = Metadata()
 
@@ -151,18 +210,14 @@ def parse_message(body: MessagesBody, model: ServedModel, tenant: str | None) ->
     form, choice = body.output_config.format or body.output_format, body.tool_choice
     named = {"type": "function", "function": {"name": choice.name}}
     fields = {
-        "user": body.user or body.metadata.user_id[:MAX_NAME_CHARS],
-        "max_tokens": body.max_tokens,
+        "user": body.user or _SESSION.sub("", body.metadata.user_id)[:MAX_NAME_CHARS],
         "stop": body.stop_sequences,
         "tool_choice": {"any": "required", "tool": named}.get(choice.type, choice.type),
         "parallel_tool_calls": not choice.disable_parallel_tool_use,
         "response_format": form and {"type": "json_schema", "json_schema": {"schema": form.definition}},
     }
-    request = parse_chat(ChatBody.of(body.given(SamplingBody) | _conversation(body) | fields), model, tenant)
-    thinks = request.syntax and request.syntax.reasoning != "none"
-    return request.with_options(
-        ignored=("thinking.budget_tokens",) if thinks and body.thinking.budget_tokens else ()
-    )
+    chat = ChatBody.of(body.given(SamplingBody) | _conversation(body) | fields)
+    return parse_chat(chat.model_copy(update={"max_tokens": body.max_tokens}), model, tenant)
 
 
 def _without_billing_note(part: TextPart) -> TextPart | None:
@@ -178,49 +233,67 @@ def _conversation(body: CountTokensBody) -> JsonObject:
         system = flatten([part for part in map(_without_billing_note, system) if part])
     turns = [{"role": "system", "content": system}] if system else []
     # As at Anthropic, neighbours of one role are one turn, and a final one of the assistant's is continued.
-    for role, messages in groupby(body.messages, lambda message: message.role):
-        turns += _turns(role, [part for message in messages for part in _parts(message)])
-    is_prefilled = turns[-1]["role"] == "assistant" and not turns[-1]["tool_calls"]
+    for role, messages in groupby(_shown(body.messages), lambda message: message.role):
+        turns += _turns(role, [part for message in messages for part in message.parts])
+    efforts = [message.output_config.effort for message in reversed(body.messages)]
+    effort = next(filter(None, efforts), body.output_config.effort)
     thinking = {"enable_thinking": body.thinking.type != "disabled"}
     return {
         "messages": turns,
-        "tools": [_tool(tool) for tool in body.tools],
-        "continue_final_message": is_prefilled,
-        "reasoning_effort": body.output_config.effort,
+        "tools": [_tool(tool) for tool in _offered(body)],
+        "continue_final_message": any(
+            last["role"] == "assistant" and not last["tool_calls"] for last in turns[-1:]
+        ),
+        "reasoning_effort": effort,
+        "thinking": body.thinking,
         "chat_template_kwargs": thinking | body.chat_template_kwargs,
     }
 
 
-def _parts(message: MessageParam) -> list[Part]:
-    return (
-        [TextPart(type="text", text=message.content)] if isinstance(message.content, str) else message.content
-    )
+def _shown(messages: list[MessageParam]) -> Iterator[MessageParam]:
+    """A system message may be only for its turn, or only change a setting."""
+    last_user = max((at for at, message in enumerate(messages) if message.role == "user"), default=0)
+    for at, message in enumerate(messages):
+        is_cleared = message.clear_at == "next_user_message" and at < last_user
+        if message.role != "system" or (flatten(message.parts) and not is_cleared):
+            yield message
 
 
 def _turns(role: str, parts: list[Part]) -> Iterator[JsonObject]:
     results = [part for part in parts if isinstance(part, ToolResultPart)]
     for result in results:
-        content = result.content
-        text = content if isinstance(content, str) else "\n".join(part.text for part in content)
+        said = "Error: " * result.is_error + flatten(result.content)
+        yield {"role": "tool", "tool_call_id": result.tool_use_id, "content": said}
+    others = [part for part in parts if not isinstance(part, ToolResultPart)]
+    # Claude Code puts its notes beside results. As a user's turn, one would end the assistant's.
+    is_note = results and all(flatten([part]).lstrip().startswith(REMINDER) for part in others)
+    if others or not results:
         yield {
-            "role": "tool",
-            "tool_call_id": result.tool_use_id,
-            "content": "Error: " * result.is_error + text,
-        }
-    if len(results) < len(parts) or not parts:
-        yield {
-            "role": role,
-            "content": flatten([part for part in parts if isinstance(part, TextPart)]),
-            "reasoning_content": "".join(part.thinking for part in parts if isinstance(part, ThinkingPart)),
+            "role": "system" if is_note else role,
+            "content": flatten(others),
+            "reasoning_content": thought_in(others),
             "tool_calls": [
                 {"id": part.id, "function": {"name": part.name, "arguments": part.input}}
-                for part in parts
+                for part in others
                 if isinstance(part, ToolUsePart)
             ],
         }
 
 
-def _tool(tool: ClientTool) -> JsonObject:
+def _offered(body: CountTokensBody) -> list[ClientTool | BuiltInTool]:
+    """The request's tools, as its messages have changed them."""
+    check_hosted(body.tools)
+    known = {tool.name: tool for tool in body.tools if not isinstance(tool, HostedTool)}
+    removed = set[str]()
+    for part in (part for message in body.messages for part in message.parts):
+        if isinstance(part, ToolChangePart) and not isinstance(tool := part.tool.definition, HostedTool):
+            name = tool.name if tool else part.tool.name
+            known |= {name: tool} if tool else {}
+            (removed.add if part.type == "tool_removal" else removed.discard)(name)
+    return [tool for name, tool in known.items() if name not in removed]
+
+
+def _tool(tool: ClientTool | BuiltInTool) -> JsonObject:
     examples = "".join(f"\nExample input: {encode(each).decode()}" for each in tool.input_examples)
     function = {"name": tool.name, "description": tool.description + examples or None, "strict": tool.strict}
     return {"function": function | {"parameters": tool.input_schema}}
@@ -287,7 +360,7 @@ class MessageReply(BlockReply):
             "stop_sequence": self._choice.output.stop_string if stop_reason else None,
             "usage": self._usage(),
             "seed": self._choice.seed,
-            "system_fingerprint": self._model.system_fingerprint,
+            "system_fingerprint": self._fingerprint,
         }
 
     def _stop_reason(self) -> str:

@@ -9,7 +9,8 @@ import msgspec
 from relay.gateway.api.blocks import Block
 from relay.gateway.api.choice import Choice
 from relay.gateway.api.dialects.block_events import BlockReply
-from relay.gateway.api.dialects.responses import CUSTOM_INPUT
+from relay.gateway.api.dialects.built_in_tools import OPENAIS
+from relay.gateway.api.dialects.chat import custom_input
 from relay.gateway.api.parsed_request import ParsedRequest, ToolAlias
 from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.served_model import ServedModel
@@ -62,7 +63,7 @@ class ResponseReply(BlockReply):
     def _grown(self, block: Block, text: str) -> Iterator[Json]:
         if block.kind != "call":
             yield self._event(block, f"{_PART_TYPES[block.kind]}.delta", delta=text, **_no_logprobs(block))
-        elif not self._alias(block).is_custom:
+        elif self._alias(block).type == "function":
             yield self._event(block, "function_call_arguments.delta", delta=text)
 
     def _closed(self, block: Block) -> Iterator[Json]:
@@ -72,10 +73,10 @@ class ResponseReply(BlockReply):
                 block, f"{_PART_TYPES[block.kind]}.done", text=block.content, **_no_logprobs(block)
             )
             yield self._event(block, "content_part.done", part=_part(block))
-        elif block.is_finished and self._alias(block).is_custom:  # Its input is known only now.
+        elif block.is_finished and self._alias(block).type == "custom":  # Its input is known only now.
             yield self._event(block, "custom_tool_call_input.delta", delta=item["input"])
             yield self._event(block, "custom_tool_call_input.done", input=item["input"])
-        elif block.is_finished:
+        elif block.is_finished and self._alias(block).type == "function":
             yield self._event(
                 block, "function_call_arguments.done", name=item["name"], arguments=block.content
             )
@@ -94,9 +95,7 @@ class ResponseReply(BlockReply):
         return f"{_ID_PREFIXES[block.kind]}_{self.id.removeprefix(self.id_prefix)}{block.index:04x}"
 
     def _alias(self, block: Block) -> ToolAlias:
-        return self._request.options.tool_aliases.get(block.name) or ToolAlias(
-            block.name, None, is_custom=False
-        )
+        return self._request.options.tool_aliases.get(block.name) or ToolAlias(block.name)
 
     def _item(self, block: Block, unfinished_status: str) -> Json:
         item = {"id": self._item_id(block), "status": "completed" if block.is_finished else unfinished_status}
@@ -105,11 +104,13 @@ class ResponseReply(BlockReply):
         if block.kind == "reasoning":
             return item | {"type": "reasoning", "summary": [], "content": [_part(block)]}
         alias = self._alias(block)
-        item |= {"call_id": f"call_{self._choice.call_id(block.call)}", "name": alias.name}
-        item |= {"namespace": alias.namespace} if alias.namespace else {}
-        if alias.is_custom:
-            text = msgspec.json.decode(block.content)[CUSTOM_INPUT] if block.is_finished else ""
-            return item | {"type": "custom_tool_call", "input": text}
+        item["call_id"] = f"call_{self._choice.call_id(block.call)}"
+        if built_in := OPENAIS.get(alias.type):
+            arguments = msgspec.json.decode(block.content) if block.is_finished else {}
+            return item | {"type": f"{alias.type}_call"} | built_in.item(arguments)
+        item |= {"name": alias.name} | ({"namespace": alias.namespace} if alias.namespace else {})
+        if alias.type == "custom":
+            return item | {"type": "custom_tool_call", "input": custom_input(block)}
         return item | {"type": "function_call", "arguments": block.content}
 
     def _response(self, status: str) -> Json:
@@ -121,13 +122,14 @@ class ResponseReply(BlockReply):
             "model": self._model.name,
             "status": status,
             "error": None,
+            "access_programs": None,
             "incomplete_details": {"reason": "max_output_tokens"} if status == "incomplete" else None,
             "output": [
                 self._item(block, status.replace("failed", "incomplete")) for block in self.blocks.all
             ],
             "usage": None if status == "in_progress" else self._usage(),
             "seed": self._choice.seed,
-            "system_fingerprint": self._model.system_fingerprint,
+            "system_fingerprint": self._fingerprint,
             **self._echoed,
         }
 

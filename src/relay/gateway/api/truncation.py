@@ -1,0 +1,43 @@
+"""`truncate_prompt_tokens: -1` where the KV cache sets the context, which only the event loop knows.
+
+The cache's size changes with a failover. What must always hold: a stream is resumed from the prompt that it
+began with. So a reply whose prompt was cut to the cache has that size after its `system_fingerprint`.
+"""
+
+from msgspec.structs import replace
+
+from relay.gateway.api.parsed_request import ParsedRequest, Prompt
+from relay.gateway.errors import bad_field
+
+_BEFORE_SIZE = "_cut"
+
+
+def fingerprint_with_cut(fingerprint: str, cut_to: int | None) -> str:
+    return f"{fingerprint}{_BEFORE_SIZE}{cut_to}" if cut_to else fingerprint
+
+
+def cut_in_fingerprint(fingerprint: str) -> int | None:
+    size = fingerprint.partition(_BEFORE_SIZE)[2]
+    return int(size) if size.isdecimal() and len(size) < 10 else None
+
+
+def fitted(request: ParsedRequest, context: int) -> ParsedRequest:
+    """With as much of each prompt as leaves room for the output, if it asks for that."""
+    if (asked := request.truncation) is None:
+        return request
+    context = asked.context or context
+    if (kept := context - asked.output_tokens) >= max(len(each.job.prompt) for each in request.prompts):
+        return request
+    if request.resumed and not asked.context:
+        problem = "needs its stream's system_fingerprint, which says how much of the prompt was kept"
+        raise bad_field("resume", problem)
+    if kept < 1:
+        raise bad_field("truncate_prompt_tokens", f"must leave between 1 and {context} tokens")
+    return replace(request, prompts=tuple(_last(kept, each) for each in request.prompts), cut_to=context)
+
+
+def _last(kept: int, prompt: Prompt) -> Prompt:
+    tokens, sampling = prompt.job.prompt[-kept:], prompt.job.sampling
+    lost = len(prompt.job.prompt) - len(tokens)
+    sampling = replace(sampling, stop_from=max(0, sampling.stop_from - lost))
+    return replace(prompt, job=replace(prompt.job, prompt=tokens, sampling=sampling))

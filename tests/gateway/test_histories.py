@@ -1,0 +1,215 @@
+"""Nothing in a history ends a session: what is text reaches the prompt, and the rest is told of and named."""
+
+import base64
+import json
+
+import pytest
+
+from relay.gateway.api.routes import ROUTES
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.errors import ApiError
+from tests.gateway.conversations import CHECKPOINT, HELLO, prompt
+from tests.gateway.families import GPT_OSS, model_of
+from tests.gateway.scripted import ScriptedGateway
+
+MODEL = ServedModel(CHECKPOINT)
+CHAT, RESPONSES, MESSAGES = "/v1/chat/completions", "/v1/responses", "/v1/messages"
+DATA = "iVBORw0K" * 200
+PICTURE = {"type": "image", "source": {"type": "base64", "media_type": "image/png", "data": DATA}}
+NOTES = "data:text/plain;base64," + base64.b64encode(b"The port is 8080.").decode()
+
+
+def body_of(route: str, history: list[dict]) -> dict:
+    return {"input": history} if route == RESPONSES else {"messages": history, "max_tokens": 1}
+
+
+def read(route: str, body: dict | bytes) -> tuple[str, tuple[str, ...]]:
+    request = ROUTES[route].prepare(
+        body if isinstance(body, bytes) else json.dumps(body).encode(), MODEL, None
+    )
+    return MODEL.decode(request.prompts[0].job.prompt), request.options.ignored
+
+
+def as_a_result(route: str, part: dict) -> list[dict]:
+    if route == RESPONSES:
+        call = {"type": "function_call", "call_id": "a", "name": "open", "arguments": "{}"}
+        return [call, {"type": "function_call_output", "call_id": "a", "output": [part]}]
+    if route == CHAT:
+        call = {"role": "assistant", "tool_calls": [{"id": "a", "function": {"name": "open"}}]}
+        return [call, {"role": "tool", "tool_call_id": "a", "content": [part]}]
+    call = {"role": "assistant", "content": [{"type": "tool_use", "id": "a", "name": "open", "input": {}}]}
+    return [
+        call,
+        {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "a", "content": [part]}]},
+    ]
+
+
+@pytest.mark.parametrize("route", [CHAT, RESPONSES, MESSAGES])
+@pytest.mark.parametrize(
+    ("part", "said", "ignored"),
+    [
+        (PICTURE, "A picture was here", "image"),
+        (
+            {"type": "image_url", "image_url": {"url": f"data:image/png;base64,{DATA}"}},
+            "picture",
+            "image_url",
+        ),
+        ({"type": "input_image", "file_id": "file-1"}, "you cannot see it", "input_image"),
+        ({"type": "input_audio", "input_audio": {"data": DATA, "format": "wav"}}, "recording", "input_audio"),
+        (
+            PICTURE | {"type": "document", "title": "plan.pdf"},
+            "Title: plan.pdf\n[A file was here",
+            "document",
+        ),
+        ({"type": "file", "file": {"filename": "a.pdf", "file_data": DATA}}, "a.pdf\n[A file", "file"),
+        ({"type": "document", "source": {"type": "content", "content": [PICTURE]}}, "picture", "image"),
+        ({"type": "hologram", "caption": "A cat."}, '"caption": "A cat."', "hologram"),
+        ({"type": "secret", "encrypted_content": "abc"}, "secret was here", "secret"),
+        ({"type": "document", "source": {"type": "text", "data": "Port 8080."}}, "Port 8080.", None),
+        ({"type": "input_file", "file_data": NOTES}, "The port is 8080.", None),
+        (
+            {"type": "search_result", "source": "a.md", "content": [{"type": "text", "text": "80"}]},
+            "a.md\n80",
+            None,
+        ),
+        ({"type": "refusal", "refusal": "I cannot."}, "I cannot.", None),
+    ],
+)
+def test_any_block_may_come_from_the_user_or_from_a_tool(route, part, said, ignored):
+    for middle in [{"role": "user", "content": [part]}], as_a_result(route, part):
+        text, names = read(route, body_of(route, [*HELLO, *middle, *HELLO]))
+
+        assert said in text and "iVBOR" not in text
+        assert names == ((f"{'input' if route == RESPONSES else 'messages'}.{ignored}",) if ignored else ())
+
+
+@pytest.mark.parametrize(
+    ("item", "said"),
+    [
+        ({"type": "web_search_call", "id": "w", "action": {"type": "search", "query": "cats"}}, "cats"),
+        ({"type": "image_generation_call", "id": "i", "result": DATA}, "you cannot see it"),
+        ({"type": "compaction", "encrypted_content": DATA}, "you cannot see it"),
+        ({"type": "computer_call", "call_id": "c", "action": {"type": "wait"}}, '"name": "computer"'),
+        (
+            {"type": "computer_call_output", "call_id": "c", "output": {"type": "computer_screenshot"}},
+            "<tool_response>\n[A picture was here",
+        ),
+    ],
+)
+def test_an_item_of_a_tool_that_relay_lacks_is_told_of(item, said):
+    text, names = read(RESPONSES, {"input": [*HELLO, item, *HELLO]})
+
+    assert said in text and "iVBOR" not in text and f"input.{item['type']}" in names
+
+
+@pytest.mark.parametrize(
+    ("message", "said"),
+    [
+        ({"role": "assistant", "content": None, "refusal": "I cannot."}, "I cannot."),
+        ({"role": "assistant", "function_call": {"name": "f", "arguments": '{"a": 1}'}}, '{"a": 1}'),
+        ({"role": "function", "name": "f", "content": "Done."}, "<tool_response>\nDone."),
+        ({"role": "tool", "tool_call_id": "a", "content": None}, "<tool_response>"),
+        ({"role": "assistant", "audio": {"id": "a"}}, "A recording was here"),
+        ({"role": "user", "content": "Look.", "images": [DATA]}, "Look.\n[A picture was here"),
+        (
+            {"role": "assistant", "tool_calls": [{"type": "custom", "custom": {"name": "f", "input": "ls"}}]},
+            "ls",
+        ),
+    ],
+)
+def test_every_form_of_a_chats_message_reaches_the_prompt(message, said):
+    assert said in read(CHAT, {"messages": [*HELLO, message, *HELLO]})[0]
+
+
+@pytest.mark.parametrize("route", [CHAT, RESPONSES, MESSAGES])
+def test_a_clients_own_notes_change_nothing_and_are_named(route):
+    reply = {"role": "assistant", "content": "Hi."}
+    noted = reply | {"id": "msg_1", "status": "completed", "images": [], "timestamp": 7, "tools": ["a"]}
+
+    text, names = read(route, body_of(route, [*HELLO, noted, *HELLO]))
+
+    assert text == read(route, body_of(route, [*HELLO, reply, *HELLO]))[0]
+    assert [name.partition(".")[2] for name in names] == ["timestamp", "tools"]
+
+
+def test_the_names_of_a_clients_notes_cannot_break_the_header():
+    (gateway := ScriptedGateway(MODEL)).says("Hi.")
+    notes = {"a\r\nSet-Cookie: é" * 99: 1} | {f"note{number}": 1 for number in range(999)}
+
+    header = gateway.http.post(CHAT, json={"messages": [HELLO[0] | notes]}).headers["x-relay-ignored"]
+
+    assert header.startswith("messages.a__Set-Cookie") and header.endswith(", ...") and len(header) < 2200
+
+
+@pytest.mark.parametrize("route", [CHAT, RESPONSES, MESSAGES])
+@pytest.mark.parametrize("half", [rb"\ud83d", rb"\uDE00", "\N{GRINNING FACE}".encode()[:1]])
+def test_half_a_character_is_read_as_the_replacement_character(route, half):
+    body = json.dumps(body_of(route, [{"role": "user", "content": "\N{GRINNING FACE} \\ud83d HALF."}]))
+
+    text, names = read(route, body.encode().replace(b"HALF", half))
+
+    assert "\N{GRINNING FACE} \\ud83d \N{REPLACEMENT CHARACTER}." in text and names == ("invalid_unicode",)
+
+
+def test_a_body_may_have_a_byte_order_mark():
+    body = {"messages": HELLO}
+
+    assert read(CHAT, json.dumps(body).encode("utf-8-sig")) == read(CHAT, body)
+
+
+def test_a_past_reply_may_speak_of_harmonys_channels():
+    said = "It writes <|channel|>final<|message|> first."
+    calling = {"role": "assistant", "content": said, "tool_calls": [{"id": "a", "function": {"name": "f"}}]}
+    history = [*HELLO, {"role": "assistant", "content": said}, *HELLO, calling]
+
+    text = prompt(
+        model_of(GPT_OSS), messages=[*history, {"role": "tool", "tool_call_id": "a", "content": "A"}]
+    )
+
+    assert text.count(said) == 2
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"previous_response_id": "resp_1"},
+        {"conversation": "conv_1"},
+        {"input": [{"type": "item_reference", "id": "msg_1"}]},
+        {"input": [{"id": "msg_1"}]},
+    ],
+)
+def test_a_request_for_a_stored_response_is_told_what_to_set(fields):
+    with pytest.raises(ApiError, match="set store to false"):
+        read(RESPONSES, {"input": HELLO} | fields)
+
+
+def test_items_may_change_a_conversations_tools():
+    def tool(name: str) -> dict:
+        return {"type": "function", "name": name}
+
+    items = [
+        {"type": "additional_tools", "role": "developer", "tools": [tool("added"), {"type": "mcp"}]},
+        {"type": "tool_search_output", "tools": [tool("found")]},
+        {"type": "configuration_update", "tools": {"remove": [tool("gone")]}},
+    ]
+
+    text, names = read(RESPONSES, {"input": [*HELLO, *items], "tools": [tool("kept"), tool("gone")]})
+
+    assert all(name in text for name in ("kept", "added", "found")) and "gone" not in text
+    assert names == ("input.mcp",)
+
+
+def test_system_messages_may_change_the_tools_or_last_for_one_turn():
+    added = {"type": "tool_definition", "definition": {"name": "added", "input_schema": {}}}
+    changes = [
+        {"type": "tool_addition", "tool": added},
+        {"type": "tool_removal", "tool": {"type": "tool_reference", "name": "gone"}},
+    ]
+    brief = [
+        {"role": "system", "content": each, "clear_at": "next_user_message"} for each in ("Old.", "New.")
+    ]
+    history = [*HELLO, {"role": "system", "content": changes}, brief[0], *HELLO, brief[1]]
+
+    text, _ = read(MESSAGES, body_of(MESSAGES, history) | {"tools": [{"name": "gone", "input_schema": {}}]})
+
+    assert "added" in text and "New." in text and "gone" not in text and "Old." not in text

@@ -1,0 +1,183 @@
+"""What the vendors' schemas and other servers allow is honoured, or else named as ignored."""
+
+import json
+
+import pytest
+from openai.types.chat import ChatCompletion
+from openai.types.responses import Response
+
+from relay.gateway.api.routes import ROUTES
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.errors import ApiError
+from tests.gateway.conversations import CHECKPOINT, HELLO, prompt
+from tests.gateway.conversations import served as served
+from tests.gateway.scripted import ScriptedGateway
+
+MODEL = ServedModel(CHECKPOINT)
+CHAT, RESPONSES, MESSAGES = "/v1/chat/completions", "/v1/responses", "/v1/messages"
+BASES = {
+    CHAT: {"messages": HELLO},
+    RESPONSES: {"input": HELLO},
+    MESSAGES: {"messages": HELLO, "max_tokens": 2},
+}
+LS = {"name": "ls", "input_schema": {"type": "object"}}
+
+
+def parse(route: str, **fields):
+    return ROUTES[route].prepare(json.dumps(BASES[route] | fields).encode(), MODEL, None)
+
+
+def calling(name: str, arguments: dict) -> ScriptedGateway:
+    gateway = ScriptedGateway(MODEL)
+    gateway.says(f"<tool_call>\n{json.dumps({'name': name, 'arguments': arguments})}\n</tool_call>")
+    return gateway
+
+
+@pytest.mark.parametrize(
+    ("route", "fields", "ignored"),
+    [
+        (CHAT, {"top_p": 0, "max_tokens": 2.0, "stop": [""], "verbosity": "medium", "store": False}, ""),
+        (CHAT, {"verbosity": "low", "store": True, "priority": 3}, "priority store verbosity"),
+        (
+            CHAT,
+            {"reasoning": {"max_tokens": 9}, "thinking_budget": 9},
+            "reasoning.max_tokens thinking_budget",
+        ),
+        (RESPONSES, {"text": {"verbosity": "low"}, "truncation": "auto"}, "text.verbosity truncation"),
+        (RESPONSES, {"reasoning": {"context": "all_turns"}}, "reasoning.context"),
+        (RESPONSES, {"top_logprobs": 2}, "top_logprobs"),
+        (
+            RESPONSES,
+            {"tools": [{"type": "function", "name": "ls", "output_schema": {"type": "object"}}]},
+            "tools.output_schema",
+        ),
+        (MESSAGES, {"tools": [LS | {"allowed_callers": ["direct"], "cache_control": {}}]}, ""),
+        (MESSAGES, {"tools": [LS, {"type": "web_search_20250305"}]}, "tools.web_search_20250305"),
+        (MESSAGES, {"context_management": {"edits": [{"type": "clear_thinking_1", "keep": "all"}]}}, ""),
+        (
+            MESSAGES,
+            {"context_management": {"edits": [{"type": "compact_1"}]}},
+            "context_management.compact_1",
+        ),
+    ],
+)
+def test_what_is_asked_for_and_not_done_is_named(route, fields, ignored):
+    assert parse(route, **fields).options.ignored == tuple(ignored.split())
+
+
+@pytest.mark.parametrize("fields", [{"temprature": 1}, {"past.id": 1}, {"mode": "a"}, {"cache_salt": "a"}])
+def test_a_field_that_may_change_the_answer_is_still_refused(fields):
+    with pytest.raises(ApiError) as refusal:
+        parse(CHAT, **fields)
+
+    assert (refusal.value.code, refusal.value.param) == ("unsupported_parameter", *fields)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"enable_thinking": False}, "False,"),
+        ({"enable_thinking": False, "reasoning_effort": "high"}, "False,high"),
+        ({"thinking": {"type": "enabled", "budget_tokens": 99}}, "True,"),
+        ({"thinking": {"type": "disabled"}}, "False,"),
+        ({"think": True}, "True,"),
+        ({"think": "low"}, "True,low"),
+        ({"reasoning": {"effort": "none"}}, "False,none"),
+        ({"reasoning": {"enabled": True}}, "True,"),
+        ({"think": False, "chat_template_kwargs": {"enable_thinking": True}}, "True,"),
+    ],
+)
+def test_every_servers_switch_for_thinking_reaches_the_template(served, fields, expected):
+    model = served("{{ messages[0].content }}{{ enable_thinking }},{{ reasoning_effort }}")
+
+    assert prompt(model, **fields) == "hi" + expected
+
+
+def test_a_chat_may_call_a_custom_tool():
+    ask = {"model": "toy", "messages": HELLO, "tools": [{"type": "custom", "custom": {"name": "patch"}}]}
+    chats = calling("patch", {"input": 'a "b"\n'}).gpt.chat.completions
+
+    (call,) = chats.create(**ask).choices[0].message.tool_calls
+    (delta,) = (
+        each for chunk in chats.create(**ask, stream=True) for each in chunk.choices[0].delta.tool_calls or ()
+    )
+
+    assert call.custom.model_dump() == delta.custom == {"name": "patch", "input": 'a "b"\n'}
+
+
+def test_a_chat_that_offers_functions_gets_a_function_call():
+    ask = {"model": "toy", "messages": HELLO, "functions": [{"name": "ls"}], "function_call": {"name": "ls"}}
+    chats = calling("ls", {}).gpt.chat.completions
+
+    with chats.stream(**ask) as stream:
+        choices = [chats.create(**ask).choices[0], stream.get_final_completion().choices[0]]
+
+    for choice in choices:
+        assert (choice.finish_reason, choice.message.tool_calls) == ("function_call", None)
+        assert (choice.message.function_call.name, choice.message.function_call.arguments) == ("ls", "{}")
+
+
+@pytest.mark.parametrize(
+    ("tool", "field", "arguments"),
+    [
+        ({"type": "shell"}, "action", {"commands": ["ls"]}),
+        ({"type": "local_shell"}, "action", {"command": ["ls"]}),
+        ({"type": "apply_patch"}, "operation", {"type": "delete_file", "path": "a"}),
+        ({"type": "tool_search", "execution": "client"}, "arguments", {"query": "a"}),
+    ],
+)
+def test_a_built_in_tool_is_called_by_its_own_item_which_can_be_sent_back(tool, field, arguments):
+    gateway = calling(tool["type"], arguments)
+
+    reply = gateway.http.post(RESPONSES, json={"input": HELLO, "tools": [tool]}).json()
+    with gateway.gpt.responses.stream(model="toy", input=HELLO, tools=[tool]) as stream:
+        (streamed,) = stream.get_final_response().output
+
+    (item,) = Response.model_validate(reply).output
+    assert item.type == streamed.type == f"{tool['type']}_call"
+    assert arguments.items() <= reply["output"][0][field].items()
+    later = parse(RESPONSES, input=[*HELLO, *reply["output"]], tools=[tool])
+    assert (
+        json.dumps(arguments)[1:] in MODEL.decode(later.prompts[0].job.prompt) and not later.options.ignored
+    )
+
+
+def test_a_built_in_tools_call_that_lacks_an_argument_is_an_error():
+    reply = calling("shell", {}).http.post(RESPONSES, json={"input": HELLO, "tools": [{"type": "shell"}]})
+
+    assert reply.json()["error"]["code"] == "invalid_tool_call"
+
+
+def test_anthropics_editor_is_described_to_the_model():
+    tools = [{"type": "text_editor_20250728", "name": "str_replace_based_edit_tool"}]
+
+    assert "old_str" in MODEL.decode(parse(MESSAGES, tools=tools).prompts[0].job.prompt)
+
+
+def test_replies_have_the_fields_that_openais_schema_requires():
+    (gateway := ScriptedGateway(MODEL)).says("Hi.")
+
+    chat = gateway.http.post(CHAT, json=BASES[CHAT] | {"logprobs": True}).json()
+    response = gateway.http.post(RESPONSES, json=BASES[RESPONSES]).json()
+
+    ChatCompletion.model_validate(chat)
+    assert (
+        chat["choices"][0]["message"]["annotations"] == [] and not chat["choices"][0]["logprobs"]["refusal"]
+    )
+    assert response["access_programs"] is None
+
+
+@pytest.mark.parametrize(
+    "user_id",
+    [
+        '{"device_id":"DEVICE","account_uuid":"","session_id":"SESSION"}',
+        "user_DEVICE_account__session_SESSION",
+    ],
+)
+def test_claude_codes_sessions_are_one_tenant_and_its_devices_are_not(user_id):
+    def tenant(device: str, session: str, **fields) -> str:
+        named = user_id.replace("DEVICE", device * 64).replace("SESSION", session * 36)
+        return parse(MESSAGES, metadata={"user_id": named}, **fields).tenant
+
+    assert tenant("a", "1") == tenant("a", "2") != tenant("b", "1")
+    assert tenant("a", "1", user="ann") == parse(MESSAGES, metadata={"user_id": "ann"}).tenant == "ann"
