@@ -4,8 +4,8 @@
     python -m experiments.schema_suites --draft http://json-schema.org/draft-07/schema# .../draft7/*.json
     python -m experiments.schema_suites --spellings 1 jsonschemabench/maskbench/data/*.json
 
-Each test's value is read in random spellings. Two deliberate exceptions are set aside: `format` is removed, and
-the keys of the values are declared. Then a model is driven through the schema as it is, with random bytes.
+Each test's value is read in random spellings. Two deliberate exceptions are set aside: `format` is removed,
+and the values' keys are declared. Then a model is driven through the schema as it is, with random bytes.
 """
 
 import argparse
@@ -21,7 +21,9 @@ from tests.grammar.documents import declaring, driven, keys_in, spelled, start
 
 MAX_SCHEMA_BYTES = 2**17
 TOKEN_BYTES = 4
-PASSED_OVER = "not if oneOf uniqueItems contains dependentRequired dependentSchemas dependencies propertyNames "
+PASSED_OVER = (
+    "not if oneOf uniqueItems contains dependentRequired dependentSchemas dependencies propertyNames "
+)
 PASSED_OVER += "unevaluatedItems unevaluatedProperties $dynamicRef $recursiveRef"
 
 

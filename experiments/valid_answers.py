@@ -3,9 +3,9 @@
     python -m experiments.valid_answers MODEL_FOLDER
     python -m experiments.valid_answers MODEL_FOLDER --bfcl QUESTIONS.json ANSWERS.json --blind
 
-Each case is decoded freely and under its schema, by the reference decoder. The built-in cases ask for a copy of a
-document that is valid in a rare spelling, or that is invalid. `--bfcl` reads instead the files of a "simple"
-category of the Berkeley Function Calling Leaderboard. With `--blind`, the model is not shown the parameters.
+Each case is decoded freely and under its schema, by the reference decoder. The built-in cases ask for a
+copy of a document that is valid in a rare spelling, or invalid. `--bfcl` reads instead a "simple" category of
+the Berkeley Function Calling Leaderboard. With `--blind`, the model is not shown the parameters.
 """
 
 import argparse
@@ -24,7 +24,8 @@ from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
 from relay.model.checkpoint import open_checkpoint
 
-CHAT = "<|im_start|>system\nYou answer in JSON.<|im_end|>\n<|im_start|>user\n{}<|im_end|>\n<|im_start|>assistant\n"
+CHAT = "<|im_start|>system\nYou answer in JSON.<|im_end|>\n"
+CHAT += "<|im_start|>user\n{}<|im_end|>\n<|im_start|>assistant\n"
 TEXT, WHOLE, FLAG = {"type": "string"}, {"type": "integer"}, {"type": "boolean"}
 SHARE = {"type": "number", "minimum": 0, "maximum": 1}
 BFCL_TYPES = {"dict": "object", "float": "number", "tuple": "array"}
@@ -37,7 +38,12 @@ class Case(NamedTuple):
 
 
 def closed(required: str, **members: dict) -> dict:
-    return {"type": "object", "properties": members, "required": required.split(), "additionalProperties": False}
+    return {
+        "type": "object",
+        "properties": members,
+        "required": required.split(),
+        "additionalProperties": False,
+    }
 
 
 def copies() -> Iterator[Case]:
@@ -92,7 +98,9 @@ def valid_document(text: str, schema: dict) -> dict | None:
 
 def score(case: Case, free: dict | None, constrained: dict | None) -> dict[str, int]:
     def is_right(key: str) -> bool:
-        return any(str(each).lower() == str(found[key]).lower() or each == found[key] for each in case.right[key])
+        return any(
+            str(each).lower() == str(found[key]).lower() or each == found[key] for each in case.right[key]
+        )
 
     found, wanted = constrained or {}, [key for key, values in case.right.items() if "" not in values]
     return {
@@ -131,7 +139,9 @@ def main() -> None:
     texts = (tokenizer.decode([*takewhile(end.__ne__, each)]) for each in decode_all(arguments.model, tasks))
     for case in cases:
         free, constrained = next(texts), next(texts)
-        counts.update(score(case, valid_document(free, case.schema), valid_document(constrained, case.schema)))
+        counts.update(
+            score(case, valid_document(free, case.schema), valid_document(constrained, case.schema))
+        )
         if free != constrained:
             print(f"{free[:100]!r}\n    became {constrained[:100]!r}", flush=True)
     for name, count in counts.items():

@@ -70,9 +70,11 @@ def test_the_replacement_is_the_best_of_all_usual_tokens():
             usual = [
                 token for token, each in enumerate(TEXTS) if token > MARK and read(state, each, usual=True)
             ]
-            pieces = [token for token in usual if usual_ahead(state)[0].startswith(TEXTS[token])]
-            shorter = sorted(pieces, key=lambda token: len(TEXTS[token]))[:-1]
-            candidates = [each for each in usual if each not in shorter] + [END] * state.may_end
+            forced = usual_ahead(state)[0]
+            pieces = sorted((n for n in usual if forced.startswith(TEXTS[n])), key=TEXTS.__getitem__)
+            candidates = [each for each in usual if each not in pieces[:-1]] + [END] * state.may_end
+            if forced.endswith(tuple(bytes([each]) for each in b'",:[]{}/\\.-')):
+                candidates = pieces[-1:]
 
             assert TOKENS.best_usual(state, scores, MARK) == max(candidates, key=scores.__getitem__)
 
@@ -86,6 +88,12 @@ def test_forced_text_is_drafted_and_written_in_its_longest_tokens():
 
     assert [TEXTS[each] for each in TOKENS.ahead(state)] == [b'{"', b"cats", b'": "']
     assert TEXTS[TOKENS.best_usual(state, favouring(b"{"), MARK)] == b'{"'
+
+
+def test_the_model_chooses_where_forced_text_ends_inside_a_word():
+    state = read(start({"enum": ["cats", "cars"]}), b'"')
+
+    assert TEXTS[TOKENS.best_usual(state, favouring(b"cats"), MARK)] == b"cats"
 
 
 def test_a_barred_token_is_not_chosen():

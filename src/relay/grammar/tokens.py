@@ -9,6 +9,7 @@ What must always hold: each answer depends on the arguments alone. Of equal scor
 """
 
 import heapq
+import re
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import lru_cache
@@ -26,6 +27,9 @@ MAX_CACHED_STEMS = 256
 UNITS_PER_SEARCH = 2 * UNITS_PER_TOKEN
 
 Scores = NDArray[np.float32]
+
+# Then the token that a model knows best holds both the end of the forced text and its choice after that.
+_ENDS_INSIDE_A_WORD = re.compile(rb"[ \w\x80-\xff]")
 
 
 class _Span(NamedTuple):
@@ -113,6 +117,8 @@ class Tokens:
         # A model that was refused has no view on how forced text is split, and short pieces mislead it.
         unbarred = (place for place in self._beginnings_of(forced) if scores[self._order[place]] > -np.inf)
         longest = [_Span(place, place + 1) for place in islice(unbarred, 1)]
+        if longest and not _ENDS_INSIDE_A_WORD.match(forced[-1:]):
+            return longest[0].start  # Just what was drafted.
         spans = [*self._branches(forced, chooser)]
         best = _Best(self._order, scores, [*longest, *_joined(spans)])
         for _ in range(MAX_TRIES):
