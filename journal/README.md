@@ -189,6 +189,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   sees, with the same checks.
 - [`relay up` runs the real agents](up-runs-the-agents.md). Tests and benchmarks now pass through the registrar and the
   guard, as users do.
+- [Quick CI](quick-ci.md). The simulator's tests run on every core at the lowest priority, in the time that real clusters leave.
+- [Why a stage grows after its cache is full](stage-memory-drift.md). Two indexes are still growing, and both stop. We found no leak.
 
 ## The code
 

@@ -1,0 +1,63 @@
+# Quick CI
+
+The tests run in lanes, on every core. Those that no real timer can fail run at the lowest priority, in the time that
+clusters leave. No test was dropped, and no limit, workload or seed changed. The code is `tests/support/lanes.py`.
+
+## The problem
+
+CI took 27 minutes on 32 cores, and `make test` took 21 on two. One test process ran for each four cores, since some tests
+start a dozen processes and fail if those starve. But most of the time is the simulator's, which uses one core. This is one run
+of all 4,715 tests, in 18 processes on a busy machine:
+
+| folder | simulator | agent | gateway | testbed | model | the rest | all |
+|---|---|---|---|---|---|---|---|
+| seconds | 5,125 | 1,669 | 898 | 786 | 431 | 628 | 9,537 |
+
+That is 20 minutes in 8 processes, and 5 in 32. About 3,300 s are tests of real processes, which mostly wait.
+
+## The choice
+
+| option | why not, or why |
+|---|---|
+| More processes, all alike | The 18 took 10:52. A cluster then competes with the simulator on equal terms, and two cores still get one process. |
+| Two runs of pytest in turn | Cores idle while clusters wait. On two cores it is 3,300 s and then half of 6,200, or 107 minutes. |
+| Two runs side by side | Two reports, and an error from whichever is given no test. Neither can take over the other's cores. |
+| **One run, with lanes** | Two processes in five cores take the clusters first. All take the quick tests, and then lower their priority for the untimed ones. |
+
+A process cannot raise its priority again without root, so the order of the lanes is fixed. A test is untimed only if it says so, or is the
+simulator's: a forgotten mark costs time, and never a false failure. We first counted all of `tests/model/` as untimed, but the Hub's tests have real timeouts.
+
+A file's tests stay together in batches of about 10 s, since xdist would make a module's fixtures in every process. The slowest batches go first,
+because the longest test takes 149 s. Their times are in `tests/support/durations.json`, which only orders them.
+
+## What each change gained
+
+All of this was on a shared machine, where the same test's time varies by a third.
+
+| change | before | after |
+|---|---|---|
+| Lanes: processes on 2, 8 and 32 cores | 1, 2 and 8 | 3, 9 and 33 |
+| Lanes alone: the old quick tests, which take 920 to 1,030 s in all, on 8 cores | About 8 minutes, by division | 2:16 |
+| Quick tests of over 3.5 s made `long`, on two cores | About 8 minutes, by division | 4:44 |
+| Then those of over 2.5 s, which are 120 s more | 4:44 | Not yet timed |
+| Set-up on 8 cores: kernels compile while the tools install, and bytecode compiles on every core | 173 s | 85 s |
+| Relay's own bytecode is cached even under `PYTHONDONTWRITEBYTECODE`: processor time to import a gateway | 3.9 s | 3.2 s |
+| and a worker | 2.9 s | 2.5 s |
+| The linters, the wheel and Chromium's installation run beside the other steps, from 8 cores up | In turn | Not timed alone |
+
+## What did not help
+
+- **The simulator has no hot spot,** as [before](simulating-real-nodes.md). Over eight files of its tests the kernels took 8%, and no other function over 2.1%.
+- **The garbage collector.** With PyTorch loaded we expected long passes. A higher threshold and `gc.freeze` saved 2 s of collecting the tests, and under 2% of a run in two cases of three. We left it.
+- **Collection** takes 13 s in each process, mostly importing `transformers`, PyTorch and the two SDKs. That is paid side by side, once.
+- **The planted bugs** are the longest tests, since each tries seeds in order until one fails. Naming the seed would tie them to the scheduling.
+
+## Expected failures that hung on a seed
+
+Three tests had to fail on given seeds, for T10, T11 and F9, so a harmless change of scheduling could fail CI. They are now figures of
+`python -m tests.known_issues.benchmark`, with the same seeds and bounds: 0.025 for 0.01, 1 for 0, and 1.34 for 1.25.
+
+## A false failure
+
+The first run failed one test, which sends `relay up` a SIGHUP and waits for it to end. Run under `nohup`, a process and its children ignore that
+signal. A script's `&` does the same to SIGINT, so `.ci/run` keeps the tests in the foreground.
