@@ -45,6 +45,14 @@ def test_a_refusal_never_lengthens_a_finished_value(schema, meant, expected):
     assert answer(schema, meant) == expected
 
 
+@pytest.mark.parametrize("before", [b'{"top": [7', b'{"top": ["a"', b'{"top": [[] ', b'{"top": ['])
+@pytest.mark.parametrize("required", [["top"], ["top", "more"]])
+def test_a_comma_after_a_finished_array_never_moves_into_it(before, required):
+    state = read(start(closed(required[:1], **{name: {} for name in required})), before)
+
+    assert TEXTS[TOKENS.best_usual(state, favouring(b"],", b",", b"5,"), TEXTS.index(b"],"))] == b"]"
+
+
 @pytest.mark.parametrize("order", [["path", "force", "recursive"], ["force", "recursive", "path"]])
 @pytest.mark.parametrize("other", ["owner", "reason", "format", "path"])
 def test_a_key_that_the_model_means_never_becomes_an_optional_one(order, other):

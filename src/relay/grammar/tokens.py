@@ -92,15 +92,15 @@ class Tokens:
         return self._texts[token] if token < len(self._texts) else b""
 
     def _finish(self, state: State, token: int) -> _Finish | None:
-        """A token with no text finishes what any other foreign byte would."""
-        text = self._text(token) or b"\0"
+        """The last value that the token finishes. One with no text counts as any other foreign byte."""
+        text, last = self._text(token) or b"\0", None
         for at, byte in enumerate(text):
             if (rest := state.finished(byte)) is not None:
-                return _Finish(text[:at], rest)
+                last = _Finish(text[:at], rest)
             if (after := state.step(byte, False)) is None:
                 break
             state = after
-        return None
+        return last
 
     def _best_usual(self, state: State, scores: Scores, refused: int) -> int:
         finish = self._finish(state, refused)

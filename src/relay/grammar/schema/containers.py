@@ -14,7 +14,7 @@ from relay.grammar.schema.patterns import Patterns, Place, finds
 from relay.grammar.schema.strings import StringShape
 from relay.grammar.work import Cache, attempt, spend
 
-BARRED_KEYS_UNITS = 20_000
+BARRED_KEYS_UNITS = 10_000
 MAX_KEY_PATTERNS = 16  # Of a closed object. With more, any key may be begun.
 
 Seen = frozenset[str]
@@ -112,13 +112,16 @@ class ObjectShape(Shape):
 
     def _keys(self, seen: Seen) -> tuple[StringShape, ...]:
         spend(10 + len(self._declared))
-        unseen = [name for name in self._context.cache.get((self.key,), self._allowed) if name not in seen]
+        unseen = [name for name in self._declared if name not in seen and is_writable(name)]
         due = [name for name in unseen if name in self._required]
         has_room = len(seen) + len(due) < self._most
         left = unseen if has_room else due
         if self._context.keeps_order:
             left = [name for name in left if name not in self._required or name == due[0]]
-        usual = due[:1] or (left if not seen or len(seen) < self._least else [])
+        usual = due[:1]
+        if not due and (not seen or len(seen) < self._least):
+            barred = self._context.cache.get((self.key,), self._barred)
+            usual = left = [name for name in left if name not in barred]
         keys = [
             StringShape(listed=sorted(usual)),
             StringShape(listed=sorted({*left} - {*usual}), is_usual=False),
@@ -129,13 +132,9 @@ class ObjectShape(Shape):
             keys += [StringShape(starts=each, is_usual=is_usual) for each in kinds]
         return tuple(each for each in keys if each.is_possible)
 
-    def _allowed(self) -> list[str]:
-        """The declared keys, without those that are seen to have no value."""
-        spend(len(self._declared))
-        names = [*filter(is_writable, self._declared)]
-        return attempt(
-            BARRED_KEYS_UNITS, lambda: [n for n in names if n in self._required or self._member(n)], names
-        )
+    def _barred(self) -> set[str]:
+        """The declared keys that are seen to have no value."""
+        return attempt(BARRED_KEYS_UNITS, lambda: {n for n in self._declared if not self._member(n)}, set())
 
     def _undeclared(self, has_value: HasValue) -> list[tuple[Place, ...]]:
         """For each kind of undeclared key that may come, the patterns that it must have."""

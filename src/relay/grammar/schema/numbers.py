@@ -10,10 +10,9 @@ from decimal import Decimal
 from typing import NamedTuple
 
 from relay.grammar.schema.keywords import Parts, Shape, is_number, scalars, types_of
-from relay.grammar.states import GrammarError
 from relay.grammar.work import spend
 
-MAX_DIGITS = 400  # Of a schema's number, on either side of the point. Every double fits.
+MAX_DIGITS = 400  # On either side of the point. Every double fits, and a longer bound is passed over.
 MAX_USUAL_BYTES = 360
 MAX_FINITE_DIGITS = 308  # Before a point. With more, a client may read infinity.
 SPARE_PLACES = 17  # So that a model is driven between any two bounds.
@@ -34,8 +33,8 @@ class NumberShape(Shape):
         self._is_whole = any("number" not in types_of(part) for part in parts)
         self._is_plain = self._is_whole and has_plain_integers
         low, high = _tightest(parts, "minimum", 1), _tightest(parts, "maximum", -1)
-        steps = [_exact(step) for part in parts if is_number(step := part.get("multipleOf")) and step > 0]
-        lists = [[*map(_exact, each)] for each in scalars(parts, "number")]
+        steps = [each for each in _exact(part.get("multipleOf") for part in parts) if each > 0]
+        lists = [*map(_exact, scalars(parts, "number"))]
         self._is_free = not (low or high or steps or lists)
         given = [*steps, *(each.value for each in (low, high) if each), *(n for each in lists for n in each)]
         spend(4 * len(given))
@@ -141,12 +140,11 @@ def _apart(least: float, bound: _Bound | None) -> float:
 
 
 def _tightest(parts: Parts, name: str, sign: int) -> _Bound | None:
-    bounds = []
+    bounds: list[_Bound] = []
     for part in parts:
         closed, opened = part.get(name), part.get(f"exclusive{name.title()}")
         for number, is_open in ((closed, opened is True), (opened, True)):  # In draft 4 it is a flag.
-            if is_number(number):
-                bounds.append(_Bound(_exact(number) if sign > 0 else _exact(number).copy_negate(), is_open))
+            bounds += (_Bound(n if sign > 0 else n.copy_negate(), is_open) for n in _exact([number]))
     return max(bounds, default=None)
 
 
@@ -154,12 +152,13 @@ def _is_above(value: Decimal, bound: _Bound | None) -> bool:
     return bound is None or (value > bound.value if bound.is_open else value >= bound.value)
 
 
-def _exact(number: int | float | Decimal) -> Decimal:
-    """A float stands for the shortest decimal that gives it."""
-    exact = Decimal(repr(number) if isinstance(number, float) else number)
-    if not exact.is_finite() or exact.adjusted() >= MAX_DIGITS or _places(exact) > MAX_DIGITS:
-        raise GrammarError(f"a schema's numbers may have {MAX_DIGITS} digits on either side of the point")
-    return exact
+def _exact(values: Iterable[object]) -> list[Decimal]:
+    """Those that are numbers, of a size that could be written.
+
+    A float stands for the shortest decimal that gives it.
+    """
+    numbers = (Decimal(repr(n) if isinstance(n, float) else n) for n in values if is_number(n))
+    return [n for n in numbers if n.is_finite() and max(n.adjusted(), _places(n)) < MAX_DIGITS]
 
 
 def _places(number: Decimal) -> int:

@@ -69,7 +69,8 @@ class InNumber(State):
         return bytes(sorted({*b".0123456789", *(closed.choices() if closed else b"")}))
 
     def finished(self, byte: int) -> State | None:
-        return None if byte in _IN_NUMBERS else self._closed()
+        closed = None if byte in _IN_NUMBERS else self._closed()
+        return closed and (closed.finished(byte) or closed)
 
     def stopped(self) -> State:
         return self._closed() or self

@@ -46,6 +46,10 @@ class _Between(State):
     def choices(self) -> bytes:
         return b" " if self.wants_space else _MARKS
 
+    def finished(self, byte: int) -> State | None:
+        after = self.mark(byte, False) if byte in (CLOSE_ARRAY, CLOSE_OBJECT) else None
+        return after and Literal(bytes([byte]), after)
+
     def mark(self, byte: int, usual: bool) -> State | None:
         raise NotImplementedError
 
@@ -74,6 +78,9 @@ class _InSpace(State):
 
     def choices(self) -> bytes:
         return _MARKS
+
+    def finished(self, byte: int) -> State | None:
+        return self._then.finished(byte)
 
 
 class AfterDocument(_Between):
