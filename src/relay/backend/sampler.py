@@ -98,7 +98,7 @@ def draw_tokens(
             tokens[row] = int(mask.argmax())
     for row, draw in enumerate(draws):
         if draw.review:
-            get_scores = partial(_scores, logits[row, :vocabulary], draw, allowed.get(row))
+            get_scores = partial(replacement_scores, logits[row, :vocabulary], draw, allowed.get(row))
             tokens[row] = draw.review(tokens[row], get_scores)
     reports: list[Logprobs | None] = [None] * len(draws)
     for row, raw in untouched.items():
@@ -106,7 +106,7 @@ def draw_tokens(
     return tokens, reports
 
 
-def _scores(scaled: Floats, draw: Draw, allowed: NDArray[np.bool_] | None) -> Floats:
+def replacement_scores(scaled: Floats, draw: Draw, allowed: NDArray[np.bool_] | None) -> Floats:
     """For replacing a refused draw. `scaled` is what the kernel left: the logits, over the temperature.
 
     With `top_p` and its like there is no noise, since only the likeliest usable token is sure to pass them.

@@ -9,7 +9,9 @@ What must always hold: a token that one tenant brought is listed for that tenant
 could tell from its own drafts which rare tokens had been sent.
 """
 
+from collections import Counter
 from collections.abc import Sequence
+from functools import cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,12 +22,14 @@ from relay.backend.interface import Draw, Floats, Ints, Tenants
 from relay.backend.kernels import gumbel
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.matrix import Matrix
-from relay.backend.sampler import allowed_tokens, padded, settings
+from relay.backend.sampler import allowed_tokens, padded, replacement_scores, settings
 from relay.backend.tensors import Table
 from relay.model.checkpoint import Checkpoint
 
 MIN_ROUNDED_BYTES = 2**20  # A list of floats this large is kept in eight bits.
 BATCH_LOGITS = 2**21
+_UNLISTED = -100.0  # The score of a token that is not on the list, if a grammar looks for one.
+_WORTH_REVIEWING = 0.02
 
 
 class Shortlist:
@@ -114,9 +118,36 @@ class Shortlist:
             logits[rows, hinted_places[some][rows]] += boosts[some][rows]
             for row, (draw, tenant) in enumerate(zip(draws[some], numbers[some].tolist(), strict=True)):
                 self._adjust(logits[row, : self._count], draw, tenant)
+            reviewed = {row: logits[row].copy() for row, draw in enumerate(draws[some]) if draw.review}
             how = settings(draws[some])
             gumbel.rank(logits, self._count, self._ids, how, tokens[some], probabilities[some], threads())
+            for row, kept in reviewed.items():
+                self._review(kept, draws[some][row], tokens[some][row], probabilities[some][row])
         return tokens, probabilities
+
+    def _review(self, logits: Floats, draw: Draw, tokens: Ints, probabilities: Floats) -> None:
+        """Put in each token's place the one that would follow if the model drew it."""
+        assert draw.review
+
+        @cache
+        def get_scores() -> Floats:
+            scaled = np.full(len(self._places), _UNLISTED, np.float32)
+            listed = logits[: self._count]
+            scaled[self._ids[: self._count]] = (listed - listed.max()) / (draw.sampling.temperature or 1)
+            return replacement_scores(scaled, draw, None)
+
+        followers = Counter[int]()
+        replacement, replaced = 0, 0.0
+        for token, probability in zip(tokens.tolist(), probabilities.tolist(), strict=True):
+            if probability > _WORTH_REVIEWING:
+                followers[follower := draw.review(token, get_scores)] += probability
+                if follower != token:
+                    replacement, replaced = replacement if replaced else follower, replaced + probability
+        if replaced:  # So would the same share of the tokens that were not ranked.
+            followers[replacement] += (1 - followers.total()) * replaced / followers.total()
+        probabilities[1:] = 0
+        for rank, (token, probability) in enumerate(followers.most_common()):
+            tokens[rank], probabilities[rank] = token, probability
 
     def _adjust(self, logits: Floats, draw: Draw, tenant: int) -> None:
         for token, bias in draw.sampling.logit_bias:

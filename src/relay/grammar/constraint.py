@@ -9,6 +9,7 @@ ever delays a token; it never changes one. Tenants may be many, so all together 
 
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -54,6 +55,7 @@ class Place:
 
     state: GrammarState
     children: dict[int, "Place"] = field(default_factory=dict)
+    forced: tuple[int, ...] | None = None  # See `Constraint.forced_at`.
 
 
 class Constraints:
@@ -199,6 +201,22 @@ class Constraint:
     @property
     def has_time_to_spare(self) -> bool:
         return self._constraints.has_time_to_spare(self)
+
+    @property
+    def reached(self) -> tuple[Place | None, int]:
+        """The place that it last followed the text to, and the length of the text there."""
+        return self._place, self._length
+
+    def forced_at(self, place: Place) -> tuple[int, ...]:
+        """For drafts under a grammar that has no mask. It is work like any other, and may be left undone."""
+
+        def work() -> None:
+            place.forced = place.state.forced
+
+        if place.forced is None and self.has_time_to_spare:
+            with suppress(GrammarError):
+                self._constraints.reach(self, work)
+        return place.forced or ()
 
     def forget(self) -> None:
         self._place, self.by_slot, self._run = None, {}, REPLAY_TOKENS

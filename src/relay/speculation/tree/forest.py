@@ -191,7 +191,7 @@ class Forest:
         draws = list(map(Draw, samplings, (records["position"] + 1).tolist()))
         for number, sequence in enumerate(records["sequence"].tolist() if self._guides else ()):
             if guide := self._guides.get(sequence):
-                draws[number] = draws[number]._replace(allowed=guide.mask(int(records["slot"][number])))
+                draws[number] = guide.constrained(draws[number], int(records["slot"][number]))
         return Queries(records, draws, gain, offered)
 
     def drafts_down_to(self, queries: Queries) -> list[list[int]]:

@@ -1,8 +1,9 @@
 """Keeps one draft tree within its sequence's grammar, and drafts the tokens that the grammar forces.
 
-Forced tokens travel as drafts with a probability of one. Nothing here decides a token: the last stage applies
-the grammar itself. The compiled code that grows the tree knows no grammar, so the guide corrects the tree
-between calls: it rewrites each new node's candidates, and removes drafts that the grammar forbids.
+Forced tokens travel as drafts. Under a mask they are certain. A grammar with no mask lets the model spell
+them its own way, so they are as likely as they have been in this request. Nothing here decides a token: the
+last stage applies the grammar itself. The compiled code that grows the tree knows no grammar, so the guide
+corrects the tree between calls: it rewrites each new node's candidates, and removes forbidden drafts.
 
 A mask can cost more than a row, and a tenant's time for masks is limited. So the guide works only in time
 that the tenant has to spare, and lets no draft go whose mask it has not computed: the last stage would have
@@ -11,11 +12,13 @@ to wait for that one too.
 
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 
+from relay.backend.interface import Draw
 from relay.grammar.constraint import Constraint, Place
-from relay.grammar.interface import GrammarState
+from relay.grammar.interface import GetScores, GrammarState, TrialDropped
 from relay.grammar.states import GrammarError
 from relay.speculation.interface import CANDIDATES
 from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Tree
@@ -28,6 +31,7 @@ class GrammarGuide:
     def __init__(self, tree: Tree, constraint: Constraint, text: Sequence[int]) -> None:
         """`text` is the sequence's own list, which grows as tokens are committed."""
         self.constraint, self._text = constraint, text
+        self._forced_hits = _HitRate()
         self._state, self._nodes = tree.state[0], tree.nodes
 
     @property
@@ -35,15 +39,25 @@ class GrammarGuide:
         """The grammar's state after each slot. A row has none, and no drafts, if its tenant had to wait."""
         return self.constraint.by_slot
 
-    def mask(self, slot: int) -> bytes | None:
-        return self._places[slot].state.mask if slot in self._places else None
+    def constrained(self, draw: Draw, slot: int) -> Draw:
+        """For the drafter, which is to propose the token after this row."""
+        if not (place := self._places.get(slot)):
+            return draw
+        mask = place.state.mask
+        return draw._replace(allowed=mask, review=None if mask else partial(self._review, place))
+
+    def _review(self, place: Place, drawn: int, get_scores: GetScores) -> int:
+        with suppress(GrammarError, TrialDropped):
+            if self.constraint.has_time_to_spare:
+                token = self.constraint.review(place, drawn, get_scores, is_refused=False)
+                return drawn if token is None else token
+        return drawn
 
     def plant(self) -> None:
         """The tree has a new root."""
         root, self.constraint.by_slot = int(self._state["root"]), {}
-        with suppress(GrammarError):  # The last stage will meet it too, and end the sequence.
-            if self.constraint.has_time_to_spare and (place := self.constraint.at(self._text)):
-                self._places[root] = place
+        if self.constraint.has_time_to_spare and (place := self._follow_text()):
+            self._places[root] = place
         self.steer(root)
 
     def check_fresh(self) -> None:
@@ -75,31 +89,68 @@ class GrammarGuide:
         named = dict(
             zip(node["tokens"][:count].tolist(), node["probabilities"][:count].tolist(), strict=True)
         )
-        if place and (mask := place.state.mask):
-            candidates = _within(place.state, mask, named)
+        if not place:
+            candidates, forced = {}, ()
+        elif mask := place.state.mask:
+            candidates, forced = _within(place.state, mask, named), place.state.forced
         else:
-            candidates = self._reviewed(slot, place, named) if place else {}
+            forced = self.constraint.forced_at(place)
+            candidates = self._reviewed(slot, named, forced, is_drafters=bool(node["queried"]))
         for token in place.state.end_tokens if place else ():
             candidates.pop(token, None)  # Nothing follows the end, so its row would be wasted.
-        if candidates != named:
-            node["candidates"], node["claim"], node["forced"] = len(candidates), 0, 0
+        if [*candidates.items()] != [*named.items()]:
+            is_same_first = [*candidates][:1] == [*named][:1]
+            node["candidates"], node["forced"] = len(candidates), 0
+            node["claim"] *= is_same_first and bool(place) and not place.state.mask
             node["tokens"][: len(candidates)] = list(candidates)
             node["probabilities"][: len(candidates)] = list(candidates.values())
-        if place and place.state.mask and (forced := place.state.forced[1 : 1 + MAX_FORCED]):
-            node["forced"], node["forced_tokens"][: len(forced)] = len(forced), forced
+        if place and forced[:1] == tuple(candidates)[:1] and (later := forced[1 : 1 + MAX_FORCED]):
+            node["forced"], node["forced_tokens"][: len(later)] = len(later), later
+            node["forced_probability"] = 1 if place.state.mask else self._forced_hits.rate
 
-    def _reviewed(self, slot: int, place: Place, named: dict[int, float]) -> dict[int, float]:
+    def _reviewed(
+        self, slot: int, named: dict[int, float], forced: tuple[int, ...], *, is_drafters: bool
+    ) -> dict[int, float]:
+        """The candidates under a grammar that has no mask."""
         allowed = {token: probability for token, probability in named.items() if self._after(slot, token)}
-        if forced := place.state.forced:
-            allowed[forced[0]] = allowed.get(forced[0], 0) + 0.7 * (1 - sum(allowed.values()))
+        if forced:
+            others = sum(allowed.values()) - (own := allowed.pop(forced[0], 0))
+            rate = self._forced_hits.rate
+            probability = own + (1 - others - own) * rate if is_drafters else max(own, rate)
+            scale = min((1 - probability) / others, 1) if others > 0 else 0
+            allowed = {token: each * scale for token, each in allowed.items()} | {forced[0]: probability}
         return {token: allowed[token] for token in sorted(allowed, key=lambda t: -allowed[t])[:CANDIDATES]}
 
     def _forget_before(self, root: int) -> None:
         """Drop the states above the root. Without this, a long run of accepted drafts would keep them all."""
         if self._places and next(iter(self._places)) < root:
             self.constraint.by_slot = {slot: place for slot, place in self._places.items() if slot >= root}
-            with suppress(GrammarError):
-                self.constraint.at(self._text)
+            self._follow_text()
+
+    def _follow_text(self) -> Place | None:
+        """The place after the committed tokens. On the way, see how many of them had been forced."""
+        place, length = self.constraint.reached
+        for token in self._text[length:]:
+            if not place:
+                break
+            if place.forced:
+                self._forced_hits.observe(token == place.forced[0])
+            place = place.children.get(token)
+        with suppress(GrammarError):  # The last stage will meet it too, and end the sequence.
+            return self.constraint.at(self._text)
+        return None
+
+
+class _HitRate:
+    def __init__(self) -> None:
+        self._hits, self._tries = 3, 4  # The prior.
+
+    @property
+    def rate(self) -> float:
+        return self._hits / self._tries
+
+    def observe(self, is_hit: bool) -> None:
+        self._hits, self._tries = self._hits + is_hit, self._tries + 1
 
 
 def _within(state: GrammarState, mask: bytes, named: dict[int, float]) -> dict[int, float]:

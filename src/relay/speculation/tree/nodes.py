@@ -62,8 +62,9 @@ _NODE = np.dtype(
         ("tokens", "i4", CANDIDATES),
         ("probabilities", "f4", CANDIDATES),
         ("sent", "u1", CANDIDATES),  # Whether the candidate has become a child.
-        ("forced", "i2"),  # How many tokens a grammar forces after the only candidate...
-        ("forced_tokens", "i4", MAX_FORCED),  # ...which are these.
+        ("forced", "i2"),  # How many tokens a grammar forces after the first candidate...
+        ("forced_tokens", "i4", MAX_FORCED),  # ...which are these...
+        ("forced_probability", "f4"),  # ...each this likely. A grammar with no mask lets the model differ.
     ],
     align=True,
 )
@@ -213,13 +214,9 @@ def _take_hint(tree: Tree, node: Node) -> None:
 @inner
 def _inherit_forced(parent: Node, node: Node) -> None:
     """The next forced token is the node's only candidate, so that several can leave in one step."""
-    node.tokens[0], node.probabilities[0], node.sent[0], node.candidates = (
-        parent.forced_tokens[0],
-        1,
-        False,
-        1,
-    )
-    node.forced = parent.forced - 1
+    node.candidates = 0
+    _add_candidate(node, parent.forced_tokens[0], parent.forced_probability)
+    node.forced, node.forced_probability = parent.forced - 1, parent.forced_probability
     for index in range(node.forced):
         node.forced_tokens[index] = parent.forced_tokens[index + 1]
 
