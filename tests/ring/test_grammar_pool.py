@@ -7,8 +7,10 @@ from pathlib import Path
 from random import Random
 
 import httpx
+import numpy as np
 import pytest
 
+from relay.gateway.api.gbnf.lark import to_lark
 from relay.grammar.constraint import Clocks, Constraints, Place
 from relay.grammar.engines import engines_of
 from relay.grammar.lark.grammars import GrammarError, grammars_of, regex_grammar
@@ -19,6 +21,7 @@ from relay.processes import wait_until
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.schemas import draw_schema
+from tests.gateway.gbnf import SQL
 from tests.processes import have_ended
 from tests.ring.grammars import LIMIT_S, Mortal, in_lark, parents, reached, rows
 from tests.support.toy import TOKENIZER, TOY, lark_json, walk
@@ -109,6 +112,21 @@ def test_a_helper_that_is_replaced_changes_no_mask_and_blames_no_stream(pool, co
 
         assert have_ended(processes)
         assert reached(stream, text).state.mask == grammars_of(TOY).start(grammar).after(text).mask
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_helper_reviews_draws_as_this_process_does(constraints, seed):
+    lark, scores = to_lark(SQL), np.random.default_rng(seed).random((40, TOY.config.vocabulary), np.float32)
+    stream, state, text = in_lark(constraints, "a", lark), grammars_of(TOY).start(lark), []
+
+    for row in scores:
+        if state.mask:  # It has ended.
+            break
+        text.append(stream.review(reached(stream, text), int(row.argmax()), row.copy, is_refused=False))
+        assert text[-1] == state.review(int(row.argmax()), row.copy)
+        state = state.after(text[-1:])
+
+    assert TOKENIZER.decode(text).startswith("SELECT")
 
 
 def test_a_paused_helper_holds_up_one_tenant_whose_answer_is_then_right(constraints):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from relay.backend.interface import Sampling
 from relay.grammar.constraint import MAX_KEPT_S, Clocks, Constraints
 from relay.grammar.engines import engines_of
+from relay.grammar.forms import json_form
 from relay.grammar.interface import GrammarState
 from relay.grammar.lark.grammars import (
     GrammarError,
@@ -38,10 +39,13 @@ SCHEMAS, SCHEMAS_A_TEST = 200, 50
 WIDE = {"type": "object", "properties": {f"p{n}": {"type": "null"} for n in range(1000)}}
 
 
-def job_for(grammar: str, seed: int = 0, max_tokens: int = 150, tenant: str = "a") -> Job:
-    return Job(
-        tenant, PROMPT, max_tokens, Sampling(seed, temperature=seed % 3 / 2, grammar=Grammar(lark=grammar))
-    )
+def under(schema: dict) -> Grammar:
+    return Grammar(json_form(schema))
+
+
+def job_for(grammar: Grammar | str, seed: int = 0, max_tokens: int = 150, tenant: str = "a") -> Job:
+    spec = Grammar(lark=grammar) if isinstance(grammar, str) else grammar
+    return Job(tenant, PROMPT, max_tokens, Sampling(seed, temperature=seed % 3 / 2, grammar=spec))
 
 
 def finished_text(tokens: list[int]) -> str | None:
@@ -59,7 +63,7 @@ def outputs(sim: Simulation, jobs: list[Job]) -> list[list[int]]:
 @pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
 def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
     schemas = {seed: draw_schema(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
-    jobs = [job_for(lark_json(schema), seed) for seed, schema in schemas.items()]
+    jobs = [job_for(under(schema), seed) for seed, schema in schemas.items()]
     expected = [unsplit(TOY, job) for job in jobs]
 
     for mode in ("adaptive", "off"):
@@ -76,6 +80,7 @@ def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
         jsonschema_rs.validate(schema, json.loads(text), validate_formats=True)
 
 
+@pytest.mark.long
 @pytest.mark.long
 @pytest.mark.parametrize("stages", [1, 4])
 def test_a_regex_and_a_choice_are_obeyed(stages):
@@ -100,24 +105,27 @@ def test_forced_tokens_travel_as_drafts_and_no_draft_breaks_the_grammar():
 
 
 @pytest.mark.long
+@pytest.mark.long
+@pytest.mark.parametrize("engine", [under, lark_json])
 @pytest.mark.parametrize("victim", [0, 3, "gateway"])
-def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim):
+def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim, engine):
     sim = Simulation(checkpoint=TOY, gateway_count=2)
     sim.network.message_faults.chance = 0.05
-    streams = [sim.submit_job(job_for(lark_json(draw_schema(seed)), seed, 80)) for seed in range(6)]
+    streams = [sim.submit_job(job_for(engine(draw_schema(seed)), seed, 80)) for seed in range(6)]
     sim.run_until(lambda: all(len(stream.tokens) > 8 for stream in streams))
     sim.crash("gateway-0" if victim == "gateway" else sim.stage(victim))
     sim.finish()
     assert [stream.tokens for stream in streams] == [sim.unsplit(stream.job) for stream in streams]
 
 
-def test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does():
+@pytest.mark.parametrize("engine", [under, lark_json])
+def test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does(engine):
     def slow_constraints(sim: Simulation) -> Constraints:
         ticks = itertools.count()  # Each piece of work seems to take 50 ms.
         return Constraints(TOY, Clocks(lambda: sim.clock.now_s, lambda: 0.05 * next(ticks)))
 
     sim = Simulation(checkpoint=TOY, constraints=slow_constraints)
-    slow = [sim.submit_job(job_for(lark_json(draw_schema(seed)), seed, 20, "slow")) for seed in range(3)]
+    slow = [sim.submit_job(job_for(engine(draw_schema(seed)), seed, 20, "slow")) for seed in range(3)]
     other = sim.submit_job(job_for(choice_grammar(["yes", "no"]), max_tokens=1, tenant="other"), after_s=3)
     sim.finish()
 

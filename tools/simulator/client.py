@@ -6,6 +6,7 @@ from contextlib import closing
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.gateway.interface import StreamError
+from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from tools.simulator.nodes import Gateway
@@ -43,6 +44,12 @@ class Stream:
     def length(self) -> int:
         return len(self.job.prompt) + len(self.tokens)
 
+    @property
+    def _reach(self) -> int:
+        """The longest that its text can be on a ring, with tokens on trial."""
+        grammar = self.job.sampling.grammar
+        return self.length + (MAX_TRIAL_TOKENS if grammar and grammar.form else 0)
+
     def cancel(self) -> None:
         self.cancelled = not self.ended() or self.cancelled
         if self._handler:
@@ -78,9 +85,12 @@ class Stream:
             self.failures.append((self._clock.now_s, error.reason))
             self.retry_after_s, self.cancelled = error.retry_after_s, not self._retries
             self.is_too_large = error.reason is Reason.TOO_LARGE
-            if error.reason in NO_ROOM and self.length < _most_slots(gateway):
+            if error.reason in NO_ROOM and self._reach < _most_slots(gateway):
                 raise SimulationError(f"a stream that a ring could hold failed as {error.reason}") from None
-        if self.is_out_of_room and self.length < max(self.promised_slots, _most_slots(gateway)):
+        room_slots = min(
+            max(self.promised_slots, _most_slots(gateway)), len(self.job.prompt) + self.job.max_tokens
+        )
+        if self.is_out_of_room and self._reach < room_slots:
             raise SimulationError(f"an answer was cut at {self.length} tokens, and called finished")
 
 

@@ -5,6 +5,7 @@ from random import Random
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
+from relay.grammar.forms import json_form
 from relay.grammar.lark.grammars import regex_grammar
 from relay.grammar.spec import Grammar
 from relay.model.checkpoint import Checkpoint
@@ -14,6 +15,37 @@ from tools.simulator.models import unsplit
 MAX_PREFIX_TOKENS, MAX_OWN_TOKENS, MAX_OUTPUT_TOKENS = 120, 40, 100
 TENANTS = ("one", "another")
 GRAMMAR = regex_grammar("([a-h]{1,6}(and|or|andalso)[0-9]+)+STOP")  # Free runs, forced runs and an end.
+
+
+# A model that is lured to write exponents begins many trials under these. Some pass, and most are dropped.
+LARGE_NUMBER = {"type": "integer", "minimum": 10**12, "maximum": 10**60}
+RECORDS = {
+    "type": "array",
+    "minItems": 3,
+    "items": {
+        "type": "object",
+        "properties": {
+            "a": {"type": "null"},
+            "e": {
+                "type": "array",
+                "items": {"type": "integer", "minimum": 10, "maximum": 10**6},
+                "maxItems": 4,
+            },
+            "ee": {"type": "string", "maxLength": 3},
+        },
+        "required": ["a", "e"],
+        "additionalProperties": False,
+    },
+}
+
+
+def with_trials(sampling: Sampling, checkpoint: Checkpoint) -> Sampling:
+    """Under a schema. The tiny models have no punctuation, so theirs is of one number."""
+    token_of = checkpoint.tokenizer().token_to_id
+    lures = {"e": 7.0, ",": 5.0, **dict.fromkeys("1234", 5.0)}
+    bias = {token_of(text): each for text, each in lures.items()} | {checkpoint.config.end_of_text[0]: 6.0}
+    schema = LARGE_NUMBER if bias.pop(None, None) else RECORDS
+    return replace(sampling, grammar=Grammar(json_form(schema)), logit_bias=tuple(bias.items()))
 
 
 class Jobs:
@@ -49,5 +81,7 @@ class Jobs:
         )
         if sampling.seed % 5 == 0:
             sampling = replace(sampling, grammar=Grammar(lark=GRAMMAR))
+        elif sampling.seed % 5 == 1:
+            sampling = with_trials(sampling, self._checkpoint)
         penalised = replace(sampling, frequency_penalty=0.4, presence_penalty=0.3, repetition_penalty=1.2)
         return penalised if rng.random() < 0.3 else sampling
