@@ -9,7 +9,7 @@ What must always hold: a token that one tenant brought is listed for that tenant
 could tell from its own drafts which rare tokens had been sent.
 """
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Sequence
 from functools import cache
 
@@ -136,18 +136,17 @@ class Shortlist:
             scaled[self._ids[: self._count]] = (listed - listed.max()) / (draw.sampling.temperature or 1)
             return replacement_scores(scaled, draw, None)
 
-        followers = Counter[int]()
-        replacement, replaced = 0, 0.0
+        followers, replacements = defaultdict[int, float](float), defaultdict[int, float](float)
         for token, probability in zip(tokens.tolist(), probabilities.tolist(), strict=True):
             if probability > _WORTH_REVIEWING:
                 followers[follower := draw.review(token, get_scores)] += probability
-                if follower != token:
-                    replacement, replaced = replacement if replaced else follower, replaced + probability
-        if replaced:  # So would the same share of the tokens that were not ranked.
-            followers[replacement] += (1 - followers.total()) * replaced / followers.total()
+                replacements[follower] += probability * (follower != token)
+        ranked = sum(followers.values())
+        for token, probability in replacements.items():  # Tokens that were not ranked are replaced alike.
+            followers[token] += (1 - ranked) * probability / ranked
         probabilities[1:] = 0
-        for rank, (token, probability) in enumerate(followers.most_common()):
-            tokens[rank], probabilities[rank] = token, probability
+        for rank, token in enumerate(sorted(followers, key=lambda each: -followers[each])):
+            tokens[rank], probabilities[rank] = token, followers[token]
 
     def _adjust(self, logits: Floats, draw: Draw, tenant: int) -> None:
         for token, bias in draw.sampling.logit_bias:

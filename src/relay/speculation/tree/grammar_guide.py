@@ -85,28 +85,29 @@ class GrammarGuide:
     def steer(self, slot: int) -> None:
         """Rewrite the candidates after a row."""
         node, place = self._nodes[slot % TREE_SLOTS], self._places.get(slot)
-        count = int(node["candidates"])
+        if not place:
+            node["candidates"] = node["claim"] = node["forced"] = 0
+            return
+        count, mask = int(node["candidates"]), place.state.mask
         named = dict(
             zip(node["tokens"][:count].tolist(), node["probabilities"][:count].tolist(), strict=True)
         )
-        if not place:
-            candidates, forced = {}, ()
-        elif mask := place.state.mask:
+        if mask:
             candidates, forced = _within(place.state, mask, named), place.state.forced
         else:
             forced = self.constraint.forced_at(place)
             candidates = self._reviewed(slot, named, forced, is_drafters=bool(node["queried"]))
-        for token in place.state.end_tokens if place else ():
+        for token in place.state.end_tokens:
             candidates.pop(token, None)  # Nothing follows the end, so its row would be wasted.
         if [*candidates.items()] != [*named.items()]:
-            is_same_first = [*candidates][:1] == [*named][:1]
+            if mask or [*candidates][:1] != [*named][:1]:
+                node["claim"] = 0  # Its verdict would say nothing of the drafter.
             node["candidates"], node["forced"] = len(candidates), 0
-            node["claim"] *= is_same_first and bool(place) and not place.state.mask
             node["tokens"][: len(candidates)] = list(candidates)
             node["probabilities"][: len(candidates)] = list(candidates.values())
-        if place and forced[:1] == tuple(candidates)[:1] and (later := forced[1 : 1 + MAX_FORCED]):
+        if forced[:1] == tuple(candidates)[:1] and (later := forced[1 : 1 + MAX_FORCED]):
             node["forced"], node["forced_tokens"][: len(later)] = len(later), later
-            node["forced_probability"] = 1 if place.state.mask else self._forced_hits.rate
+            node["forced_probability"] = 1 if mask else self._forced_hits.rate
 
     def _reviewed(
         self, slot: int, named: dict[int, float], forced: tuple[int, ...], *, is_drafters: bool
