@@ -1,28 +1,64 @@
 """Draws histories of three gateways and some workers, and checks that nothing confirmed is lost or undone.
 
-    python -m tools.histories [FIRST_SEED] [COUNT]
+    python -m tools.histories [FIRST_SEED] [COUNT] [PASTS]
 
-The roster, the reading of a keys file and the rule for catching up are Relay's own. Disks and calls are not.
+The roster, the keys with their commands and migration, what gateways and workers tell each other, and the
+rule for catching up are Relay's own. Disks and calls are not.
+
+Some histories begin with the folders of Relay 0.3 or 0.4. Each of the PASTS is a set of copies of the keys
+that 0.4's own code reached or read, and what that code made of them all. In many a deleted key has come back.
 """
 
+import gzip
 import random
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from typing import Literal, NamedTuple
+from functools import cache, cached_property
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
 
+import msgspec
+
+from relay.control.joining import key_commands, sealing
 from relay.control.joining.catching_up import LISTEN_ROUNDS, PATIENCE_ROUNDS, CatchUp, Standing
-from relay.control.joining.keyring import BYTE_ORDER_MARK, Keyring, parse, short_digest
-from relay.control.joining.keys_file import NS_PER_MS, Edit, KeysFile, Kind
+from relay.control.joining.key_commands import CreateKey, ImportedKey, RevokeKeys
+from relay.control.joining.keyring import (
+    MAX_ROUND_TRIPS,
+    SHARDS_A_MESSAGE,
+    Keyring,
+    Offer,
+    Shard,
+    digest_of,
+    id_of,
+)
+from relay.control.joining.messages import ROSTER, Sealed
+from relay.control.joining.migration import StoredKeys
 from relay.control.joining.roster import Gateway, Roster, rumour_of
+from relay.errors import UserError
 
 GATEWAYS, WORKERS = ("g-a", "g-b", "g-c"), ("w-a", "w-b", "w-c")
 STEPS = 70
-UPGRADED_AT = NS_PER_MS  # Histories begin then, some with a folder of Relay 0.3.
+SECRET = b"the authority's"
+PASTS = Path(__file__).with_name("old_keys.json.gz")
+CUT_SHORT = 0.15  # The share of conversations that break off before both sides agree.
 
 
 class BrokenPromiseError(AssertionError):
     pass
+
+
+class Past(msgspec.Struct, frozen=True):
+    copies: list[dict[str, Any]]  # Each is the `api_keys` of a roster.
+    last: dict[str, Any]  # All of them, merged.
+    live: dict[str, str]  # Tenants by digest.
+    deleted: list[str]
+
+
+@cache
+def read_pasts(path: Path = PASTS) -> list[Past]:
+    return msgspec.json.decode(gzip.decompress(path.read_bytes()), type=list[Past])
 
 
 @dataclass(frozen=True)
@@ -30,29 +66,70 @@ class Rules:
     """What is being checked. A test plants bugs here."""
 
     catch_up: type[CatchUp] = CatchUp
-    edit: Callable[[KeysFile, str, int, Kind], Edit] = KeysFile.edit
-    merge: Callable[[Roster, Roster], Roster] = Roster.merge
+    convert: Callable[[StoredKeys], Keyring] = StoredKeys.converted
+    merge_keys: Callable[[Keyring, Mapping[str, Shard]], Keyring] = Keyring.merge
+    covers: Callable[[Keyring, Offer], bool] = Keyring.covers
+    look_up: Callable[[Keyring, str, Mapping[str, str] | None], object] = Keyring.look_up
     are_workers_witnesses: bool = True
+    pasts: Path = PASTS
+
+
+@dataclass(frozen=True)
+class Knowledge:
+    roster: Roster = field(default_factory=Roster)
+    keys: Keyring = field(default_factory=Keyring)
 
 
 class Change(NamedTuple):
-    kind: Literal["added", "deleted", "revoked", "removed"]
+    kind: Literal["issued", "ended", "demanded", "revoked", "removed"]  # Keys, twice; a token; a machine.
     subject: str
 
-    def is_in(self, roster: Roster) -> bool:
-        if self.kind in ("revoked", "removed"):
-            return self.subject in (roster.revoked if self.kind == "revoked" else roster.removed)
-        is_deleted = roster.api_keys.record(self.subject).is_deleted
-        is_in_use = self.subject in roster.api_keys.shared
-        return is_deleted and not is_in_use if self.kind == "deleted" else is_deleted or is_in_use
+    def is_in(self, known: Knowledge) -> bool:
+        roster, shard = known.roster, known.keys.shard(self.subject)
+        if self.kind == "demanded":
+            return roster.demands_keys or known.keys.has_had_any
+        sets = {
+            "issued": shard.issued,
+            "ended": shard.revoked,
+            "revoked": roster.revoked,
+            "removed": roster.removed,
+        }
+        return self.subject in sets[self.kind]
+
+
+class Inherited(NamedTuple):
+    """What the older version last made of a key. An earlier copy may agree, but is no witness."""
+
+    subject: str
+    tenant: str | None  # None if it was not in use.
+    last: Shard
+
+    def __hash__(self) -> int:
+        return hash(self.subject)
+
+    def __repr__(self) -> str:
+        return f"the older version's {id_of(self.subject)} of {self.tenant}"
+
+    def is_in(self, known: Knowledge) -> bool:
+        ours, last = known.keys.shard(self.subject).old, self.last.old
+        has_text = ours.text.stamp == last.text.stamp
+        return has_text and ours.records.get(self.subject) == last.records.get(self.subject)
 
 
 @dataclass(frozen=True)
 class Disk:
     roster: Roster = field(default_factory=Roster)
-    taken: KeysFile = field(default_factory=KeysFile)
-    text: str = ""  # Of the keys file.
-    written: int = 0
+    keys: Keyring = field(default_factory=Keyring)
+    old_keys: StoredKeys | None = None  # In a roster that has yet to be migrated.
+    parts: Mapping[str, Sealed] = field(default_factory=dict)  # A worker has only these.
+
+    @cached_property
+    def knowledge(self) -> Knowledge:
+        if self.parts:
+            return Knowledge(*sealing.unseal(self.parts, SECRET)[:2])
+        return Knowledge(
+            self.roster, self.keys.merge(self.old_keys.converted().shards if self.old_keys else {})
+        )
 
 
 @dataclass
@@ -60,17 +137,26 @@ class Machine:
     name: str
     disk: Disk
     copies: list[Disk] = field(default_factory=list)
-    buffer: str = ""  # Of an editor that is open on the keys file.
+    file: dict[str, str] | None = None  # Of --api-keys: tenants by digest.
     is_up: bool = False
     is_full: bool = False
     side: int = 0  # Of a partition.
-    roster: Roster = field(default_factory=Roster)  # In memory, as are the next two.
-    taken: KeysFile = field(default_factory=KeysFile)
+    memory: Disk = field(default_factory=Disk)
     catching_up: CatchUp | None = None  # A worker has none.
+    sealed: sealing.SealedCopy | None = None
     # The rest is for the checks alone.
     started: int = 0
     horizon: int = 0  # The earliest start of any gateway whose word it has.
-    has_held: dict[Change, int] = field(default_factory=dict)  # Since when, on its disk.
+    has_held: dict[Change | Inherited, int] = field(default_factory=dict)  # Since when, on its disk.
+    noted: tuple[Disk | None, int] = None, 0  # The disk, and the number of changes, that this is of.
+
+    @property
+    def roster(self) -> Roster:
+        return self.memory.knowledge.roster
+
+    @property
+    def keys(self) -> Keyring:
+        return self.memory.knowledge.keys
 
     @property
     def is_gateway(self) -> bool:
@@ -90,35 +176,52 @@ class History:
     def __init__(self, seed: int, rules: Rules) -> None:
         self._draws, self._rules = random.Random(seed), rules
         self.story: list[str] = []
-        self._now, self._rounds, self._last_cut = UPGRADED_AT, 0, 0
-        self._confirmed: dict[Change, int] = {}
-        self._written: set[str] = set()  # Keys, as the operator meant them.
-        self._unwanted: set[str] = set()
+        self._now, self._rounds, self._last_cut = 1, 0, 0
+        self._confirmed: dict[Change | Inherited, int] = {}
+        self._tenants: dict[str, set[str]] = {}  # That the operator has given each key, by its digest.
+        self._unwanted: set[str] = set()  # Keys that they have tried to revoke.
+        self._deleted: set[str] = set()  # Under the older version.
         self._tokens: dict[str, Roster] = {}  # The gateways that each names.
-        first = Machine(GATEWAYS[0], Disk(Roster(machines={GATEWAYS[0]: ""})))
-        self._machines = {first.name: first}
-        self._backups: list[tuple[str, int]] = []  # Of the keys file, from before the upgrade.
-        if self._draws.random() < 0.3:
-            self._inherit(first)
-        self._start(first, is_new=True)
+        self._is_ending = False
+        self._machines: dict[str, Machine] = {}
+        if self._draws.random() < 0.4:
+            self._inherit(self._draws.choice(read_pasts(rules.pasts)))
+        else:
+            first = self._machines[GATEWAYS[0]] = Machine(
+                GATEWAYS[0], Disk(Roster(machines={GATEWAYS[0]: ""}))
+            )
+            self._start(first, is_new=True)
 
-    def _inherit(self, first: Machine) -> None:
-        """Under Relay 0.3 one key replaced another, which left no record of the deletion."""
-        keys = Keyring(UPGRADED_AT // NS_PER_MS, "key-kept-end tenant\nkey-later-end tenant\n")
-        taken, roster = KeysFile.of_last_version(keys, Kind.STATE), Roster(api_keys=keys)
-        first.disk = Disk(first.disk.roster.merge(roster), taken, keys.old_text, UPGRADED_AT)
-        self._backups.append((keys.old_text.replace("later", "leaked"), 1))
-        self._written.update(keys.shared)
+    def _inherit(self, past: Past) -> None:
+        """One gateway has the last copy. The other disks, and every backup, have any."""
+        gateways = GATEWAYS[: self._draws.randint(1, 3)]
+        workers = WORKERS[: self._draws.randint(0, 2) * ("records" in past.last)]  # 0.3's kept no copy.
+        records = {name: Gateway(1, name, "") for name in gateways}
+        roster = Roster(machines=dict.fromkeys(gateways + workers, ""), gateways=records)
+        newest = self._draws.choice(gateways)
+        for name in gateways + workers:
+            copies = [_old_disk(name, roster, each) for each in self._draws.choices(past.copies, k=2)]
+            disk = _old_disk(name, roster, past.last) if name == newest else copies[0]
+            self._machines[name] = Machine(name, disk, copies)
+        last = msgspec.convert(past.last, StoredKeys).converted()
+        for digest in (digest_of(f"key-{number}-end") for number in range(5)):
+            self._tenants[digest] = {"a", "b", id_of(digest)}
+            self._confirm(Inherited(digest, past.live.get(digest), last.shard(digest)))
+        self._deleted = set(past.deleted)
+        self._note_holders()
+        self._now += 1
+        for machine in self._machines.values():
+            self._start(machine)
 
     def run(self) -> None:
         """Raises BrokenPromiseError."""
         events = {
             self._pass_time: 8,
             self._join: 5,
-            self._add_key: 3,
-            self._delete_key: 3,
-            self._open_editor: 3,
-            self._save_editor: 3,
+            self._create_key: 4,
+            self._revoke_key: 4,
+            self._write_file: 3,
+            self._import_file: 2,
             self._make_token: 1,
             self._revoke: 2,
             self._remove: 0.5,
@@ -127,7 +230,6 @@ class History:
             self._cut_power: 0.5,
             self._copy_disk: 3,
             self._spoil_disk: 3,
-            self._spoil_file: 3,
             self._fill_disk: 1,
             self._cut_off: 1,
         }
@@ -142,7 +244,9 @@ class History:
     # What the agents do.
 
     def _start(self, machine: Machine, *, is_new: bool = False) -> None:
-        machine.is_up, machine.roster, machine.taken = True, machine.disk.roster, machine.disk.taken
+        if stored := machine.disk.old_keys:
+            machine.disk = Disk(machine.disk.roster, self._rules.convert(stored))
+        machine.is_up, machine.memory = True, machine.disk
         machine.started = machine.horizon = self._now
         if machine.is_gateway:
             is_alone = not machine.roster.current_gateways.keys() - {machine.name}
@@ -151,37 +255,38 @@ class History:
                 machine.name, is_new=is_new, needs_company=needs_company
             )
             own = {machine.name: Gateway(self._now + 1, machine.name, "")}
-            self._learn(machine, Roster(gateways=own, api_keys=machine.taken.known))
-            self._look_at_file(machine)
+            self._learn(machine, Roster(gateways=own, demands_keys=machine.file is not None))
+            if machine.file is not None:
+                self._confirm(Change("demanded", ""))
 
-    def _learn(self, machine: Machine, roster: Roster) -> None:
-        machine.roster = self._rules.merge(machine.roster, roster)
-        if not machine.is_full and machine.disk.roster != machine.roster:
-            machine.disk = replace(machine.disk, roster=machine.roster)
+    def _learn(self, gateway: Machine, roster: Roster, shards: Mapping[str, Shard] | None = None) -> None:
+        merged = gateway.roster if roster is gateway.roster else gateway.roster.merge(roster)
+        keys = self._rules.merge_keys(gateway.keys, shards or {})
+        if merged != gateway.roster or keys is not gateway.keys:
+            gateway.memory = Disk(merged, keys)
+        if not gateway.is_full:
+            gateway.disk = gateway.memory
 
-    def _look_at_file(self, gateway: Machine) -> None:
-        disk, keys = gateway.disk, gateway.roster.api_keys
-        if gateway.is_full or (disk.text == gateway.taken.text != "" and keys is gateway.taken.known):
-            return
-        edit = self._rules.edit(gateway.taken, disk.text, disk.written, Kind.STATE)
-        self._learn(gateway, Roster(api_keys=edit.change))
-        gateway.taken, keys = edit.taken, gateway.roster.api_keys
-        if not (edit.flaw and edit.flaw.may_be_finished):
-            if (text := edit.taken.rewritten(keys)) != disk.text:
-                gateway.disk = replace(gateway.disk, text=text, written=self._now)
-            gateway.taken = edit.taken.holding(text, gateway.disk.written, keys)
-        gateway.disk = replace(gateway.disk, taken=gateway.taken)
+    def _trips(self, *, may_break: bool) -> range:
+        is_cut_short = may_break and not self._is_ending and self._draws.random() < CUT_SHORT
+        return range(self._draws.randint(1, 2) if is_cut_short else MAX_ROUND_TRIPS)
 
     def _reached(self, caller: Machine, roster: Roster) -> list[Machine]:
         others = (self._machines[name] for name in roster.current_gateways if name != caller.name)
         return [each for each in others if each.is_up and each.side == caller.side]
 
     def _exchange(self, caller: Machine, other: Machine) -> Standing:
-        for teller, hearer in (caller, other), (other, caller):
-            standing = teller.rule.standing(teller.roster)
-            self._learn(hearer, teller.roster)
-            hearer.rule.on_gateway(standing, hearer.roster)
-            hearer.horizon = min(hearer.horizon, teller.horizon)
+        hashes = None
+        for _ in self._trips(may_break=True):
+            for teller, hearer in (caller, other), (other, caller):
+                standing, offer = teller.rule.standing(teller.roster), teller.keys.offer(hashes)
+                self._learn(hearer, teller.roster, offer.shards)
+                hashes = offer.hashes
+                if self._rules.covers(hearer.keys, offer):
+                    hearer.rule.on_gateway(standing, hearer.roster)
+                    hearer.horizon = min(hearer.horizon, teller.horizon)
+            if hashes == caller.keys.hashes:
+                break
         return standing
 
     def _hear_say(self, gateway: Machine, roster: Roster) -> None:
@@ -194,20 +299,38 @@ class History:
         """A worker that has lost its copy still has its token, which names the first gateway."""
         names = list(worker.roster.current_gateways) or [GATEWAYS[0]]
         gateway = self._machines[names[self._rounds % len(names)]]
-        if gateway.is_up and gateway.side == worker.side and worker.name not in gateway.roster.removed:
-            known = worker.roster if self._rules.are_workers_witnesses else Roster()
-            self._hear_say(gateway, known.merge(Roster(machines={worker.name: ""})))
-            gateway.rule.on_worker(worker.name)
-            if worker.name not in gateway.roster.removed:
-                self._learn(worker, gateway.roster)
+        if not gateway.is_up or gateway.side != worker.side:
+            return
+        answer: dict[str, Sealed] = {}
+        for _ in self._trips(may_break=False):
+            if worker.name in gateway.roster.removed:
+                break
+            shown = sealing.to_show(worker.memory.parts, answer)
+            answer = self._hear_worker(gateway, worker.name, shown)
+            if not answer or worker.name in gateway.roster.removed:
+                break
+            if (parts := sealing.after_answer(worker.memory.parts, shown, answer)) != worker.memory.parts:
+                worker.memory = Disk(parts=parts)
+        if not worker.is_full:
+            worker.disk = worker.memory
+
+    def _hear_worker(self, gateway: Machine, name: str, shown: dict[str, Sealed]) -> dict[str, Sealed]:
+        has_content = any(part.content for part in shown.values()) and self._rules.are_workers_witnesses
+        roster, keys, is_old = sealing.unseal(shown if has_content else {}, SECRET)
+        self._learn(gateway, gateway.roster, gateway.keys.from_worker(keys).shards)
+        is_all, before = _seal(gateway).covers(shown), gateway.roster
+        self._learn(gateway, roster.merge(Roster(machines={name: ""})))
+        gateway.rule.on_hearsay(before, gateway.roster)
+        if is_all:
+            gateway.rule.on_worker(name)
+        return _seal(gateway).answer(shown, is_old=is_old)
 
     def _round(self) -> None:
         self._now, self._rounds = self._now + 1, self._rounds + 1
         running = [each for each in self._machines.values() if each.is_up]
         for machine in self._draws.sample(running, len(running)):
             if machine.is_gateway:
-                self._learn(machine, Roster())
-                self._look_at_file(machine)
+                self._learn(machine, machine.roster, self._final_text(machine))
                 machine.rule.on_round(machine.roster)
                 for other in self._reached(machine, machine.roster):
                     self._exchange(machine, other)
@@ -215,26 +338,42 @@ class History:
                 self._testify(machine)
         self._check()
 
+    def _final_text(self, gateway: Machine) -> Mapping[str, Shard]:
+        """If it is not 0.3's last text, no witness was in reach, and the last now passes for an image's."""
+        final = gateway.keys.finalised().shards if gateway.is_level else {}
+        if final:
+            self._check()
+            stamp = next(iter(final.values())).old.text.stamp
+            lapsed = [
+                c for c in self._confirmed if isinstance(c, Inherited) and c.last.old.text.stamp != stamp
+            ]
+            for change in lapsed:
+                del self._confirmed[change]
+        return final
+
     def _may_admit(self, gateway: Machine, token: Roster) -> bool:
         self._hear_say(gateway, token)
         fresh = [self._exchange(gateway, other) for other in self._reached(gateway, gateway.roster)]
         return gateway.rule.may_admit(gateway.roster, fresh)
 
-    def _record(self, gateway: Machine, change: Change, roster: Roster) -> None:
-        """As `relay remove` and `relay token --revoke` do."""
+    def _record(
+        self, gateway: Machine, changes: list[Change], roster: Roster, keys: Keyring | None = None
+    ) -> None:
+        """As `relay remove`, `relay token --revoke` and `relay keys` do."""
         known, told = gateway.disk.roster.merge(roster), list[Machine]()
         for _ in GATEWAYS:
             told = [gateway] * gateway.is_up + self._reached(gateway, known)
             for each in told:
-                self._learn(each, roster)
+                self._learn(each, roster, keys.shards if keys else None)
                 known = known.merge(each.roster)
         has_listened = any(each.rule.standing(each.roster).has_listened for each in told)
         if has_listened and 2 * sum(not each.is_full for each in told) > len(known.current_gateways):
-            self._confirm(change)
+            for change in changes:
+                self._confirm(change)
 
-    def _confirm(self, change: Change) -> None:
+    def _confirm(self, change: Change | Inherited) -> None:
         self._confirmed.setdefault(change, self._now)
-        self.story.append(f"   confirmed: {change.kind} {change.subject}")
+        self.story.append(f"   confirmed: {change}")
 
     # What the operator does.
 
@@ -243,52 +382,58 @@ class History:
         if names and gateway.is_level and not gateway.is_full and self._may_admit(gateway, Roster()):
             name = self._draws.choice(names)
             self._learn(gateway, Roster(machines={name: ""}))
-            disk = Disk(gateway.roster, KeysFile(known=gateway.roster.api_keys))
+            disk = Disk(gateway.roster) if name in GATEWAYS else Disk()
             joiner = self._machines[name] = Machine(name, disk, side=gateway.side)
             self._start(joiner, is_new=True)
             self.story.append(f"   {name} has joined")
             if joiner.is_gateway:
                 self._exchange(joiner, gateway)
+            else:
+                answer = _seal(gateway).answer({}, is_old=False)
+                joiner.disk = joiner.memory = Disk(parts=sealing.after_answer({}, {}, answer))
 
-    def _edit(self, gateway: Machine, text: str, change: Change) -> None:
-        """It is confirmed once it has taken effect. One made while the gateway is off may never be."""
-        mark = BYTE_ORDER_MARK * (self._draws.random() < 0.1)
-        text = mark + text.removeprefix(BYTE_ORDER_MARK)
-        gateway.disk, gateway.buffer = replace(gateway.disk, text=text, written=self._now), ""
-        if gateway.is_up:
-            self._look_at_file(gateway)
-            if not change.is_in(gateway.disk.roster):
-                raise BrokenPromiseError(f"{gateway.name} did not take the edit: {change}")
-            self._confirm(change)
+    def _new_key(self, tenant: str) -> str:
+        self._tenants[digest := digest_of(f"key-{self._now}-{len(self._tenants)}")] = {tenant}
+        return digest
 
-    def _can_edit(self, machine: Machine) -> bool:
-        """An operator who saves a damaged file, or one that Relay has not yet mended, means what it says."""
-        disk = machine.disk
-        is_sound = disk.text == (machine.taken if machine.is_up else disk.taken).text
-        is_sound &= not disk.text or disk.text.endswith("\n")
-        return machine.is_gateway and not machine.is_full and is_sound
+    def _issue(self, gateway: Machine, change: Keyring) -> None:
+        issued = [Change("issued", digest) for shard in change.shards.values() for digest in shard.issued]
+        self._record(gateway, [*issued, Change("demanded", "")], Roster(demands_keys=True), change)
 
-    def _add_key(self, gateway: Machine) -> None:
-        if self._can_edit(gateway):
-            self._written.add(key := f"key-{self._now}-end")
-            self._edit(gateway, f"{gateway.disk.text}{key} tenant\n", Change("added", key))
+    def _create_key(self, gateway: Machine) -> None:
+        if gateway.is_level:
+            self._issue(
+                gateway, key_commands.create(gateway.keys, CreateKey("a"), self._new_key("a"), self._now)
+            )
 
-    def _delete_key(self, gateway: Machine) -> None:
-        if self._can_edit(gateway) and (keys := list(parse(gateway.disk.text))):
-            self._unwanted.add(key := self._draws.choice(keys))
-            lines = gateway.disk.text.removeprefix(BYTE_ORDER_MARK).splitlines(keepends=True)
-            text = "".join(line for line in lines if key not in parse(line))
-            self._edit(gateway, text or "# None.\n", Change("deleted", key))
+    def _revoke_key(self, gateway: Machine) -> None:
+        """By its id, by the key itself, or with all that the gateway's file lacks."""
+        if gateway.is_gateway and gateway.is_up and self._tenants:
+            digest = self._draws.choice(list(self._tenants))
+            requests = [RevokeKeys(ids=[id_of(digest)]), RevokeKeys(sha256=[digest])] * 3
+            requests += [RevokeKeys(not_in=list(gateway.file))] if gateway.file and gateway.is_level else []
+            with suppress(UserError):
+                digests = sorted(key_commands.select(gateway.keys, self._draws.choice(requests)))
+                self._unwanted.update(digests)
+                ended = [Change("ended", each) for each in digests]
+                self._record(gateway, ended, Roster(), Keyring.of(revoked=digests))
 
-    def _open_editor(self, gateway: Machine) -> None:
-        if self._can_edit(gateway) and not gateway.buffer:
-            gateway.buffer = gateway.disk.text
+    def _some_file(self) -> dict[str, str]:
+        """Any old keys, as in a backup or a torn file, and perhaps more new ones than fit in a call."""
+        old = self._draws.sample(list(self._tenants), min(len(self._tenants), self._draws.randint(0, 3)))
+        new = [self._new_key("b") for _ in range(self._draws.choice([0, 1, 1, 2, 2 * SHARDS_A_MESSAGE]))]
+        return {digest: min(self._tenants[digest]) for digest in old + new}
 
-    def _save_editor(self, gateway: Machine) -> None:
-        """It adds a line, and knows nothing of what Relay has written since it was opened."""
-        if self._can_edit(gateway) and gateway.buffer:
-            self._written.add(key := f"key-{self._now}-end")
-            self._edit(gateway, f"{gateway.buffer}{key} tenant\n", Change("added", key))
+    def _write_file(self, gateway: Machine) -> None:
+        """A gateway gets a file, or gives it up, only by a restart."""
+        if gateway.is_gateway and (gateway.file is not None or not gateway.is_up):
+            gateway.file = self._some_file() if gateway.is_up or self._draws.random() < 0.7 else None
+
+    def _import_file(self, gateway: Machine) -> None:
+        if gateway.is_level and (file := gateway.file or self._some_file()):
+            with suppress(UserError):
+                listed = [ImportedKey(*line) for line in file.items()]
+                self._issue(gateway, key_commands.import_keys(gateway.keys, listed, self._now)[0])
 
     def _make_token(self, gateway: Machine) -> None:
         if gateway.is_gateway:
@@ -301,14 +446,14 @@ class History:
                 self._make_token(gateway)
             token = self._draws.choice(list(self._tokens))
             roster = self._tokens[token].merge(Roster(revoked=frozenset({token})))
-            self._record(gateway, Change("revoked", token), roster)
+            self._record(gateway, [Change("revoked", token)], roster)
 
     def _remove(self, gateway: Machine) -> None:
         if gateway.is_gateway and (
             names := [name for name in WORKERS if name in gateway.disk.roster.machines]
         ):
             name = self._draws.choice(names)
-            self._record(gateway, Change("removed", name), Roster(removed=frozenset({name})))
+            self._record(gateway, [Change("removed", name)], Roster(removed=frozenset({name})))
 
     # What goes wrong.
 
@@ -336,35 +481,21 @@ class History:
         machine.copies.append(machine.disk)
 
     def _spoil_disk(self, machine: Machine) -> None:
-        """It comes back old, or with nothing but the machine's identity, or with the roster alone lost."""
+        """It comes back old, or with nothing but the machine's identity, or with one file lost."""
         self._kill(machine)
-        choices = [*machine.copies, *machine.copies, Disk(), replace(machine.disk, roster=Roster())]
-        machine.disk, machine.buffer = self._draws.choice(choices), ""
+        disk = machine.disk
+        lost = self._draws.choice(sorted({*disk.keys.shards, *disk.parts, ROSTER}))
+        damaged = replace(
+            disk,
+            roster=Roster() if lost == ROSTER else disk.roster,
+            keys=Keyring({name: shard for name, shard in disk.keys.shards.items() if name != lost}),
+            parts={name: part for name, part in disk.parts.items() if name != lost},
+        )
+        choices = [*machine.copies, *machine.copies, Disk(), replace(disk, roster=Roster()), damaged]
+        machine.disk = self._draws.choice(choices)
         self._note_holders()
         if self._draws.random() < 0.7:
             self._restart(machine)
-
-    def _spoil_file(self, gateway: Machine) -> None:
-        """No cut is at the very end of a line, since that is exactly how deleting the rest looks."""
-        disk = gateway.disk
-        if disk.written < disk.taken.written_ns and short_digest(disk.text) not in disk.taken.versions:
-            return  # Only its time shows that it is a backup, and any harm would give it the present one.
-        cut = disk.text[: self._draws.randrange(len(disk.text) + 1)].rstrip("\n")
-        texts = ["", cut, cut + "\0" * 9, disk.text + "\0" * 9]
-        texts += [disk.text + "key-"] * disk.text.endswith("\n")
-        choices = [(text, self._now) for text in texts]
-        choices += [
-            (copy.text, copy.written)
-            for copy in gateway.copies
-            if copy.written < disk.taken.written_ns and copy.taken.text == copy.text
-        ]
-        if disk.taken.known.old_stamp:  # Without that, nothing says that Relay 0.3 deleted any key.
-            choices += self._backups
-        text, written = self._draws.choice(choices)
-        if gateway.is_gateway and disk.taken.versions:
-            gateway.disk = replace(disk, text=text, written=written)
-            if written < self._now:  # Whoever puts a backup there has closed their editor.
-                gateway.buffer = ""
 
     def _fill_disk(self, machine: Machine) -> None:
         machine.is_full = not machine.is_full
@@ -382,23 +513,42 @@ class History:
 
     def _note_holders(self) -> None:
         for machine in self._machines.values():
-            held = (change for change in self._confirmed if change.is_in(machine.disk.roster))
-            machine.has_held = {change: machine.has_held.get(change, self._now) for change in held}
+            if machine.noted[0] is not machine.disk or machine.noted[1] != len(self._confirmed):
+                held = (change for change in self._confirmed if change.is_in(machine.disk.knowledge))
+                machine.has_held = {change: machine.has_held.get(change, self._now) for change in held}
+                machine.noted = machine.disk, len(self._confirmed)
 
     def _check(self) -> None:
         self._note_holders()
-        for gateway in (each for each in self._machines.values() if each.is_gateway and each.is_up):
-            keys = gateway.roster.api_keys
-            if strays := keys.shared.keys() - self._written:
-                raise BrokenPromiseError(f"{gateway.name} takes {strays}, which nobody made")
-            if lost := [key for key in self._written - self._unwanted if keys.record(key).is_deleted]:
-                raise BrokenPromiseError(f"{gateway.name} has deleted {lost}, which nobody asked for")
-            if gateway.is_level:
-                self._check_answers(gateway)
+        for gateway in (each for each in self._machines.values() if each.is_level):
+            self._check_answers(gateway)
+
+    def _obeys(self, gateway: Machine, change: Change | Inherited) -> bool:
+        """Judged by the keys that it takes, with any file and with none."""
+        key, look_up = change.subject, self._rules.look_up
+        if isinstance(change, Inherited):
+            if key in self._deleted:
+                return not look_up(gateway.keys, key, {key: "a"})
+            taken, shard = gateway.keys.look_up(key), gateway.keys.shard(key)
+            is_overruled = key in shard.issued or (key in self._unwanted and not taken)
+            return is_overruled or (taken.tenant if taken else None) == change.tenant
+        if change.kind == "ended":
+            return key in gateway.keys.shard(key).refused and not look_up(gateway.keys, key, gateway.file)
+        if change.kind == "issued":
+            is_inherited = (
+                len(self._tenants[key]) > 1
+            )  # A copy from before the upgrade may say it is deleted.
+            may_be_refused = key in self._unwanted or (
+                is_inherited and key in gateway.keys.shard(key).refused
+            )
+            return may_be_refused or bool(look_up(gateway.keys, key, None))
+        return change.is_in(gateway.memory.knowledge)
 
     def _check_answers(self, gateway: Machine) -> None:
         """It may lack a change only if it, or one that vouched for it, started before a witness had it."""
-        for change in (each for each in self._confirmed if not each.is_in(gateway.roster)):
+        for change in (each for each in self._confirmed if not self._obeys(gateway, each)):
+            if change.is_in(gateway.memory.knowledge):
+                raise BrokenPromiseError(f"{gateway.name} knows of {change}, but goes against it")
             for witness in self._machines.values():
                 if witness.has_held.get(change, self._now) < gateway.horizon and self._is_heard(
                     witness, gateway
@@ -413,19 +563,24 @@ class History:
             return True
         is_whole = self._last_cut < gateway.horizon and not any(each.side for each in self._machines.values())
         is_calling = witness.is_up and witness.started < gateway.horizon and is_whole
-        is_steady = gateway.horizon == gateway.started and gateway.name in witness.disk.roster.gateways
+        is_steady = (
+            gateway.horizon == gateway.started and gateway.name in witness.disk.knowledge.roster.gateways
+        )
         is_let_in = not any(witness.name in each.roster.removed for each in self._machines.values())
         return is_calling and is_steady and is_let_in
 
     def _check_the_end(self) -> None:
         self._last_cut = self._now = self._now + 1
+        self._is_ending = True
         for machine in self._machines.values():
             machine.side, machine.is_full = 0, False
             self._restart(machine)
         gateways = [each for each in self._machines.values() if each.is_gateway]
         removed = {name for each in self._machines.values() for name in each.roster.removed}
         witnesses = [each for each in self._machines.values() if each.name not in removed]
-        kept = [change for change in self._confirmed if any(change.is_in(w.roster) for w in witnesses)]
+        kept = [
+            change for change in self._confirmed if any(change.is_in(w.memory.knowledge) for w in witnesses)
+        ]
         for gateway in gateways[1:]:  # Each is started with a token, which names the first.
             self._exchange(gateway, gateways[0])
         self._hear_say(gateways[0], Roster())  # Some machine joins.
@@ -434,11 +589,30 @@ class History:
         for gateway in gateways:
             if not self._may_admit(gateway, Roster()):
                 raise BrokenPromiseError(f"{gateway.name} never catches up")
-            if lost := [change for change in kept if not change.is_in(gateway.roster)]:
+            if lost := [each for each in kept if each in self._confirmed and not self._obeys(gateway, each)]:
                 raise BrokenPromiseError(f"{gateway.name} has lost {lost}")
-            is_left_alone = gateway.disk.text and not gateway.disk.text.endswith("\n")
-            if not is_left_alone and parse(gateway.disk.text) != gateways[0].roster.api_keys.shared:
-                raise BrokenPromiseError(f"{gateway.name}'s file does not hold the cluster's keys")
+            if gateway.keys != gateways[0].keys:
+                raise BrokenPromiseError(f"{gateway.name} has other keys than {gateways[0].name}")
+            if strays := [
+                key for key, each in gateway.keys.in_use() if each.tenant not in self._tenants[key]
+            ]:
+                raise BrokenPromiseError(f"{gateway.name} takes {strays} for a tenant that nobody gave them")
+
+
+def _seal(gateway: Machine) -> sealing.SealedCopy:
+    last = gateway.sealed
+    if last is None or last.roster != gateway.roster or last.keys is not gateway.keys:
+        last = gateway.sealed = sealing.SealedCopy(gateway.roster, gateway.keys, SECRET, last)
+    return last
+
+
+def _old_disk(name: str, roster: Roster, api_keys: dict[str, Any]) -> Disk:
+    if name in GATEWAYS:
+        return Disk(roster, old_keys=msgspec.convert(api_keys, StoredKeys))
+    plain = msgspec.json.encode(msgspec.to_builtins(roster) | {"api_keys": api_keys})
+    return Disk(
+        parts={ROSTER: Sealed(digest_of(plain.decode()).encode(), sealing.encrypt(ROSTER, plain, SECRET))}
+    )
 
 
 def failure_of(seed: int, rules: Rules | None = None) -> str | None:
@@ -451,7 +625,8 @@ def failure_of(seed: int, rules: Rules | None = None) -> str | None:
 
 
 if __name__ == "__main__":
-    first, count = map(int, [*sys.argv[1:], *["0", "10000"][len(sys.argv) - 1 :]])
-    failures = [failure for seed in range(first, first + count) if (failure := failure_of(seed))]
+    first, count, pasts = [*sys.argv[1:], *["0", "10000", str(PASTS)][len(sys.argv) - 1 :]]
+    seeds, rules = range(int(first), int(first) + int(count)), Rules(pasts=Path(pasts))
+    failures = [failure for seed in seeds if (failure := failure_of(seed, rules))]
     print(*failures[:1], f"{len(failures)} of {count} histories broke a promise", sep="\n")
     sys.exit(bool(failures))

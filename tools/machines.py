@@ -37,10 +37,10 @@ class Machine:
         assert identity, f"see {self.log}"
         return identity.name
 
-    def operate(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        """`relay token` or `relay remove`, on this machine."""
+    def operate(self, *arguments: str, given: str = "") -> subprocess.CompletedProcess[str]:
+        """`relay token`, `relay remove` or `relay keys`, on this machine."""
         command = [*RELAY, *arguments, f"--state-dir={self.folder.path}"]
-        return subprocess.run(command, capture_output=True, text=True, timeout=WAIT_TIMEOUT_S)
+        return subprocess.run(command, input=given, capture_output=True, text=True, timeout=WAIT_TIMEOUT_S)
 
     def token(self, *arguments: str) -> str:
         wait_until(lambda: self.folder.roster.gateways or self.process.poll() is not None, WAIT_TIMEOUT_S)

@@ -4,7 +4,6 @@ Relay deletes only what it made. It works only in a folder that it found empty, 
 nothing but by a name that it would have given. A name that came from outside leads nowhere but down.
 """
 
-import ctypes
 import fcntl
 import os
 import re
@@ -20,7 +19,6 @@ from relay.errors import UserError
 
 LOOK_EVERY_S = 0.25
 MARK, LOCK, FETCHED = "made-by-relay", "lock", "files"
-AT_FDCWD, RENAME_EXCHANGE = -100, 2  # Linux's.
 _PART = r"(?!\.\.?(/|\Z))[^/\x00-\x1f]+"
 NAME_PATTERN = rf"\A{_PART}(/{_PART})*\Z"  # A relative path with no `.`, `..` or control character.
 _EARLIER_MARKS = ("tls/worker/node-key.pem", "tls/etcd/node-key.pem")  # Of `serve` and `join`, and of `up`.
@@ -122,12 +120,6 @@ def remove_digests(folder: Path, *, but_holding: Iterable[Path] = ()) -> None:
         is_in_use = any(place.is_relative_to(each.resolve()) for place in places)
         if re.fullmatch("[0-9a-f]{16}", each.name) and not is_in_use:
             shutil.rmtree(each, ignore_errors=True)
-
-
-def swap(one: Path, other: Path) -> bool:
-    """Give two files each other's names at once. False if one is missing, or the system cannot."""
-    rename = getattr(ctypes.CDLL(None), "renameat2", None)
-    return bool(rename and rename(AT_FDCWD, bytes(one), AT_FDCWD, bytes(other), RENAME_EXCHANGE) == 0)
 
 
 def is_in_a_fetched_model(path: Path) -> bool:

@@ -4,6 +4,7 @@ from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
+from subprocess import CompletedProcess
 from typing import Any
 
 import httpx
@@ -14,10 +15,10 @@ from typer.testing import CliRunner
 from experiments.own_etcd import Etcd
 from relay.agent.etcd_connection import prefix_of
 from relay.cli import build_app
-from relay.control.joining.arrivals import VERSION
+from relay.control.joining.keyring import digest_of, id_of
+from relay.processes import wait_until
 from relay.transport.tls import Credentials
-from tests.agent.keys_files import without
-from tools.machines import Machine, Machines
+from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
 
 
 def voters(machine: Machine) -> dict[str, int]:
@@ -42,8 +43,21 @@ def is_whole(gateways: list[Machine]) -> bool:
     )
 
 
-def keys_text(machine: Machine) -> str:
-    return without(machine.folder.api_keys.read_text(), VERSION)
+def import_keys(machine: Machine, text: str) -> None:
+    """As soon as it has caught up."""
+    (file := machine.log.with_suffix(".keys")).write_text(text)
+    assert wait_until(lambda: machine.operate("keys", "list").returncode == 0, WAIT_TIMEOUT_S)
+    done = machine.operate("keys", "import", str(file))
+    assert done.returncode == 0, done.stderr
+
+
+def revoke_key(machine: Machine, key: str) -> CompletedProcess[str]:
+    return machine.operate("keys", "revoke", id_of(digest_of(key)))
+
+
+def keys_on_disk(machine: Machine) -> set[str]:
+    """The tenants of those in use."""
+    return {issue.tenant for _, issue in machine.folder.keys.in_use()}
 
 
 def power_off(machines: Machines, machine: Machine) -> None:

@@ -11,7 +11,16 @@ from experiments.own_etcd import Etcd, running_etcd
 from relay.control import keys
 from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.transport.tls import Credentials
-from tests.agent.machines import is_in, is_whole, keys_text, power_off, status_for, voters
+from tests.agent.machines import (
+    import_keys,
+    is_in,
+    is_whole,
+    keys_on_disk,
+    power_off,
+    revoke_key,
+    status_for,
+    voters,
+)
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 
@@ -22,15 +31,15 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
     with closing(Machines(tmp_path)) as machines:
         first = machines.serve("toy", "--stages=2", "--rings=1", "--site=a", "--suspect-after-s=5")
         token = first.token("--gateway")
-        first.folder.api_keys.write_text("early alice\n")
-        machines.wait_until(lambda: first.folder.roster.api_keys.text)
+        early = first.operate("keys", "create", "alice").stdout.strip()
         second, third = (machines.join(site, token, "--gateway", f"--site={site}") for site in "bc")
         machines.wait_until(lambda: is_whole([first, second, third]))
 
-        # Keys are the same on every gateway, wherever they are edited.
-        assert keys_text(second) == "early alice\n"
-        second.folder.api_keys.write_text("late bob\n")
-        machines.wait_until(lambda: {keys_text(each) for each in (first, third)} == {"late bob\n"})
+        # Keys are the same on every gateway, wherever they are changed.
+        assert [status_for(second, each) for each in (early, "none")] == [200, 401]
+        late = second.operate("keys", "create", "bob").stdout.strip()
+        assert revoke_key(second, early).returncode == 0
+        machines.wait_until(lambda: all(keys_on_disk(each) == {"bob"} for each in (first, third)))
 
         # The third machine comes back with a disk from before a token was revoked.
         shutil.copytree(third.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.tmp"))
@@ -48,6 +57,7 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
         lost = first.name
         assert third.nodes()[lost].role == "stage"
         with connect(third.url) as http:
+            http.headers["x-api-key"] = late
             reading = Reading(http, max_tokens=1500).until(20)
             first.destroy()
             assert reading.until().tokens == reference(1500)
@@ -68,6 +78,7 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
         machines.reboot(third)
         machines.wait_until(lambda: second.folder.roster.etcd_stamp > stamp and is_whole([second, third]))
         with connect(third.url) as http:
+            http.headers["x-api-key"] = late
             assert Reading(http, max_tokens=40).until().tokens == reference(40)
         assert lost in third.folder.roster.removed
 
@@ -80,12 +91,12 @@ def test_a_gateway_on_an_old_disk_catches_up_on_keys_before_it_answers(
         outside = [f"--etcd={','.join(etcd.endpoints)}", f"--etcd-tls-dir={credentials.directory}"]
         first = machines.serve("toy", "--stages=1", "--rings=1", "--site=a", "--host=0.0.0.0", *outside)
         token = first.token("--gateway")
-        first.folder.api_keys.write_text("deleted alice\n")
-        machines.wait_until(lambda: first.folder.roster.api_keys.text == "deleted alice\n")
+        import_keys(first, "deleted alice\n")
         second = machines.join("b", token, "--gateway", "--site=b", "--host=0.0.0.0")
         machines.wait_until(lambda: second.is_serving() and status_for(second, "deleted") == 200)
         shutil.copytree(second.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.tmp"))
-        first.folder.api_keys.write_text("kept bob\n")
+        import_keys(first, "kept bob\n")
+        assert revoke_key(first, "deleted").returncode == 0
         machines.wait_until(lambda: status_for(second, "deleted") == 401)
 
         # Both lose power, and the second is back first, with nobody to tell it that its disk is old.

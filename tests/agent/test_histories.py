@@ -1,13 +1,13 @@
 """Whatever befalls three gateways and their workers, nothing confirmed is lost while a witness survives."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import pytest
 from msgspec.structs import replace
 
 from relay.control.joining.catching_up import CatchUp
-from relay.control.joining.keyring import Key, Keyring, digest_of, parse
-from relay.control.joining.keys_file import Edit, KeysFile, Kind
+from relay.control.joining.keyring import Keyring, Shard
+from relay.control.joining.migration import StoredKeys
 from relay.control.joining.roster import Roster
 from tools.histories import Rules, failure_of
 
@@ -37,24 +37,25 @@ class BelievesItIsAlone(CatchUp):
         return super().problem(roster) if len(roster.current_gateways) > 1 else None
 
 
-def takes_any_text_for_an_edit(taken: KeysFile, text: str, written_ns: int, kind: Kind) -> Edit:
-    edit = taken.edit(text, written_ns, kind)
-    gone = {digest_of(key): Key(2) for key in taken.listed.keys() - parse(text).keys()}
-    return edit._replace(change=edit.change.merge(Keyring(records=gone)))
-
-
-def forgets_what_it_wrote_in(taken: KeysFile, text: str, written_ns: int, kind: Kind) -> Edit:
-    return replace(taken, arrivals=()).edit(text, written_ns, kind)
-
-
-def takes_a_backup_for_new(taken: KeysFile, text: str, written_ns: int, kind: Kind) -> Edit:
-    return taken.edit(text, max(written_ns, taken.written_ns), kind)
-
-
-def prefers_the_others_keys(ours: Roster, theirs: Roster) -> Roster:
-    return replace(
-        ours.merge(theirs), api_keys=Keyring(records=ours.api_keys.records | theirs.api_keys.records)
+def makes_tombstones_of_deletions(stored: StoredKeys) -> Keyring:
+    keys = stored.converted()
+    return keys.merge(
+        Keyring.of(revoked=[key for each in keys.shards.values() for key in each.refused]).shards
     )
+
+
+def forgets_deletions(stored: StoredKeys) -> Keyring:
+    return replace(
+        stored, records={key: each for key, each in stored.records.items() if each.secret}
+    ).converted()
+
+
+def prefers_the_others_shards(ours: Keyring, theirs: Mapping[str, Shard]) -> Keyring:
+    return Keyring(ours.shards | dict(theirs)) if theirs else ours
+
+
+def believes_its_own_file(keys: Keyring, digest: str, own_file: Mapping[str, str] | None) -> object:
+    return keys.look_up(digest) if own_file is None else own_file.get(digest)
 
 
 @pytest.mark.parametrize(
@@ -62,16 +63,13 @@ def prefers_the_others_keys(ours: Roster, theirs: Roster) -> Roster:
     [
         Rules(catch_up=BelievesOneOther),
         Rules(catch_up=BelievesItIsAlone),
-        Rules(edit=takes_any_text_for_an_edit),
-        Rules(edit=forgets_what_it_wrote_in),
-        Rules(edit=takes_a_backup_for_new),
-        Rules(merge=prefers_the_others_keys),
+        Rules(convert=makes_tombstones_of_deletions),
+        Rules(convert=forgets_deletions),
+        Rules(merge_keys=prefers_the_others_shards),
+        Rules(covers=lambda *_: True),
+        Rules(look_up=believes_its_own_file),
         Rules(are_workers_witnesses=False),
     ],
 )
 def test_a_planted_bug_is_caught(rules: Rules) -> None:
     assert first_failure(SEEDS, rules)
-
-
-def test_nor_by_an_editor_that_puts_a_byte_order_mark_before_the_version_line() -> None:
-    assert failure_of(104_518, Rules()) is None

@@ -5,15 +5,15 @@ import shutil
 from pathlib import Path
 
 import httpx
-import msgspec
 import psutil
 import pytest
 
-from relay.control.joining.messages import Sealed
+from relay.agent.witness import sealed_parts
+from relay.control.joining.keyring import digest_of
 from relay.control.joining.roster import Gateway, Roster
 from relay.control.joining.sealing import unseal
 from relay.transport.certificates import Authority
-from tests.agent.machines import ask, keys_text, power_off, status_for
+from tests.agent.machines import ask, import_keys, power_off, revoke_key, status_for
 from tests.agent.machines import machines as machines
 from tools.machines import Machine, Machines
 
@@ -35,45 +35,41 @@ def restore(machines: Machines, machine: Machine, copy: Path) -> None:
     machines.wait_until(lambda: ask(machine, machine.folder.worker, "authority"))
 
 
-def test_a_lost_file_deletes_no_key_and_a_full_disk_keeps_none(machines: Machines) -> None:
+def test_lost_files_lose_no_key_and_a_full_disk_keeps_none(machines: Machines) -> None:
     first = machines.serve("toy", *OPEN)
     second = machines.join("second", first.token("--gateway"), "--gateway", *OPEN)
-    first.folder.api_keys.write_text(text := "kept alice\nleaked bob\n")
-    machines.wait_until(lambda: status_for(first, "leaked") == status_for(second, "leaked") == 200)
+    machines.wait_until(lambda: status_for(second, "none"))
+    import_keys(first, "kept alice\nleaked bob\nended carol\n")
+    assert revoke_key(first, "ended").returncode == 0
 
     power_off(machines, second)
-    second.folder.api_keys.unlink()
+    (second.folder.keys_folder / f"{digest_of('kept')[:2]}.json").unlink()
+    (second.folder.keys_folder / f"{digest_of('ended')[:2]}.json").write_bytes(bytes(100))
     machines.reboot(second)
     machines.wait_until(lambda: status_for(second, "kept"))
-    assert keys_text(second) == keys_text(first) == text
-
-    first.folder.api_keys.write_text(text + "new carol\nrelay-")
-    machines.wait_until(lambda: status_for(second, "new") == 200)
-    assert status_for(first, "relay-") == status_for(second, "relay-") == 401
-
-    with first.folder.api_keys.open("w") as slowly:
-        print("leaked bob", file=slowly, flush=True)
-        machines.wait_until(lambda: first.has_said("still open") or status_for(first, "kept") == 401)
-        print("kept alice", file=slowly)
-    machines.wait_until(lambda: status_for(second, "new") == 401)
-    assert status_for(second, "kept") == 200
+    assert [status_for(second, key) for key in ("kept", "leaked", "ended")] == [200, 200, 401]
+    assert second.has_said("is damaged")
+    machines.wait_until(lambda: second.folder.keys == first.folder.keys)
 
     psutil.Process(second.process.pid).rlimit(resource.RLIMIT_FSIZE, (0, 0))
-    first.folder.api_keys.write_text("kept alice\n")
-    machines.wait_until(lambda: status_for(second, "leaked") == 401)
+    unconfirmed, unmade = revoke_key(second, "leaked"), first.operate("keys", "create", "dan")
+    assert (unconfirmed.returncode, unmade.returncode, unmade.stdout) == (1, 1, "")
+    assert f"{second.name} cannot save it" in unconfirmed.stderr
+    machines.wait_until(lambda: status_for(first, "leaked") == status_for(second, "leaked") == 401)
     assert status_for(second, "kept") == 200
 
 
 def test_a_worker_reminds_the_only_gateway_of_all_that_its_old_disk_lacks(machines: Machines) -> None:
     first = machines.serve("toy", *OPEN)
     token = first.token()
-    first.folder.api_keys.write_text("leaked eve\n")
+    import_keys(first, "leaked eve\n")
     removed = machines.join("removed", token)
     machines.wait_until(lambda: removed.folder.identity and status_for(first, "leaked") == 200)
     copy = copy_of(first)
     witness = machines.join("witness", token)
     machines.wait_until(lambda: witness.folder.identity)
-    first.folder.api_keys.write_text("new alice\n")
+    import_keys(first, "new alice\n")
+    assert revoke_key(first, "leaked").returncode == 0
     machines.wait_until(lambda: status_for(first, "new") == 200)
     assert first.operate("token", f"--revoke={token}").returncode == 0
     assert first.operate("remove", removed.name).returncode == 0
@@ -95,9 +91,7 @@ def test_a_worker_reminds_the_only_gateway_of_all_that_its_old_disk_lacks(machin
 
 def has_heard(worker: Machine, gateway: Machine) -> bool:
     secret = Authority.at(gateway.folder.node_authority).secret
-    path = worker.folder.sealed_roster
-    sealed = msgspec.msgpack.decode(path.read_bytes(), type=Sealed) if path.exists() else Sealed()
-    return unseal(sealed, secret) == gateway.folder.roster
+    return unseal(sealed_parts(worker.folder), secret)[:2] == (gateway.folder.roster, gateway.folder.keys)
 
 
 def test_a_disk_that_names_no_other_gateway_admits_nobody_with_a_later_token(machines: Machines) -> None:
@@ -224,11 +218,11 @@ def test_a_gateway_that_hears_of_a_crowd_does_not_stop_to_name_them_all(machines
 def test_gateways_that_change_places_wait_for_each_other_and_meet(machines: Machines) -> None:
     first = machines.serve("toy", *OPEN)
     second = machines.join("second", first.token("--gateway"), "--gateway", *OPEN)
-    first.folder.api_keys.write_text("kept alice\nleaked bob\n")
+    machines.wait_until(lambda: status_for(second, "none"))
+    import_keys(first, "kept alice\nleaked bob\n")
     machines.wait_until(lambda: status_for(first, "leaked") == status_for(second, "leaked") == 200)
     power_off(machines, first)
-    second.folder.api_keys.write_text("kept alice\n")
-    machines.wait_until(lambda: second.folder.roster.api_keys.record("leaked").is_deleted)
+    assert "only 1 of 2 gateways have it" in revoke_key(second, "leaked").stderr
     power_off(machines, second)
     before = first.folder.roster
 
@@ -250,7 +244,8 @@ def test_a_stand_in_is_not_awaited_once_the_gateways_own_disk_is_back(machines: 
     first = machines.serve("toy", *OPEN)
     token = first.token("--gateway")
     second = machines.join("second", token, "--gateway", *OPEN)
-    first.folder.api_keys.write_text("kept alice\n")
+    machines.wait_until(lambda: status_for(second, "none"))
+    import_keys(first, "kept alice\n")
     machines.wait_until(lambda: status_for(second, "kept") == 200)
     third = machines.join("third", token, "--gateway", *OPEN)  # Or the stand-in could not be admitted.
     machines.wait_until(lambda: all(status_for(each, "kept") == 200 for each in (first, second, third)))

@@ -4,7 +4,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED, CatchUp
-from relay.control.joining.keyring import Key, Keyring
 from relay.control.joining.roster import Gateway, Roster
 
 words, stamps = st.sampled_from("abc"), st.integers(0, 2)
@@ -15,7 +14,7 @@ rosters = st.builds(
     st.frozensets(words),
     st.frozensets(words),
     stamps,
-    st.builds(Keyring, stamps, words, st.dictionaries(words, st.builds(Key, stamps, stamps, words, words))),
+    st.booleans(),
     successors=st.dictionaries(words, st.builds(Gateway, stamps, words, words)),
 )
 

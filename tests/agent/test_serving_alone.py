@@ -20,7 +20,7 @@ from relay.control import keys
 from relay.model.checkpoint import TOY
 from relay.processes import LOOPBACK, RELAY
 from relay.transport.tls import Credentials, trusting
-from tests.agent.machines import is_in
+from tests.agent.machines import is_in, revoke_key
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
 from tools.certificates import issue
 from tools.machines import Machines
@@ -91,15 +91,16 @@ def test_a_hub_id_is_downloaded_and_then_served_offline_over_https_with_keys_tha
             assert Reading(http, model=REPOSITORY, max_tokens=20).until().tokens == reference(20)
         assert [status_of("/status", each) for each in ("none", key, operators_key)] == [401, 403, 200]
 
-        machine.folder.api_keys.write_text("fresh bob\n")
-        machines.wait_until(lambda: status_of("/v1/models", "fresh") == 200)
-        assert status_of("/v1/models", key) == 401
-        machine.folder.api_keys.unlink()
-        machines.wait_until(machine.folder.api_keys.exists)
-        assert machine.folder.api_keys.read_text() == "fresh bob\n"
-        assert [status_of("/v1/models", each) for each in ("fresh", key)] == [200, 401]
-        machine.folder.api_keys.write_text("# Nobody.\n")
-        machines.wait_until(lambda: status_of("/v1/models", "fresh") == 401)
+        fresh = machine.operate("keys", "create", "bob").stdout.strip()
+        assert revoke_key(machine, key).returncode == 0
+        machines.wait_until(lambda: [status_of("/v1/models", each) for each in (fresh, key)] == [200, 401])
+        stored = b"".join(file.read_bytes() for file in machine.folder.path.rglob("*") if file.is_file())
+        assert not any(each.encode() in stored for each in (key, operators_key, fresh))
+
+        machines.reboot(machine)
+        machines.wait_until(lambda: machine.has_said("Serving at https://"))
+        assert not re.search(r"relay-[0-9a-f]{32}", machine.log.read_text())
+        assert [status_of("/v1/models", each) for each in (fresh, key)] == [200, 401]
 
 
 def test_a_model_that_does_not_fit_says_so_in_the_terminal_the_status_and_the_503(tmp_path: Path) -> None:

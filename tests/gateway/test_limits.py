@@ -7,13 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
-from starlette.datastructures import Headers
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.errors import UserError
 from relay.gateway.api.admission import ALL_KEPT_BYTES
 from relay.gateway.api.request_handler import KEEP_ALIVE_S
-from relay.gateway.keys import ApiKeys
 from relay.gateway.server import open_listener
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
@@ -106,24 +104,6 @@ def test_listening_beyond_loopback_needs_keys_or_a_flag():
 def test_a_taken_port_gives_advice():
     with socket.create_server(("127.0.0.1", 0)) as taken, pytest.raises(UserError, match="another --port"):
         open_listener("127.0.0.1", taken.getsockname()[1], beyond_loopback=False)
-
-
-def test_a_file_without_keys_does_not_leave_the_gateway_open(tmp_path):
-    (tmp_path / "keys").write_text("# None yet.\n\n")
-
-    with pytest.raises(UserError, match="holds no API key"):
-        ApiKeys(tmp_path / "keys", 8000)
-
-
-def test_an_indented_comment_is_not_a_key(tmp_path):
-    (tmp_path / "keys").write_text("secret alice\n  # bob has left\n")
-
-    keys = ApiKeys(tmp_path / "keys", 8000)
-
-    assert [keys.tenant(Headers({"authorization": f"Bearer {key}"})) for key in ("secret", "#")] == [
-        "alice",
-        None,
-    ]
 
 
 def test_a_gateway_that_cannot_answer_yet_refuses_connections() -> None:

@@ -1,5 +1,6 @@
 """`relay up` and `relay fault`, as real processes."""
 
+import re
 import signal
 import socket
 import subprocess
@@ -239,14 +240,32 @@ def test_a_bad_option_gets_one_line_of_advice(arguments: str, advice: str, tmp_p
     assert advice in complaint("up", "--port=0", f"--state-dir={tmp_path}", arguments)
 
 
-def test_a_cluster_that_listens_beyond_loopback_makes_a_key_and_demands_it() -> None:
-    with local_cluster(replace(SMALLEST, host="0.0.0.0")) as cluster:
-        key = (cluster.state_dir / "api-keys").read_text().split()[0]
-        replies = (
-            httpx.get(f"{cluster.url}/v1/models", headers=headers, trust_env=False)
-            for headers in ({}, {"x-api-key": key})
-        )
-        assert [reply.status_code for reply in replies] == [401, 200]
+def test_a_cluster_that_listens_beyond_loopback_makes_a_key_and_keeps_it(tmp_path: Path) -> None:
+    flags = [
+        "--profile=lan",
+        "--stages=1",
+        "--spares=0",
+        "--host=0.0.0.0",
+        f"--state-dir={tmp_path / 'state'}",
+    ]
+    keys: list[str] = []
+    for log in tmp_path / "first.log", tmp_path / "second.log":
+        with closing(ProcessGroup()) as group, closing(Ports()) as ports:
+            up = group.spawn([*RELAY, "up", *flags, f"--port={(port := ports.reserve())}"], log)
+            wait_until(lambda: "Serving at" in log.read_text() or up.poll() is not None, START_TIMEOUT_S)  # noqa: B023
+            keys += re.findall(r"relay-[0-9a-f]{32}", log.read_text())
+            keys.append(
+                subprocess.check_output([*RELAY, "keys", "create", "bob", flags[-1]], text=True).strip()
+            )
+
+            replies = (
+                httpx.get(f"http://127.0.0.1:{port}/v1/models", headers={"x-api-key": key}, trust_env=False)
+                for key in ("none", *keys)
+            )
+            assert [reply.status_code for reply in replies] == [401] + [200] * len(keys)
+            up.terminate()
+            up.wait()
+    assert len(keys) == 4
 
 
 def test_with_keys_and_no_home_it_sees_its_cluster_serve(tmp_path: Path) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -251,9 +252,8 @@ class Machines(Cluster):
         for city in joiners:
             self.add(city, "join", token)
         if has_keys:
-            await eventually(lambda: asyncio.to_thread((first.folder / "api-keys").exists), START_S)
-            lines = [line.split() for line in (first.folder / "api-keys").read_text().splitlines()]
-            self.keys = {words[1]: words[0] for words in lines if len(words) == 2}
+            printed = re.findall(r"relay-[0-9a-f]{32}", first.folder.with_suffix(".out").read_text())
+            self.keys = dict(zip(("default", "operator"), printed, strict=True))
         await self.started()
 
     def add(self, city: str, *words: object) -> Machine:

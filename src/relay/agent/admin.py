@@ -9,7 +9,8 @@ from functools import reduce
 from relay.agent import gossip
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED
-from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.client import TIMEOUT_S, NoAnswerError, Registrars
+from relay.control.joining.keyring import Keyring, Offer
 from relay.control.joining.messages import Gossip
 from relay.control.joining.roster import Roster, machine_of, rumour_of
 from relay.control.joining.token import Token, make_token, pin_of
@@ -18,6 +19,7 @@ from relay.options import TOKEN_HOURS
 from relay.transport.certificates import Authority
 
 MAX_ROUNDS = 2 * PATIENCE_ROUNDS  # Long enough for a gateway that has just started to have listened.
+SAVING_A_SHARD_S = 0.1  # On a slow disk.
 
 
 def new_token(
@@ -38,7 +40,7 @@ def revoke(folder: StateFolder, token: Token) -> None:
     if token.pin != pin_of(Authority.load(folder.registrar_authority).pem):
         raise UserError(f"that token is for another cluster than the one in {folder.path}")
     token.check_signature(Authority.load(folder.node_authority).secret)
-    _record(folder, rumour_of(token.gateways).merge(Roster(revoked=frozenset({token.permission.id.hex()}))))
+    record(folder, rumour_of(token.gateways).merge(Roster(revoked=frozenset({token.permission.id.hex()}))))
 
 
 def remove(folder: StateFolder, node: str) -> None:
@@ -48,23 +50,24 @@ def remove(folder: StateFolder, node: str) -> None:
         raise UserError(f"no machine is called {node}; there are {known}")
     if name == _own_name(folder):
         raise UserError(f"{name} is this machine; run this on another gateway's")
-    _record(folder, Roster(removed=frozenset({name})))
+    record(folder, Roster(removed=frozenset({name})))
 
 
 def _own_name(folder: StateFolder) -> str | None:
     return identity.name if (identity := folder.identity) else None
 
 
-def _record(folder: StateFolder, change: Roster) -> None:
-    """Returns once most of the gateways have it on disk. The rest hear it from them.
+def record(folder: StateFolder, change: Roster, keys: Keyring | None = None) -> None:
+    """Returns once most of the gateways have it on disk. The rest hear it from them. Raises UserError.
 
     This disk may be an old copy, so which gateways there are is for those that answer to say.
     """
-    roster = folder.roster.merge(change)
-    with closing(Registrars(folder.gateway)) as registrars:
+    roster, shards = folder.roster.merge(change), keys.shards if keys else {}
+    message = Gossip(change, keys=Offer(shards=shards))
+    with closing(Registrars(folder.gateway, TIMEOUT_S + len(shards) * SAVING_A_SHARD_S)) as registrars:
         for _ in range(MAX_ROUNDS):
             told = roster.current_gateways
-            replies, failures = _tell(registrars, _addresses(folder, roster), change)
+            replies, failures = _tell(registrars, folder.registrars(roster), message)
             roster = reduce(Roster.merge, (reply.roster for reply in replies), roster)
             if not replies or (_has_listened(replies) and told == roster.current_gateways):
                 break
@@ -75,6 +78,7 @@ def _record(folder: StateFolder, change: Roster) -> None:
         )
     saved, gateways = _holders(replies, roster), roster.current_gateways
     if 2 * len(saved) <= len(gateways):
+        failures += [gossip.OTHER_VERSION.format("one") for reply in replies if not reply.standing.name][:1]
         failures += [f"{reply.standing.name} cannot save it" for reply in replies if not reply.is_saved]
         raise UserError(
             f"done, but only {len(saved)} of {len(gateways)} gateways have it "
@@ -92,17 +96,14 @@ def _holders(replies: Sequence[Gossip], roster: Roster) -> set[str]:
     return {reply.standing.name for reply in replies if reply.is_saved} & roster.current_gateways.keys()
 
 
-def _addresses(folder: StateFolder, roster: Roster) -> list[str]:
-    others = [each.address for name, each in roster.reachable_gateways.items() if name != _own_name(folder)]
-    return [folder.gateway.gateways()[0], *others]
-
-
-def _tell(registrars: Registrars, addresses: Sequence[str], change: Roster) -> tuple[list[Gossip], list[str]]:
+def _tell(
+    registrars: Registrars, addresses: Sequence[str], message: Gossip
+) -> tuple[list[Gossip], list[str]]:
     """The replies, and why there are no more."""
 
     def tell(address: str) -> Gossip | str:
         try:
-            return registrars.ask(address, "gossip", Gossip, Gossip(change))
+            return registrars.ask(address, "gossip", Gossip, message)
         except NoAnswerError as error:
             return str(error)
 

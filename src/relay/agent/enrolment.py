@@ -15,7 +15,6 @@ from relay.agent.network import own_site
 from relay.agent.state_folder import Identity, StateFolder
 from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.keys_file import KeysFile, Kind
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import GATEWAY_SUFFIX, Roster
 from relay.control.joining.token import Token, pin_of
@@ -68,7 +67,6 @@ def enrol(
     for name, content in response.secrets.items():
         write_whole(inside(folder.secrets, name), content)
     if response.roster:
-        folder.save_keys_file(Kind.STATE, KeysFile(known=response.roster.api_keys))
         folder.save_roster(response.roster)
     identity = Identity(response.name, token.pin, gateway)
     folder.save_identity(identity)

@@ -1,9 +1,9 @@
-"""What a gateway's machine runs besides its nodes: the registrar, gossip, etcd and the sharing of keys."""
+"""What a gateway's machine runs besides its nodes: the registrar, gossip and etcd."""
 
 import asyncio
 import time
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager, closing
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 
 from relay.agent import gossip
@@ -13,8 +13,8 @@ from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_in_use import Chore, EtcdInUse, Persist
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.etcd_tunnel import tunnel
+from relay.agent.first_keys import is_stray
 from relay.agent.gossip import Gossiper
-from relay.agent.key_sharing import WatchedKeys
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.readiness import Readiness
@@ -22,7 +22,6 @@ from relay.agent.registrar import Registrar
 from relay.control.etcd.server import ENVIRONMENT
 from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.client import Registrars
-from relay.control.joining.keys_file import Kind
 from relay.control.joining.messages import Access, News
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Gateway, Roster, next_stamp
@@ -58,11 +57,6 @@ class GatewayServices:
         self.gossiper = Gossiper(
             self._folder, self._name, catching_up, self._registrars, model_files, self._on_roster
         )
-        paths = {api.keys: api.options.api_keys or self._folder.api_keys, Kind.STATE: self._folder.api_keys}
-        self._keys = {
-            kind: WatchedKeys(path, kind, self._folder, self.gossiper, terminal.say)
-            for kind, path in paths.items()
-        }
         self.gateway_flags: list[str] = []  # Known once the registrar has its port.
         self._refusals: dict[str, float] = {}  # When each was told.
         self._announced: Gateway | None = None
@@ -83,6 +77,10 @@ class GatewayServices:
     def replica(self) -> Replica:
         return self._model_files.replica
 
+    @property
+    def _demands_keys(self) -> bool:
+        return self.gossiper.demands_keys or self._api.options.api_keys is not None
+
     def news(self, machine: str) -> News:
         roster = self.gossiper.roster
         stamps = [(each.spec_stamp, address) for address, each in self.gossiper.answering.items()]
@@ -91,8 +89,9 @@ class GatewayServices:
         return News(roster.addresses_for(machine), roster.removed_nodes, stamp, address, problem)
 
     def access(self) -> Access:
-        tenants = self._keys[self._api.keys].tenants
-        return Access(tenants, self.gossiper.problem, self.gossiper.roster.longest_context)
+        gossiper, path = self.gossiper, self._folder.old_api_keys
+        stray_file = str(path) if is_stray(path, self._api.options.api_keys) else None
+        return Access(gossiper.problem, gossiper.demands_keys, gossiper.roster.longest_context, stray_file)
 
     def on_refusal(self, caller: str, reason: str) -> None:
         """Any stranger can be refused, and can choose some of the reason's words."""
@@ -108,8 +107,8 @@ class GatewayServices:
         stack.enter_context(closing(self._registrars))
         registrar_port = self._announce()
         self.gateway_flags = flags(agent=listeners.from_here(registrar_port))
-        for keys in self._keys.values():
-            keys.begin()
+        with suppress(OSError):  # It holds, and is saved later.
+            self.gossiper.merge(Roster(demands_keys=self._demands_keys))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
         registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use)
         context = folder.registrar.server_context(clients=folder.worker.authority)
@@ -117,14 +116,13 @@ class GatewayServices:
         return [
             self.gossiper.run,
             self._readiness.watch,
-            *(keys.run for keys in self._keys.values()),
             folder.registrar.keep_fresh,
             partial(self._etcd_in_use.run, partial(self._own_member, peer_port), persist),
         ]
 
     async def catch_up_on_keys(self) -> None:
-        """An old disk may hold a key that has been deleted."""
-        if self._api.options.api_keys and not self.gossiper.is_level:
+        """An old disk may hold a key that has been revoked."""
+        if self._demands_keys and not self.gossiper.is_level:
             self._terminal.say(KEYS_MAY_BE_OLD)
             while not self.gossiper.is_level:  # noqa: ASYNC110
                 await asyncio.sleep(LEVEL_LOOK_S)
@@ -139,8 +137,11 @@ class GatewayServices:
         machine, gateways = self._machine, self._folder.roster.current_gateways
         if machine.is_new or not machine.expects_others or gateways.keys() - {self._name}:
             return False
+        has_keys = (
+            self._api.options.api_keys or self._folder.roster.demands_keys or self._folder.keys.has_had_any
+        )
         hosts = [split_address(each.address)[0] for each in gateways.values()]
-        return hosts != [machine.listeners.advertise] or bool(self._api.options.api_keys)
+        return hosts != [machine.listeners.advertise] or bool(has_keys)
 
     def _announce(self) -> int:
         """Put this gateway on the roster. Returns the registrar's port: last time's, if that is free."""

@@ -1,4 +1,4 @@
-"""A gateway's copy of the roster, and what it hears from the other machines as they exchange theirs."""
+"""A gateway's copy of the roster and the keys, and what it hears as the machines exchange theirs."""
 
 import asyncio
 import itertools
@@ -10,15 +10,18 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from relay.agent.key_store import KeyStore
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
 from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.keyring import MAX_ROUND_TRIPS, Keyring
 from relay.control.joining.messages import EtcdState, Gossip
 from relay.control.joining.roster import Roster
 
 EVERY_S = 0.5
+SAVE_EVERY_S = 0.1
 TIMEOUT_S = 2.0
 FRESH_S = EVERY_S + TIMEOUT_S
 OTHER_VERSION = "another version of Relay is running on {}; install the same version on every machine"
@@ -42,6 +45,7 @@ class Gossiper:
         self.name = name
         self.roster = self._saved = folder.roster
         self._digest = self.roster.digest()
+        self.key_store = KeyStore(folder)
         self.etcd = EtcdState()
         self._catching_up = catching_up
         # Where gateways that have all moved may be: this machine's token says so.
@@ -58,7 +62,17 @@ class Gossiper:
         spec_stamp = self._model_files.replica.spec.stamp
         standing = self._catching_up.standing(self.roster)
         is_saved = self._saved is self.roster
-        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, is_saved, PROTOCOL_VERSION)
+        is_gateway = theirs is not None and bool(theirs.standing.name)
+        keys = self.keys.offer(theirs.keys.hashes if theirs and is_gateway else None)
+        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, is_saved, PROTOCOL_VERSION, keys)
+
+    @property
+    def keys(self) -> Keyring:
+        return self.key_store.keys
+
+    @property
+    def demands_keys(self) -> bool:
+        return self.roster.demands_keys or self.keys.has_had_any
 
     @property
     def problem(self) -> str | None:
@@ -122,25 +136,38 @@ class Gossiper:
         self._folder.save_roster(self.roster.merge(change))
         self.merge(change)
 
-    def hear(self, theirs: Gossip) -> None:
-        """From a gateway, or an operator's command. A full disk does not stop us knowing."""
+    async def hear(self, theirs: Gossip) -> Gossip:
+        """From a gateway, or an operator's command. Returns the reply. On a full disk we still know."""
         is_whole = bool(theirs.roster.gateways) or theirs.roster_digest == self._digest
+        await self._take(theirs, is_whole=is_whole)
+        are_keys_saved = bool(theirs.standing.name) or not theirs.keys.shards or await self.key_store.save()
+        ours = self.gossip_for(theirs)
+        return replace(ours, is_saved=ours.is_saved and are_keys_saved)
+
+    async def _take(self, theirs: Gossip, *, is_whole: bool) -> None:
         with suppress(OSError):
             self.merge(theirs.roster)
-        if is_whole:
+        await self.key_store.merge(theirs.keys.shards)
+        if is_whole and self.keys.covers(theirs.keys):
             self._catching_up.on_gateway(theirs.standing, self.roster)
 
-    async def hear_say(self, roster: Roster, worker: str | None = None) -> None:
-        """From a token, or a certificate; or from a `worker`, if this is all that it knows."""
+    async def hear_keys(self, keys: Keyring) -> None:
+        """From a worker."""
+        if await self.key_store.merge(self.keys.from_worker(keys).shards):
+            self._catching_up.on_more_to_come()
+
+    async def hear_say(self, roster: Roster, worker: str | None = None, *, is_all: bool = True) -> None:
+        """From a token, a certificate or a `worker`, whose call counts only if this `is_all` it knows."""
         if roster.gateways.keys() - self.roster.gateways.keys():
             await self.spread()  # If it is only that one has just joined, we need not close for a moment.
         before = self.roster
         if roster != Roster():  # Every worker calls twice a second, and seldom has news.
             with suppress(OSError):
-                self.merge(replace(roster, api_keys=roster.api_keys.unmarked()))
+                self.merge(roster)
             self._catching_up.on_hearsay(before, self.roster)
-        self._catching_up.on_company()
-        if worker:
+        if is_all:
+            self._catching_up.on_company()
+        if worker and is_all:
             self._catching_up.on_worker(worker)
 
     async def spread(self) -> None:
@@ -163,6 +190,7 @@ class Gossiper:
         """For ever, or until another gateway refuses us. One that is dead holds up none of the rest."""
         calls: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._keep_keys())
             while True:
                 with suppress(OSError):  # It is saved as soon as the disk has room again.
                     self.merge(self.roster.homecoming(self.name) if self.is_level else Roster())
@@ -171,6 +199,14 @@ class Gossiper:
                     if address not in calls or calls[address].done():
                         calls[address] = group.create_task(self._exchange(address))
                 await asyncio.sleep(EVERY_S)
+
+    async def _keep_keys(self) -> None:
+        """Apart from the rounds, which a slow disk must not hold up."""
+        while True:
+            if self.is_level:
+                await self.key_store.merge(self.keys.finalised().shards)
+            await self.key_store.save()
+            await asyncio.sleep(SAVE_EVERY_S)
 
     def _to_call(self) -> list[str]:
         """A silent gateway may be back at an earlier address, on a disk too old to know that it ever left.
@@ -186,10 +222,12 @@ class Gossiper:
         return [*self.others, *guesses, *(self._leads if silent or not self.is_level else ())]
 
     async def _exchange(self, address: str) -> None:
+        """Until both have the same keys."""
         with suppress(NoAnswerError, OSError):
-            ours = self.gossip_for(self._heard[address].gossip if address in self._heard else None)
-            theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
-            with suppress(OSError):
-                self.merge(theirs.roster)
-            self._catching_up.on_gateway(theirs.standing, self.roster)
-            self._heard[address] = Heard(theirs, time.monotonic())
+            for _ in range(MAX_ROUND_TRIPS):
+                ours = self.gossip_for(self._heard[address].gossip if address in self._heard else None)
+                theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
+                await self._take(theirs, is_whole=True)
+                self._heard[address] = Heard(theirs, time.monotonic())
+                if not theirs.standing.name or theirs.keys.hashes == self.keys.hashes:
+                    return

@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 from relay.agent.network import Listeners
 from relay.agent.state_folder import Identity, StateFolder
-from relay.control.joining.keys_file import Kind
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.options import ApiOptions, ComputeOptions, arguments, flags
@@ -17,7 +16,6 @@ from relay.transport.tls import Credentials
 class HttpApi:
     options: ApiOptions
     port: int
-    keys: Kind = Kind.STATE  # What `options.api_keys` is, if it is set.
 
     def url(self, host_for_everywhere: str) -> str:
         return self.options.url(self.port, host_for_everywhere)

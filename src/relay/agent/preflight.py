@@ -9,7 +9,7 @@ from typing import NoReturn
 from relay.errors import UserError
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.sampling_defaults import Defaults, generation_defaults
-from relay.gateway.keys import read_keys
+from relay.gateway.keys_file import read_keys
 from relay.model.chat_templates import templates_in
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model, usable_draft_model

@@ -5,18 +5,20 @@ Until the gateway is level with its cluster, it answers only the routes by which
 """
 
 import asyncio
-import hashlib
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, asynccontextmanager, closing, suppress
+from functools import partial
 from typing import Protocol, cast
 
 import aiohttp
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from relay.agent import etcd_guard
+from relay.agent.admin_api import AdminApi
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
@@ -30,11 +32,11 @@ from relay.control.joining.messages import (
     Gossip,
     JoinRequest,
     News,
-    Sealed,
+    Testimony,
 )
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, machine_of
-from relay.control.joining.sealing import seal, unseal
+from relay.control.joining.sealing import SealedCopy, unseal
 from relay.errors import UserError
 from relay.transport.certificates import Authority, key_digest_in
 from relay.transport.door import Door
@@ -43,6 +45,7 @@ from relay.transport.tls import Holder, holder_of
 
 MAX_BODY_BYTES = 4 * 2**20
 MAX_GOSSIP_BYTES = 2**30  # Gateways are trusted, and no roster may be too large for a revocation to spread.
+MAX_OLD_COPY_BYTES, LARGE_COPY_S = 32 * 2**20, 60.0
 MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
 CONNECTIONS_PER_NODE = 64
 IDLE_CONNECTION_S = 75.0
@@ -74,7 +77,10 @@ class Registrar:
         self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.load(folder.registrar_authority)
         self._seal_secret = Authority.load(folder.node_authority).secret
-        self._sealed = Roster(), Sealed()  # The last roster that a worker asked for.
+        self._sealed = SealedCopy(gossiper.roster, gossiper.keys, self._seal_secret)
+        self._reading_a_large_copy, self._keys_changed = asyncio.Lock(), asyncio.Event()
+        gossiper.key_store.on_change = self._keys_changed.set
+        self._admin = AdminApi(folder, gossiper)
 
     @asynccontextmanager
     async def listening(self, host: str, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:
@@ -87,8 +93,9 @@ class Registrar:
         app.router.add_post("/v3/{call:.+}", self._etcd)
         app.router.add_post("/gossip", self._gossip)
         app.router.add_post("/witness", self._witness)
-        app.router.add_get("/access", self._access)
+        app.router.add_post("/access", self._access)
         app.router.add_post("/readmit", self._readmit)
+        app.add_routes(self._admin.routes(partial(self._identify, gateway=True)))
         runner = web.AppRunner(
             app,
             access_log=None,
@@ -146,34 +153,48 @@ class Registrar:
         """Held until it differs from what the caller has."""
         if machine_of(self._identify(request, gateway=True).name) != self._gossiper.name:
             raise UserError("this is for this machine's own gateway")
-        deadline_s = time.monotonic() + ACCESS_HELD_S
-        access = self._host.access()
-        if request.headers.get("If-None-Match") == _version(access):
-            while self._host.access() == access:
-                if time.monotonic() > deadline_s:
-                    return web.Response(status=304)
-                await asyncio.sleep(ACCESS_LOOK_S)
-            access = self._host.access()
-        return web.Response(body=msgspec.json.encode(access), headers={"ETag": _version(access)})
+        held, deadline_s = (
+            msgspec.json.decode(await request.read(), type=Access),
+            time.monotonic() + ACCESS_HELD_S,
+        )
+        while True:
+            self._keys_changed.clear()
+            access = replace(self._host.access(), keys=self._gossiper.keys.offer(held.keys.hashes))
+            if access != held or time.monotonic() > deadline_s:
+                return _json(access)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._keys_changed.wait(), ACCESS_LOOK_S)
 
     async def _witness(self, request: web.Request) -> web.Response:
-        """A worker shows its sealed roster, and takes ours in its place once we have merged that."""
-        name = machine_of(self._identify(request).name)
-        shown = msgspec.json.decode(await request.read(), type=Sealed)
-        if shown.digest and not shown.content and shown.digest != self._seal().digest:
-            return _json(Sealed(self._seal().digest))
-        known = unseal(shown, self._seal_secret)
+        """A worker shows its sealed copy, and takes our part in place of each that we have merged."""
+        name, shown = machine_of(self._identify(request).name), await self._testimony(request)
+        known, is_old, is_all = Roster(), False, shown.whole == self._seal().digest
+        if shown.parts is not None:
+            known, keys, is_old = await asyncio.to_thread(unseal, shown.parts, self._seal_secret)
+            await self._gossiper.hear_keys(keys)
+            is_all = self._seal().covers(shown.parts)
         if name not in self._gossiper.roster.machines:
             known = known.merge(Roster(machines={name: key_digest_in(_certificate(request))}))
-        await self._gossiper.hear_say(known, name)
+        await self._gossiper.hear_say(known, name, is_all=is_all)
         self._identify(request)  # It may have brought word of its own removal.
         ours = self._seal()
-        return _json(Sealed(ours.digest) if ours.digest == shown.digest else ours)
+        return _json(
+            Testimony(ours.digest, None if shown.parts is None else ours.answer(shown.parts, is_old=is_old))
+        )
 
-    def _seal(self) -> Sealed:
-        if self._sealed[0] is not (roster := self._gossiper.roster):
-            self._sealed = roster, seal(roster, self._seal_secret)
-        return self._sealed[1]
+    async def _testimony(self, request: web.Request) -> Testimony:
+        """A roster of Relay 0.4 has all the keys in one part, so one worker at a time may send more."""
+        if (request.content_length or 0) <= MAX_BODY_BYTES:
+            return msgspec.json.decode(await request.read(), type=Testimony)
+        async with self._reading_a_large_copy, asyncio.timeout(LARGE_COPY_S):
+            body = await request.clone(client_max_size=MAX_OLD_COPY_BYTES).read()
+            return msgspec.json.decode(body, type=Testimony)
+
+    def _seal(self) -> SealedCopy:
+        last, roster, keys = self._sealed, self._gossiper.roster, self._gossiper.keys
+        if last.roster is not roster or last.keys is not keys:
+            self._sealed = SealedCopy(roster, keys, self._seal_secret, last)
+        return self._sealed
 
     async def _spec(self, request: web.Request) -> web.Response:
         self._caller(request)
@@ -210,8 +231,7 @@ class Registrar:
     async def _gossip(self, request: web.Request) -> web.Response:
         self._identify(request, gateway=True)
         body = await request.clone(client_max_size=MAX_GOSSIP_BYTES).read()
-        self._gossiper.hear(theirs := msgspec.json.decode(body, type=Gossip))
-        return _json(self._gossiper.gossip_for(theirs))
+        return _json(await self._gossiper.hear(msgspec.json.decode(body, type=Gossip)))
 
     async def _readmit(self, request: web.Request) -> web.Response:
         self._caller(request, gateway=True)
@@ -239,10 +259,6 @@ def _certificate(request: web.Request) -> bytes:
     if not (certificate := link and link.getpeercert(binary_form=True)):
         raise UserError("this takes a node's certificate")
     return cast(bytes, certificate)
-
-
-def _version(access: Access) -> str:
-    return hashlib.sha256(msgspec.json.encode(access)).hexdigest()
 
 
 def _json(message: object) -> web.Response:

@@ -18,20 +18,19 @@ from relay.agent.admin import new_token
 from relay.agent.agent import Agent
 from relay.agent.cluster_spec import write_spec
 from relay.agent.etcd_in_use import choice_of
+from relay.agent.first_keys import make_first_keys, migrate
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_to_start, last_replica
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder
 from relay.agent.witness import Witness
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.keys_file import Kind
 from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.token import Token
 from relay.disk import is_in_a_fetched_model
 from relay.errors import UserError
-from relay.gateway.keys import ensure_keys
 from relay.model.checkpoint import Checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
 from relay.processes import LOOPBACK, ProcessGroup
@@ -64,6 +63,7 @@ def serve(
         if identity and not identity.is_gateway:
             raise UserError(f"{folder.path} is a worker's, from `relay join`; choose another --state-dir")
         _check_site(identity, node.site, folder)
+        migrate(folder, api.api_keys, terminal.say)
         if (wanted or _is_known_to_others(folder)) and not node.advertise:
             is_needed = wanted > 0 or len(folder.roster.current_gateways) > 1
             _await_network(folder, listeners, own_host, terminal, is_needed=is_needed)
@@ -79,7 +79,7 @@ def serve(
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)
-        own_api = _own_api(api, layout.port, Kind.SERVE, folder, terminal)
+        own_api = _own_api(api, layout.port, folder, terminal)
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         folder.save_port(node.node_port, worker_port)
         expects_others = wanted > 0 or len(folder.worker.gateways()) > 1
@@ -111,6 +111,7 @@ def join(
             hold_api_port(listeners, api.host, port)
         kind = "-".join(filter(None, ["gateway" if gateway else "worker", token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
+        migrate(folder, api.api_keys, terminal.say)
         if not node.advertise:
             _await_network(folder, listeners, find_host, terminal)
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
@@ -127,7 +128,7 @@ def join(
         own_api = None
         if identity.is_gateway:
             port = port or listeners.claim(spec.layout.port, api.host)
-            own_api = _own_api(api, port, Kind.JOIN, folder, terminal)
+            own_api = _own_api(api, port, folder, terminal)
         is_new, has_lost_roster = identity != before, len(folder.roster.gateways) < 2
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, has_lost_roster)
         yield Agent(machine, files, terminal, group)
@@ -171,12 +172,13 @@ def _files_to_start_with(
     return ModelFiles(folder, replica, is_origin=False, own_copy=own_copy)
 
 
-def _own_api(api: ApiOptions, port: int, kind: Kind, folder: StateFolder, terminal: Terminal) -> HttpApi:
-    """`kind` is that of the operator's own file, if they gave one."""
-    known = folder.roster.api_keys.merge(folder.keys_file(Kind.STATE).known)
-    options = ensure_keys(api, folder.api_keys, terminal.say, has_any=bool(known.shared))
-    is_own = options.api_keys and options.api_keys.resolve() != folder.api_keys.resolve()
-    return HttpApi(options, port, kind if is_own else Kind.STATE)
+def _own_api(api: ApiOptions, port: int, folder: StateFolder, terminal: Terminal) -> HttpApi:
+    for path in folder.set_aside_damaged_keys():
+        terminal.say(
+            f"A file of API keys is damaged, and is now {path}. Any other machine can restore its keys."
+        )
+    make_first_keys(folder, api, terminal.say)
+    return HttpApi(api, port)
 
 
 def _get_admitted(

@@ -1,21 +1,21 @@
 """A machine's state folder: all that it needs to come back after a reboot."""
 
 import itertools
-import os
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
-from relay.control.joining.keyring import short_digest
-from relay.control.joining.keys_file import KeysFile, Kind
+from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard
 from relay.control.joining.roster import Roster, site_of
 from relay.disk import FETCHED, LOCK, FolderInUseError, claimed, state_home, write_whole
 from relay.errors import UserError
 from relay.transport.tls import Credentials
+
+TOPOLOGY = "topology.json"  # It marks the folder of `relay up`, in which each machine has its own.
+SHARD_GLOB = "[0-9a-f]" * SHARD_DIGITS
 
 
 class Identity(Struct, frozen=True):
@@ -36,7 +36,8 @@ class StateFolder:
         self.files = path / FETCHED
         self.kv_cache = path / "kv-cache"
         self.logs = path / "logs"
-        self.sealed_roster = path / "roster.sealed"  # On the machines of workers alone.
+        self.sealed_roster = path / "roster.sealed"  # On the machines of workers alone, as is the next.
+        self.sealed_keys = path / "keys.sealed"
         # The rest is on gateways' machines only.
         self.gateway = Credentials(path / "tls" / "gateway")
         self.registrar = Credentials(path / "tls" / "registrar")  # Its member of etcd uses these too.
@@ -45,7 +46,9 @@ class StateFolder:
         self.registrar_authority = self.secrets / "registrars"  # Signs nothing that a worker holds.
         self.outside_etcd = Credentials(self.secrets / "etcd")
         self.etcd = path / "etcd"
-        self.api_keys = path / "api-keys"
+        self.roster_file = path / "roster.json"
+        self.keys_folder = path / "keys"  # A file for each shard.
+        self.old_api_keys = path / "api-keys"  # Where Relay 0.3 and 0.4 read their keys.
 
     @property
     def identity(self) -> Identity | None:
@@ -56,11 +59,17 @@ class StateFolder:
     def save_identity(self, identity: Identity) -> None:
         write_whole(self.path / "identity.json", msgspec.json.encode(identity))
 
+    def registrars(self, roster: Roster) -> list[str]:
+        """Where a command on this gateway's machine reaches each gateway of the roster, its own first."""
+        own = identity.name if (identity := self.identity) else None
+        others = (each.address for name, each in roster.reachable_gateways.items() if name != own)
+        return [*self.gateway.gateways()[:1], *others]
+
     def forget_cluster(self) -> None:
-        """Whatever the machine has computed stays."""
+        """Whatever the machine has computed stays, and so do the API keys that it holds as a gateway."""
         ours = (
             *("identity.json", "roster.json", "roster.sealed", "replica.json", "port-from-*"),
-            *("api-keys", "keys-taken-*.json", "secrets/*/ca*.pem"),
+            *("api-keys", "keys-taken-*.json", f"keys.sealed/{SHARD_GLOB}", "secrets/*/ca*.pem"),
         )
         for file in (file for pattern in ours for file in self.path.glob(pattern)):
             file.unlink()
@@ -80,47 +89,36 @@ class StateFolder:
     def roster(self) -> Roster:
         """One that is missing or damaged is merely the oldest of copies."""
         try:
-            return msgspec.json.decode((self.path / "roster.json").read_bytes(), type=Roster)
+            return msgspec.json.decode(self.roster_file.read_bytes(), type=Roster)
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             return Roster()
 
-    def keys_file(self, kind: Kind, path: Path | None = None) -> KeysFile:
-        """As it was last taken. Each `path` of an operator's has its own past, and is no edit of another."""
-        taken = _read_taken(record := self._keys_taken(kind, path)) or self._unread_keys_file(kind)
-        if kind == Kind.STATE:
-            return taken
-        others = filter(None, map(_read_taken, set(self.path.glob("keys-taken-*-*.json")) - {record}))
-        return replace(taken, held_elsewhere=frozenset(trace for each in others for trace in each.traces))
-
-    def _unread_keys_file(self, kind: Kind) -> KeysFile:
-        keys = self.roster.api_keys
-        if not keys.records and (kind == Kind.STATE or not any(self.path.glob("keys-taken-*.json"))):
-            return KeysFile.of_last_version(keys, kind)
-        written_ns = 0 if kind == Kind.STATE else self.keys_file(Kind.STATE).written_ns
-        return KeysFile(written_ns=written_ns, known=keys)
-
-    def save_keys_file(self, kind: Kind, taken: KeysFile, path: Path | None = None) -> None:
-        write_whole(self._keys_taken(kind, path), msgspec.json.encode(taken))
-
-    def _keys_taken(self, kind: Kind, path: Path | None) -> Path:
-        """Links are not followed, since Kubernetes changes a file by pointing one elsewhere."""
-        which = (
-            f"-{short_digest(ascii(os.path.normpath(path.absolute())))}"
-            if path and kind != Kind.STATE
-            else ""
-        )
-        return self.path / f"keys-taken-{kind.name.lower()}{which}.json"
-
     def save_roster(self, roster: Roster) -> None:
-        write_whole(
-            self.path / "roster.json", msgspec.json.format(msgspec.json.encode(roster, order="sorted"))
-        )
+        write_whole(self.roster_file, msgspec.json.format(msgspec.json.encode(roster, order="sorted")))
+
+    @property
+    def keys(self) -> Keyring:
+        """As with the roster, a damaged shard is merely an old one."""
+        return Keyring({path.stem: shard for path in self._shard_files() if (shard := _read_shard(path))})
+
+    def save_keys(self, keys: Keyring) -> None:
+        """These shards replace those of the same names. The rest stay."""
+        for name, shard in keys.shards.items():
+            write_whole(self.keys_folder / f"{name}.json", msgspec.json.encode(shard, order="sorted"))
+
+    def set_aside_damaged_keys(self) -> list[Path]:
+        """Or the next change would overwrite what may be the only copy, which a person could still repair."""
+        damaged = [path for path in self._shard_files() if _read_shard(path) is None]
+        return [path.rename(path.with_suffix(f".damaged-{path.stat().st_mtime_ns}")) for path in damaged]
+
+    def _shard_files(self) -> list[Path]:
+        return sorted(self.keys_folder.glob(f"{SHARD_GLOB}.json"))
 
 
-def _read_taken(record: Path) -> KeysFile | None:
+def _read_shard(path: Path) -> Shard | None:
     try:
-        return msgspec.json.decode(record.read_bytes(), type=KeysFile)
-    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode(path.read_bytes(), type=Shard)
+    except (msgspec.DecodeError, UnicodeDecodeError):
         return None
 
 
@@ -140,7 +138,9 @@ def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[StateFolder]:
 
 def gateways_folder(state_dir: Path | None) -> StateFolder:
     """For an operator's commands. By default, that of the gateway that last started on this machine."""
-    paths = [state_dir] if state_dir else state_home().glob("*/")
+    paths = [state_dir] if state_dir else list(state_home().glob("*/"))
+    if state_dir and (state_dir / TOPOLOGY).exists():
+        paths = list(state_dir.glob("*/"))
     found = [folder for folder in map(StateFolder, paths) if folder.roster.current_gateways]
     if not found:
         raise UserError(

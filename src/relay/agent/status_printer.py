@@ -55,6 +55,8 @@ class StatusPrinter:
     def on_gateway_event(self, event: Event) -> None:
         if event.get("event") == "ended":
             self._terminal.say(_sentence(event["reason"]))
+        elif notice := event.get("notice"):
+            self._terminal.say(notice)
 
     def on_leaving(self) -> None:
         self._is_aside = False

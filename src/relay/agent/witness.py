@@ -1,6 +1,6 @@
-"""A worker's machine keeps a sealed copy of the roster, and shows it to each gateway in turn.
+"""A worker's machine keeps a sealed copy of the roster and the keys, and shows it to each gateway in turn.
 
-So gateways on old disks learn what they have forgotten, even if all of them have. A copy is only ever
+So gateways on old disks learn what they have forgotten, even if all of them have. A part of it is only ever
 replaced by that of a gateway which has merged it, so it never goes back.
 """
 
@@ -9,12 +9,15 @@ import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from pathlib import Path
 
 import msgspec
 
-from relay.agent.state_folder import StateFolder
+from relay.agent.state_folder import SHARD_GLOB, StateFolder
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import Sealed
+from relay.control.joining.keyring import MAX_ROUND_TRIPS
+from relay.control.joining.messages import ROSTER, Sealed, Testimony
+from relay.control.joining.sealing import after_answer, digest_of_parts, to_show
 from relay.disk import write_whole
 
 EVERY_S = 0.5
@@ -23,11 +26,10 @@ TIMEOUT_S = 2.0
 
 class Witness:
     def __init__(self, folder: StateFolder) -> None:
-        self._path, self._credentials = folder.sealed_roster, folder.worker
-        self._held = Sealed()
-        with suppress(FileNotFoundError, msgspec.DecodeError):
-            self._held = msgspec.msgpack.decode(self._path.read_bytes(), type=Sealed)
-        self._saved, self._replacing = self._held, threading.Lock()
+        self._folder, self._credentials = folder, folder.worker
+        self._held = sealed_parts(folder)
+        self._whole = self._digest()
+        self._saved, self._replacing = dict(self._held), threading.Lock()
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine. A dead gateway holds up none of the rest."""
@@ -47,14 +49,37 @@ class Witness:
             list(threads.map(lambda address: self._tell(registrars, address), self._credentials.gateways()))
 
     def _tell(self, registrars: Registrars, address: str) -> None:
-        shown = self._held
         with suppress(NoAnswerError):
-            theirs = registrars.ask(address, "witness", Sealed, Sealed(shown.digest))
-            if theirs.digest != shown.digest and not theirs.content:
-                theirs = registrars.ask(address, "witness", Sealed, shown)
-            with self._replacing, suppress(OSError):  # It is saved as soon as the disk has room again.
-                if theirs.content and self._held is shown:
-                    self._held = theirs
-                if self._saved is not self._held:
-                    write_whole(self._path, msgspec.msgpack.encode(self._held))
-                    self._saved = self._held
+            theirs = registrars.ask(address, "witness", Testimony, Testimony(self._whole))
+            for _ in range(MAX_ROUND_TRIPS):
+                if theirs.whole == self._whole:
+                    break
+                shown = to_show(self._held, theirs.parts or {})
+                theirs = registrars.ask(address, "witness", Testimony, Testimony(self._whole, shown))
+                with self._replacing:
+                    self._held = after_answer(self._held, shown, theirs.parts or {})
+                    self._whole = self._digest()
+        self._save()
+
+    def _digest(self) -> bytes:
+        return digest_of_parts({name: part.digest for name, part in self._held.items()})
+
+    def _save(self) -> None:
+        """The roster is last, since that of Relay 0.4 holds the keys until the shards do."""
+        with self._replacing, suppress(OSError):  # It is saved as soon as the disk has room again.
+            for name in sorted(self._held, key=lambda name: name == ROSTER):
+                if (part := self._held[name]) is not self._saved.get(name):
+                    write_whole(_path_of(self._folder, name), msgspec.msgpack.encode(part))
+                    self._saved[name] = part
+
+
+def sealed_parts(folder: StateFolder) -> dict[str, Sealed]:
+    parts = {}
+    for name in (ROSTER, *(each.name for each in folder.sealed_keys.glob(SHARD_GLOB))):
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            parts[name] = msgspec.msgpack.decode(_path_of(folder, name).read_bytes(), type=Sealed)
+    return parts
+
+
+def _path_of(folder: StateFolder, part: str) -> Path:
+    return folder.sealed_roster if part == ROSTER else folder.sealed_keys / part

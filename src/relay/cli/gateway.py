@@ -39,7 +39,7 @@ def gateway(
     from relay.control.joining.replica import Replica, open_replica
     from relay.gateway.access import AgentsWord
     from relay.gateway.api.served_model import ServedModel
-    from relay.gateway.keys import ApiKeys
+    from relay.gateway.keys import ApiKeys, is_exposed
     from relay.gateway.rings import GatewaySettings
     from relay.gateway.server import open_listener, serve
     from relay.model.checkpoint import open_checkpoint
@@ -48,13 +48,12 @@ def gateway(
     logs.configure(name)
     credentials = Credentials.load(tls_dir, name)
     word = AgentsWord(agent, credentials) if agent else None
-    keys = ApiKeys(word.tenants if word else api.api_keys, port) if api.api_keys else None
+    keys = ApiKeys(api, port, word)
     address, order = advertise or api.url(port, socket.gethostname()), tuple(options.listed(sites))
     stamp = Replica.load(replica).spec.stamp if replica else 0
     settings = GatewaySettings(name, site, address, stages, rings, order, serving, emulated, stamp)
-    with open_listener(
-        api.host, port, beyond_loopback=keys is not None or api.allow_unauthenticated
-    ) as listener:
+    beyond_loopback = bool(api.api_keys or (word and is_exposed(api)) or api.allow_unauthenticated)
+    with open_listener(api.host, port, beyond_loopback=beyond_loopback) as listener:
         checkpoint = open_replica(replica) if replica else open_checkpoint(model)
         names = options.listed(serving.served_model_name)
         served = ServedModel(

@@ -44,10 +44,9 @@ def status(
     console.print(f"[bold]{cluster.model}[/] is {readiness}. Streams recovered here: {cluster.recoveries}.")
     if cluster.emulated:
         console.print(f"Its cities are emulated: {cluster.emulated}.")
-    if cluster.problem:
-        console.print(f"Why: {cluster.problem}", markup=False)
-    for line in cluster.about_drafters():
-        console.print(line, markup=False)
+    why = cluster.problem and f"Why: {cluster.problem}"
+    for line in filter(None, (why, *cluster.notices, *cluster.about_drafters())):
+        console.print(line, markup=False, soft_wrap=True)
     console.print(_ring_table(cluster), _node_table(cluster))
     if (prompts := _prompt_table(cluster)).row_count:
         console.print(prompts)

@@ -5,12 +5,13 @@ It comes from the agent's memory, by way of the registrar, and so does not depen
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 
 import httpx
 import msgspec
+from msgspec.structs import replace
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from relay.control.joining.keyring import Keyring, Offer
 from relay.control.joining.messages import ACCESS_HELD_S, Access
 from relay.gateway.errors import NOT_SERVING, ApiError
 from relay.placement.record import Reason
@@ -21,27 +22,41 @@ RETRY_S = 0.1
 
 class AgentsWord:
     def __init__(self, registrar: str, credentials: Credentials) -> None:
-        self.access = Access({}, "the gateway is starting")
+        self.access, self.keys = Access("the gateway is starting"), Keyring()
         self.has_opened = asyncio.Event()
-        self._url, self._credentials = f"https://{registrar}/access", credentials
-
-    def tenants(self) -> dict[str, str]:
-        return self.access.tenants
+        self.http = httpx.AsyncClient(
+            base_url=f"https://{registrar}",
+            verify=credentials.registrar_context(),
+            timeout=2 * ACCESS_HELD_S,
+            trust_env=False,
+        )
 
     async def follow(self, on_longest_context: Callable[[int], None]) -> None:
         """For ever. While the agent does not answer, its last word holds."""
-        context, version = self._credentials.registrar_context(), ""
-        async with httpx.AsyncClient(verify=context, timeout=2 * ACCESS_HELD_S, trust_env=False) as http:
+        async with self.http:
             while True:
-                with suppress(httpx.HTTPError, OSError):
-                    reply = await http.get(self._url, headers={"If-None-Match": version})
-                    if reply.status_code == httpx.codes.OK:
-                        self.access = msgspec.json.decode(reply.content, type=Access)
-                        version = reply.headers["ETag"]
-                        on_longest_context(self.access.longest_context)
-                        if self.access.problem is None:
-                            self.has_opened.set()
-                await asyncio.sleep(RETRY_S)
+                try:
+                    reply = await self.http.post("/access", content=msgspec.json.encode(self.access))
+                    self._take(msgspec.json.decode(reply.raise_for_status().content, type=Access))
+                except (httpx.HTTPError, OSError):
+                    await asyncio.sleep(RETRY_S)
+                else:
+                    on_longest_context(self.access.longest_context)
+
+    def _take(self, access: Access) -> None:
+        """Many keys come in several replies. A gateway that is closed opens only after the last."""
+        theirs, held = access.keys, self.access.keys.hashes
+        if theirs.shards:
+            self.keys = self.keys.merge(theirs.shards)
+        hashes = {
+            name: hash
+            for name, hash in theirs.hashes.items()
+            if name in theirs.shards or held.get(name) == hash
+        }
+        problem = access.problem if hashes == theirs.hashes else access.problem or self.access.problem
+        self.access = replace(access, problem=problem, keys=Offer(hashes))
+        if problem is None:
+            self.has_opened.set()
 
 
 class CatchUpGate:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from http import HTTPStatus
 from importlib.metadata import version
 
@@ -13,6 +14,7 @@ from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
 from relay.gateway.access import AgentsWord, CatchUpGate
+from relay.gateway.admin import admin_router
 from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.fairness import TurnGate
 from relay.gateway.api.preprocessor import Preprocessor
@@ -20,6 +22,7 @@ from relay.gateway.api.routes import ROUTES, Api
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.browsers import BrowserGate
 from relay.gateway.errors import ApiError
+from relay.gateway.key_notices import KeyNotices
 from relay.gateway.keys import ApiKeys, KeyGate
 from relay.gateway.monitoring.request_metrics import RequestMetrics, watch_loop
 from relay.gateway.monitoring.ring_metrics import RingMetrics
@@ -31,20 +34,26 @@ def build_app(
     model: ServedModel,
     preprocessor: Preprocessor,
     cluster: Rings,
-    keys: ApiKeys | None,
+    keys: ApiKeys,
     word: AgentsWord | None,
     allowed_origins: Sequence[str],
     *,
     any_host: bool,
 ) -> FastAPI:
+    if keys.file:
+        keys.file.look()  # It may have been edited while we waited for the cluster.
     registry = CollectorRegistry()
     ring_metrics = RingMetrics(cluster, model.name)
     registry.register(ring_metrics)
     ProcessCollector(registry=registry)
+    key_notices = KeyNotices(keys, registry)
 
     @asynccontextmanager
     async def lifespan(_: FastAPI) -> AsyncIterator[None]:
-        chores = [asyncio.create_task(chore) for chore in (ring_metrics.follow(), watch_loop(registry))]
+        watching = [ring_metrics.follow(), watch_loop(registry), key_notices.follow()]
+        chores = [
+            asyncio.create_task(each) for each in (*watching, *([keys.file.follow()] if keys.file else []))
+        ]
         yield
         for chore in chores:
             chore.cancel()
@@ -56,15 +65,17 @@ def build_app(
     admissions = AdmissionControl(cluster, model.context)
     app.include_router(Api(model, preprocessor, admissions, RequestMetrics(registry, model.name)).router())
     app.include_router(
-        monitoring_router(cluster, lambda: admissions.context, model.name, model.fingerprint, registry)
+        monitoring_router(
+            cluster, lambda: admissions.context, model.name, model.fingerprint, registry, key_notices.lines
+        )
     )
+    app.include_router(admin_router(word))
     app.exception_handler(ApiError)(_refuse)
     app.exception_handler(HTTPException)(_refuse_route)
     app.add_middleware(TurnGate)  # A request meets the last of these first.
-    if keys is None:
-        app.add_middleware(BrowserGate, allowed_origins, any_host=any_host)
-    else:
-        app.add_middleware(KeyGate, keys)
+    app.add_middleware(
+        KeyGate, keys, partial(BrowserGate, allowed_origins=allowed_origins, any_host=any_host)
+    )
     if word:
         app.add_middleware(CatchUpGate, word)
     if allowed_origins:  # Outermost, because a browser asks for leave without sending the key.

@@ -1,37 +1,27 @@
-"""API keys, and the gate that asks for one. A key names its tenant, and the tenant `operator` may see more.
+"""Which API keys a gateway takes, and the gate that asks for one. A key names its tenant.
 
-Under an agent, the keys are what the agent says. A gateway that is run by hand reads a file of them.
+It takes the cluster's keys, as its agent tells them, or in their place those of its own file. Either way it
+takes none that is revoked. Once the cluster has had a key or such a file, it demands one wherever it listens.
 """
 
 import hmac
 import os
 import secrets
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import replace
-from pathlib import Path
-from typing import TypeVar
 from urllib.parse import urlsplit
 
 from starlette.datastructures import Headers
 from starlette.responses import HTMLResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from relay.control.joining.arrivals import with_version
-from relay.control.joining.keyring import (
-    OPERATOR,
-    by_digest,
-    digest_of,
-    lines_for,
-    parse,
-    short_digest,
-    tenant_of,
-)
-from relay.control.joining.keys_file import KeysFile, Kind
-from relay.disk import Watched, state_home, write_whole
-from relay.errors import UserError
+from relay.control.joining.keyring import OPERATOR, Issue, Keyring, digest_of
+from relay.disk import state_home, write_whole
+from relay.gateway.access import AgentsWord
+from relay.gateway.admin import ADMIN_PREFIX
 from relay.gateway.errors import ApiError
+from relay.gateway.keys_file import KeysFile, read_lines
 from relay.gateway.live_page import live_page
 from relay.options import ApiOptions
 from relay.transport.tcp import is_loopback, is_own
@@ -40,43 +30,58 @@ OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
 SECRET_VARIABLE = "_RELAY_OPERATOR_SECRET"
 _CHOOSING_SECRET = threading.Lock()  # The agents of `relay up` are threads.
 
-Options = TypeVar("Options", bound=ApiOptions)
-
 
 class ApiKeys:
-    def __init__(self, source: Path | Callable[[], Mapping[str, str]], port: int) -> None:
-        """A function gives the tenants by their keys' digests."""
-        self._tenants = _watch(source) if isinstance(source, Path) else source
-        self._own = {digest_of(own_key(port)): OPERATOR}
+    def __init__(self, api: ApiOptions, port: int, word: AgentsWord | None = None) -> None:
+        """Raises UserError. An agent checks the file when it starts, and a later flaw stops nothing."""
+        if api.api_keys and not word:
+            read_lines(api.api_keys)
+        self.file, self.word, self.api = KeysFile(api.api_keys) if api.api_keys else None, word, api
+        self._is_always_demanded = self.file is not None or is_exposed(api)
+        self._own = digest_of(own_key(port))
 
-    def tenant(self, headers: Headers) -> str | None:
+    @property
+    def are_demanded(self) -> bool:
+        return self._is_always_demanded or (self.word is not None and self.word.access.demands_keys)
+
+    @property
+    def of_cluster(self) -> Keyring:
+        return self.word.keys if self.word else Keyring()
+
+    def holder(self, headers: Headers, path: str = "") -> Issue | None:
         """OpenAI's clients send a bearer token, and Anthropic's a header of their own."""
         scheme, _, bearer = headers.get("authorization", "").partition(" ")
         given = (bearer if scheme.lower() == "bearer" else "", headers.get("x-api-key", ""))
-        digests = [digest_of(key.strip()) for key in given]
-        return next(
-            filter(None, (self._tenants().get(each) or self._own.get(each) for each in digests)), None
-        )
+        found = (self._look_up(digest_of(key), path) for each in given if (key := each.strip()))
+        return next(filter(None, found), None)
+
+    def _look_up(self, digest: str, path: str) -> Issue | None:
+        if digest == self._own:
+            return Issue(0, OPERATOR)
+        issue = self.of_cluster.look_up(digest)
+        if issue and issue.is_admin and path.startswith((ADMIN_PREFIX, *OPERATORS_PATHS)):
+            return issue  # Whatever the file lists, or this gateway could take no command.
+        return self.of_cluster.look_up(digest, self.file.tenants if self.file else None)
 
 
 class KeyGate:
-    """Stands before every route but /health, and leaves the key's tenant in the request's scope."""
+    """Stands before every route but /health, and leaves in the request's scope what its key is good for."""
 
-    def __init__(self, app: ASGIApp, keys: ApiKeys) -> None:
-        self._app = app
-        self._keys = keys
+    def __init__(self, app: ASGIApp, keys: ApiKeys, without_keys: Callable[[ASGIApp], ASGIApp]) -> None:
+        self._app, self._keys, self._keyless_app = app, keys, without_keys(app)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan":
-            await self._app(scope, receive, send)
+        if scope["type"] == "lifespan" or not self._keys.are_demanded:
+            await self._keyless_app(scope, receive, send)
             return
-        tenant = self._keys.tenant(Headers(scope=scope))
+        holder = self._keys.holder(Headers(scope=scope), scope["path"])
+        tenant, is_admin = (holder.tenant, holder.is_admin) if holder else (None, False)
         if tenant is None and scope["path"] != "/health":
             error = ApiError(401, "invalid_api_key", "Send a valid API key, as 'Authorization: Bearer KEY'.")
-        elif tenant != OPERATOR and scope["path"] in OPERATORS_PATHS:
+        elif scope["path"] in OPERATORS_PATHS and not (tenant == OPERATOR or is_admin):
             error = ApiError(403, "operator_only", f"Only a key of the tenant '{OPERATOR}' may do that.")
         else:
-            await self._app({**scope, "tenant": tenant}, receive, send)
+            await self._app({**scope, "tenant": tenant, "is_admin": is_admin}, receive, send)
             return
         # A browser cannot send a key until it has the page that asks for one. The page holds no data.
         refusal = HTMLResponse(live_page(), 401, error.headers) if scope["path"] == "/" else error.response()
@@ -107,47 +112,6 @@ def own_headers(url: str) -> dict[str, str]:
     return {"Authorization": f"Bearer {key}"} if key else {}
 
 
-def ensure_keys(api: Options, path: Path, tell: Callable[[str], None], *, has_any: bool = False) -> Options:
-    """An API beyond loopback must have keys. Given none, it gets those at `path`.
-
-    Unless that or the cluster `has_any`, two are made. Only then are they told, since output is often logged.
-    """
-    if api.api_keys or api.allow_unauthenticated or is_loopback(api.host):
-        return api
-    text = path.read_text(errors="replace").replace("\0", "") if path.exists() else ""
-    if not has_any and not parse(text):
-        clients, operators = (f"relay-{secrets.token_hex(16)}" for _ in range(2))
-        comments = "".join(f"{line}\n" for line in text.splitlines())
-        text = comments + lines_for({clients: "default", operators: OPERATOR})
-        write_whole(path, with_version(text, short_digest(text)).encode())
-        tell(f"API key: {clients}")
-        tell(f"Operator's key, for the live page and `relay status`: {operators}")
-    tell(f"Add or remove keys in {path}, with no restart")
-    return replace(api, api_keys=path)
-
-
-def read_keys(path: Path) -> dict[str, str]:
-    """Each key's tenant. Raises UserError."""
-    try:
-        keys = parse(path.read_text())
-    except (OSError, UnicodeDecodeError) as error:
-        raise UserError(f"Cannot read the API keys in {path} ({error}). Check --api-keys.") from None
-    if not keys:
-        raise UserError(f"{path} holds no API key. Write one on each line, as KEY or KEY TENANT.")
-    return {key: tenant_of(key, tenant) for key, tenant in keys.items()}
-
-
-def _watch(path: Path) -> Callable[[], Mapping[str, str]]:
-    """Only the keys that are in the file now, and never the half of one."""
-    read_keys(path)
-    taken = KeysFile()
-
-    def take(text: str) -> dict[str, str]:
-        nonlocal taken
-        if text:
-            taken = taken.edit(text, 0, Kind.JOIN).taken
-        return by_digest(taken.still_in(text))
-
-    watched = Watched(path, take)
-    watched()
-    return watched
+def is_exposed(api: ApiOptions) -> bool:
+    """Whether it must demand keys even if its cluster has never had one."""
+    return not (api.allow_unauthenticated or is_loopback(api.host))

@@ -86,7 +86,7 @@ async def serve(
     settings: GatewaySettings,
     checkpoint: Checkpoint,
     model: ServedModel,
-    keys: ApiKeys | None,
+    keys: ApiKeys,
     word: AgentsWord | None,
     api: ApiOptions,
     drain_s: float,

@@ -5,8 +5,8 @@ Any disk may be an old copy, so nothing here is ever saved. A gateway is level o
 - it has had the word of every gateway on its roster, from that gateway or from one that had it; and
 - it has listened for the machines that call it, which its disk may not even name.
 
-A machine's word is its whole roster, merged into ours. So a gateway that learns of another, from a worker
-or a token, is behind again until it has had that one's word too.
+A machine's word is its whole roster and all its keys, merged into ours. So a gateway that learns of
+another, from a worker or a token, is behind again until it has had that one's word too.
 """
 
 from msgspec import Struct
@@ -65,6 +65,10 @@ class CatchUp:
         """What it knows has been merged."""
         self._heard.add(name)
         self.on_company()
+
+    def on_more_to_come(self) -> None:
+        """A worker has brought news, and has more than fits in one call. So our patience begins again."""
+        self._rounds = min(self._rounds, LISTEN_ROUNDS)
 
     def on_company(self) -> None:
         self._needs_company = False

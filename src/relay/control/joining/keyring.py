@@ -1,119 +1,179 @@
-"""The cluster's API keys, as a CRDT in which each key is a record of its own.
+"""The cluster's API keys. Only an operator's command changes them, and only their digests are kept. No I/O.
 
-A record is never dropped, and a deletion outranks every record that was made without knowing of it. So
-copies may meet in any order, however old they are.
+Issued keys and revocations both only grow, so copies may meet in any order and at any age, and a revocation
+is for ever. The keys are split into shards by their digests' first digits. Disks, gossip, workers and the
+gateway's process all compare shards by hash and move only those that differ, so a change costs one shard.
 """
 
 import hashlib
-from collections.abc import Mapping
+import re
+import secrets
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
+from typing import Annotated
 
-from msgspec import Struct, field
+import msgspec
+from msgspec import Meta, Struct
+from msgspec.structs import replace
 
-OPERATOR = "operator"
-UNNAMED_TENANT_CHARS = 16  # Of the key's digest, since tenants are logged and keys must not be.
-SHORT_DIGEST_CHARS = 16
-BYTE_ORDER_MARK = "\ufeff"  # Some editors begin a file with it.
+from relay.control.joining.old_keys import OldKeys
+
+OPERATOR = "operator"  # The tenant that may read /status and /metrics.
+MAX_KEYS = 200_000  # In use at once. Revoked ones do not count, so there is always a way back under it.
+MAX_TENANT_CHARS = 128
+ID_DIGITS = 16  # Of its digest. They name a key, and its tenant if it was given none.
+SHARD_DIGITS = 2
+SHARDS_A_MESSAGE = 16  # About 0.7 MB at 100,000 keys, which holds an event loop for some tens of ms.
+MAX_ROUND_TRIPS = 2 * 16**SHARD_DIGITS // SHARDS_A_MESSAGE + 2  # For any two copies to become the same.
+HASH_BYTES = 12
+
+Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+ShardName = Annotated[str, Meta(pattern=rf"\A[0-9a-f]{{{SHARD_DIGITS}}}\Z")]
+Hashes = Mapping[str, bytes]  # By the shards' names.
 
 
-class Key(Struct, frozen=True, order=True):
-    """Of two records of one key, the greater holds."""
+class Issue(Struct, frozen=True, order=True, array_like=True, gc=False):
+    """If two gateways import one key while they are apart, the earlier holds."""
 
-    generation: int = 0  # Odd while it is in use, and even once it is deleted.
-    revision: int = 0  # Rises with each change of tenant.
-    tenant: str = ""  # Empty for a key that is a tenant of its own.
-    secret: str = ""  # Empty if it is deleted, or only for a gateway that has a file of its own.
+    at_ms: int
+    tenant: str
+    is_admin: bool = False
+    note: str = ""
 
-    @property
-    def is_deleted(self) -> bool:
-        return self.generation > 0 and self.generation % 2 == 0
 
-    def deleted(self) -> "Key":
-        generation = max(self.generation, 1)
-        return Key(generation + generation % 2)
+class Shard(Struct, frozen=True, dict=True):
+    issued: dict[str, Issue] = {}  # By digest.
+    revoked: frozenset[str] = frozenset()
+    old: OldKeys = OldKeys()
+
+    def merge(self, other: "Shard") -> "Shard":
+        """Itself, if the other adds nothing."""
+        earlier = {key: min(new, self.issued.get(key, new)) for key, new in other.issued.items()}
+        merged = Shard(self.issued | earlier, self.revoked | other.revoked, self.old.merge(other.old))
+        return self if merged == self else merged
+
+    @cached_property
+    def hash(self) -> bytes:
+        return hashlib.sha256(msgspec.json.encode(self, order="sorted")).digest()[:HASH_BYTES]
+
+    @cached_property
+    def refused(self) -> frozenset[str]:
+        """Whatever file lists them."""
+        return self.revoked | self.old.deleted
+
+    @cached_property
+    def known(self) -> dict[str, Issue]:
+        inherited = {key: Issue(0, tenant or id_of(key)) for key, tenant in self.old.tenants.items()}
+        return inherited | self.issued if inherited else self.issued
+
+    @cached_property
+    def in_use(self) -> dict[str, Issue]:
+        if not self.refused:
+            return self.known
+        return {key: issue for key, issue in self.known.items() if key not in self.refused}
+
+
+_NO_KEYS = Shard()
+
+
+class Offer(Struct, frozen=True):
+    """What one copy tells another."""
+
+    hashes: dict[ShardName, bytes] = {}  # Of every shard that the sender has.
+    shards: dict[ShardName, Shard] = {}  # Some of those in which the receiver was last known to differ.
 
 
 class Keyring(Struct, frozen=True, dict=True):
-    # Relay 0.3 kept all the keys as one text, of which the latest held. Only 0.3 changes these two.
-    old_stamp: int = field(default=0, name="stamp")
-    old_text: str = field(default="", name="text")
-    records: dict[str, Key] = {}  # By each key's digest.
-    is_upgraded: bool = False  # `serve` has compared its own file with that text, which it does only once.
-    is_final: bool = False  # No gateway ran 0.3 any more, so any later text is from an old image of one.
-    withheld: frozenset[str] = frozenset()  # Digests of what the comparison deletes, if it is the first.
+    shards: dict[str, Shard] = {}  # None is empty.
 
-    def merge(self, other: "Keyring") -> "Keyring":
-        is_final, stamp, text = old = max(self._old, other._old)
-        later = {
-            digest: key for digest, key in other.records.items() if key > self.records.get(digest, Key())
-        }
-        is_upgraded, withheld = self.is_upgraded or other.is_upgraded, self.withheld | other.withheld
-        if not later and (old, is_upgraded, withheld) == (self._old, self.is_upgraded, self.withheld):
-            return self
-        return Keyring(stamp, text, self.records | later, is_upgraded, is_final, withheld)
+    @classmethod
+    def of(cls, issued: Mapping[str, Issue] | None = None, revoked: Iterable[str] = ()) -> "Keyring":
+        issues, revocations = defaultdict[str, dict[str, Issue]](dict), defaultdict[str, set[str]](set)
+        for key, issue in (issued or {}).items():
+            issues[key[:SHARD_DIGITS]][key] = issue
+        for key in revoked:
+            revocations[key[:SHARD_DIGITS]].add(key)
+        names = sorted({*issues, *revocations})
+        return cls({name: Shard(issues[name], frozenset(revocations[name])) for name in names})
 
-    def upgrade(self, *, has_compared: bool) -> "Keyring":
-        """What a gateway adds once it is level, and so knows whether the comparison was made before."""
-        if self.is_upgraded or not (self.withheld or (has_compared and self.old_text)):
-            return Keyring()
-        return Keyring(records=dict.fromkeys(self.withheld, Key().deleted()), is_upgraded=True)
+    def merge(self, shards: Mapping[str, Shard]) -> "Keyring":
+        """Itself, if they add nothing."""
+        merged = {name: self.shard(name).merge(theirs) for name, theirs in shards.items()}
+        changed = {name: shard for name, shard in merged.items() if shard is not self.shard(name)}
+        return Keyring(self.shards | changed) if changed else self
 
-    @property
-    def _old(self) -> tuple[bool, int, str]:
-        return self.is_final, self.old_stamp, self.old_text
+    def shard(self, digest: str) -> Shard:
+        """The one that a digest, or an id, belongs to."""
+        return self.shards.get(digest[:SHARD_DIGITS], _NO_KEYS)
 
-    def unmarked(self) -> "Keyring":
-        """As a worker's word counts. Its copy may be from an upgrade that every gateway went back on."""
-        return Keyring(self.old_stamp, self.old_text, self.records)
+    def look_up(self, digest: str, own_file: Mapping[str, str] | None = None) -> Issue | None:
+        """A gateway with a file of its own takes that file's keys in place of the cluster's."""
+        shard = self.shard(digest)
+        if digest in shard.refused:
+            return None
+        if own_file is None:
+            return shard.known.get(digest)
+        return Issue(0, own_file[digest]) if digest in own_file else None
 
-    def record(self, secret: str) -> Key:
-        return self._all.get(digest_of(secret), Key())
+    def in_use(self) -> Iterator[tuple[str, Issue]]:
+        return (entry for shard in self.shards.values() for entry in shard.in_use.items())
 
-    @cached_property
-    def shared(self) -> dict[str, str]:
-        """The tenant of each key that is in use."""
-        return {key.secret: key.tenant for key in self._all.values() if key.secret}
-
-    @property
-    def deletions(self) -> dict[str, Key]:
-        return {digest: key for digest, key in self.records.items() if key.is_deleted}
-
-    @property
-    def text(self) -> str:
-        return lines_for(self.shared)
+    def count_in_use(self) -> int:
+        return sum(len(shard.in_use) for shard in self.shards.values())
 
     @cached_property
-    def _all(self) -> dict[str, Key]:
-        old = {
-            digest_of(secret): Key(1, 1, tenant, secret) for secret, tenant in parse(self.old_text).items()
+    def has_had_any(self) -> bool:
+        return any(shard.known or shard.refused for shard in self.shards.values())
+
+    @cached_property
+    def hashes(self) -> dict[str, bytes]:
+        return {name: shard.hash for name, shard in self.shards.items()}
+
+    def offer(self, theirs: Hashes | None) -> Offer:
+        """For a copy that last had these hashes, if we know them."""
+        if theirs is None or theirs == self.hashes:
+            return Offer(self.hashes)
+        differing = sorted(name for name, ours in self.hashes.items() if theirs.get(name) != ours)
+        return Offer(self.hashes, {name: self.shards[name] for name in differing[:SHARDS_A_MESSAGE]})
+
+    def covers(self, merged: Offer) -> bool:
+        """Whether, having merged this offer, we are sure to have all that its sender had."""
+        ours = self.hashes
+        return all(name in merged.shards or ours.get(name) == hash for name, hash in merged.hashes.items())
+
+    def finalised(self) -> "Keyring":
+        """What a gateway adds once it has synced with the others. See `OldText.is_final`."""
+        texts = {name: shard.old.text for name, shard in self.shards.items()}
+        open_texts = {name: text for name, text in texts.items() if text.stamp and not text.is_final}
+        return Keyring(
+            {name: Shard(old=OldKeys(replace(text, is_final=True))) for name, text in open_texts.items()}
+        )
+
+    def from_worker(self, theirs: "Keyring") -> "Keyring":
+        """A worker's keys, as they count here. The gateways may have gone back on an upgrade that it saw."""
+        unmarked = {
+            name: replace(shard, old=replace(shard.old, text=replace(shard.old.text, is_final=False)))
+            for name, shard in theirs.shards.items()
+            if shard.old.text.is_final and self.shard(name).old.text.stamp > shard.old.text.stamp
         }
-        return old | self.records
+        return Keyring(theirs.shards | unmarked)
 
 
-def digest_of(secret: str) -> str:
-    return hashlib.sha256(secret.encode()).hexdigest()
+def new_key() -> str:
+    """With 128 random bits, its digest needs no salt."""
+    return f"relay-{secrets.token_hex(16)}"
 
 
-def short_digest(text: str) -> str:
-    return digest_of(text)[:SHORT_DIGEST_CHARS]
+def digest_of(key: str) -> str:
+    """Keys are looked up by this, so the time that a look-up takes says nothing of the key."""
+    return hashlib.sha256(key.encode()).hexdigest()
 
 
-def parse(text: str) -> dict[str, str]:
-    """Each key's tenant. A line is `KEY TENANT`, or a key alone."""
-    text = text.replace(BYTE_ORDER_MARK, "")
-    lines = [line for line in map(str.strip, text.splitlines()) if line and not line.startswith("#")]
-    return {key: "".join(tenant) for key, *tenant in (line.split(maxsplit=1) for line in lines)}
+def id_of(digest: str) -> str:
+    return digest[:ID_DIGITS]
 
 
-def lines_for(keys: Mapping[str, str]) -> str:
-    in_order = sorted(keys, key=lambda secret: (keys[secret], len(secret), secret))
-    return "".join(f"{secret} {keys[secret]}".strip() + "\n" for secret in in_order)
-
-
-def tenant_of(secret: str, tenant: str) -> str:
-    return tenant or digest_of(secret)[:UNNAMED_TENANT_CHARS]
-
-
-def by_digest(keys: Mapping[str, str]) -> dict[str, str]:
-    """As a gateway looks them up, so that the time this takes says nothing of the key."""
-    return {digest_of(secret): tenant_of(secret, tenant) for secret, tenant in keys.items()}
+def is_tenant(name: str) -> bool:
+    """One word, which can stand in a file of keys and in a log."""
+    return name.isprintable() and bool(re.fullmatch(rf'(?!//)[^ #,;"\ufffd]{{1,{MAX_TENANT_CHARS}}}', name))

@@ -2,10 +2,11 @@
 
 from typing import Annotated, Any
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from relay.control.joining.catching_up import Standing
+from relay.control.joining.keyring import SHARD_DIGITS, Offer
 from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
 from relay.disk import NAME_PATTERN
@@ -13,6 +14,9 @@ from relay.options import SITE_PATTERN
 
 ACCESS_HELD_S = 5.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
 
+ROSTER = "roster"  # The name of that part of a sealed copy. The others bear the names of shards.
+
+PartName = Annotated[str, Meta(pattern=rf"\A({ROSTER}|[0-9a-f]{{{SHARD_DIGITS}}})\Z")]
 FileName = Annotated[str, Meta(pattern=NAME_PATTERN)]
 
 
@@ -90,25 +94,36 @@ class Gossip(Struct, frozen=True):
     roster: Roster  # An empty one, if the other is known to have the same.
     etcd: EtcdState = EtcdState()
     spec_stamp: int = 0
-    standing: Standing = Standing()
+    # Relay 0.4 knows nothing of `keys`. Under this name, it and we never count as synced with each other.
+    standing: Standing = field(default=Standing(), name="synced")
     roster_digest: bytes = b""  # Of the sender's whole roster.
-    is_saved: bool = True  # That roster is on the sender's disk.
+    is_saved: bool = True  # That roster is on the sender's disk, and so are the keys that a command sent.
     protocol: int = 0  # The sender's `PROTOCOL_VERSION`.
+    keys: Offer = Offer()
 
 
 class Sealed(Struct, frozen=True):
-    """A roster that only gateways can open."""
+    """A roster, or a shard of the keys, that only gateways can open."""
 
-    digest: bytes = b""  # Empty if a worker has none.
+    digest: bytes = b""
     content: bytes = b""  # Left out until the digests are seen to differ.
 
 
-class Access(Struct, frozen=True):
-    """What an agent tells its own gateway."""
+class Testimony(Struct, frozen=True):
+    """A worker shows a gateway its sealed copy, and the gateway answers with its own parts that differ."""
 
-    tenants: dict[str, str]  # By the digests of their API keys.
+    whole: bytes  # The digest of all the sender's parts.
+    parts: dict[PartName, Sealed] | None = None  # Left out until the wholes are seen to differ.
+
+
+class Access(Struct, frozen=True):
+    """What an agent tells its own gateway. The gateway asks with the last, and the hashes that it has."""
+
     problem: str | None  # Why it may answer nobody.
+    demands_keys: bool = True
     longest_context: int = 0  # As in the roster.
+    stray_file: str | None = None  # A file that lies where older versions read their keys.
+    keys: Offer = Offer()
 
 
 class EtcdRejoin(Struct, frozen=True):

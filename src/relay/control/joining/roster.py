@@ -1,8 +1,9 @@
 """Who belongs to a cluster. Every gateway keeps a copy on disk, and every worker a sealed one.
 
 It is not in etcd, because it is what etcd is rebuilt from, and the only record that cannot be recomputed.
-It is a CRDT: merging never loses a removal, a revocation or a key's deletion, in whatever order copies meet.
+It is a CRDT: merging never loses a removal or a revocation, in whatever order copies meet.
 So an old disk cannot let a machine back in, and one surviving copy is enough.
+The API keys are kept and shared beside it, as a `Keyring`.
 """
 
 import hashlib
@@ -12,8 +13,6 @@ from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
-
-from relay.control.joining.keyring import Keyring
 
 GATEWAY_SUFFIX = "-gateway"
 
@@ -38,7 +37,7 @@ class Roster(Struct, frozen=True):
     removed: frozenset[str] = frozenset()  # Machines. A name is never used again.
     revoked: frozenset[str] = frozenset()  # Tokens' ids.
     etcd_stamp: int = 0  # Of the last time that etcd was started afresh.
-    api_keys: Keyring = Keyring()
+    demands_keys: bool = False  # It has had an API key, or one of its gateways a file of them.
     addresses_used: frozenset[tuple[str, str]] = frozenset()  # Each gateway's name, with any that it has had.
     # For a gateway that lost its disk, the first record of the newcomer that took its address.
     successors: dict[str, Gateway] = {}
@@ -52,7 +51,7 @@ class Roster(Struct, frozen=True):
             removed=self.removed | other.removed,
             revoked=self.revoked | other.revoked,
             etcd_stamp=max(self.etcd_stamp, other.etcd_stamp),
-            api_keys=self.api_keys.merge(other.api_keys),
+            demands_keys=self.demands_keys or other.demands_keys,
             addresses_used=self.addresses_used | other.addresses_used,
             successors=_greatest(self.successors, other.successors),
             etcd_choice=max(self.etcd_choice, other.etcd_choice),

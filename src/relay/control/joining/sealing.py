@@ -1,15 +1,23 @@
-"""The roster as workers keep it for the gateways: they can neither read it nor forge it."""
+"""The roster and the keys as workers keep them for the gateways: they can neither read nor forge them.
 
+A copy is in parts, each sealed alone: the roster, and each shard of the keys. Only parts that differ travel.
+"""
+
+import hashlib
 import hmac
 import secrets
 import zlib
+from collections.abc import Mapping
+from typing import NamedTuple
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
-from relay.control.joining.messages import Sealed
+from relay.control.joining.keyring import HASH_BYTES, SHARDS_A_MESSAGE, Keyring, Shard
+from relay.control.joining.messages import ROSTER, Sealed
+from relay.control.joining.migration import OldFile
 from relay.control.joining.roster import Roster
 
 NONCE_BYTES = 12
@@ -18,20 +26,108 @@ NONCE_BYTES = 12
 MAX_MACHINES = 2000
 
 
-def seal(roster: Roster, secret: bytes) -> Sealed:
-    kept = roster if len(roster.machines) <= MAX_MACHINES else replace(roster, machines={})
-    plain, nonce = msgspec.json.encode(kept, order="sorted"), secrets.token_bytes(NONCE_BYTES)
-    content = nonce + _cipher(secret).encrypt(nonce, zlib.compress(plain), None)
-    return Sealed(hmac.digest(secret, b"roster's digest" + plain, "sha256"), content)
+class Opened(NamedTuple):
+    roster: Roster
+    keys: Keyring
+    is_old: bool  # Its roster is of Relay 0.4, which kept the keys in it.
 
 
-def unseal(sealed: Sealed, secret: bytes) -> Roster:
-    """One that is damaged or forged tells nothing."""
+class SealedCopy:
+    """Of one roster and one keyring. A shard is sealed only once a worker needs it."""
+
+    def __init__(
+        self, roster: Roster, keys: Keyring, secret: bytes, last: "SealedCopy | None" = None
+    ) -> None:
+        self.roster, self.keys, self._secret = roster, keys, secret
+        self.digests = {name: self._keyed(hash)[:HASH_BYTES] for name, hash in sorted(keys.hashes.items())}
+        self._parts: dict[str, Sealed] = dict(last._parts) if last else {}
+        if not last or last.roster is not roster:
+            kept = roster if len(roster.machines) <= MAX_MACHINES else replace(roster, machines={})
+            plain = msgspec.json.encode(kept, order="sorted")
+            self._parts[ROSTER] = Sealed(self._keyed(plain), encrypt(ROSTER, plain, secret))
+        self.digests[ROSTER] = self._parts[ROSTER].digest
+        self.digest = digest_of_parts(self.digests)
+
+    def answer(self, shown: Mapping[str, Sealed], *, is_old: bool) -> dict[str, Sealed]:
+        """The parts in which we differ from a worker. Those with content are to replace the worker's own.
+
+        So a part has content only if the worker lacks it, or has shown its own, which has been merged.
+        """
+        differing = [name for name, ours in self.digests.items() if shown.get(name, Sealed()).digest != ours]
+        merged = [name for name in differing if name not in shown or shown[name].content]
+        given = [name for name in merged if name != ROSTER][:SHARDS_A_MESSAGE]
+        would_lose_keys = is_old and set(differing) > {*given, ROSTER}
+        if ROSTER in merged and not would_lose_keys:
+            given.append(ROSTER)
+        lacked = shown.keys() - self.digests.keys()
+        asked = {name: Sealed(self.digests.get(name, b"")) for name in (*differing, *lacked)}
+        return asked | {name: self._part(name) for name in given}
+
+    def covers(self, shown: Mapping[str, Sealed]) -> bool:
+        """Whether, having merged what a worker showed, we are sure to have all that it has."""
+        return all(part.content or part.digest == self.digests.get(name) for name, part in shown.items())
+
+    def _part(self, name: str) -> Sealed:
+        if self._parts.get(name, Sealed()).digest != self.digests[name]:
+            plain = msgspec.json.encode(self.keys.shards[name])
+            self._parts[name] = Sealed(self.digests[name], encrypt(name, plain, self._secret))
+        return self._parts[name]
+
+    def _keyed(self, content: bytes) -> bytes:
+        return hmac.digest(self._secret, b"roster's digest" + content, "sha256")
+
+
+def to_show(held: Mapping[str, Sealed], answer: Mapping[str, Sealed]) -> dict[str, Sealed]:
+    """A worker's parts, with the content of some that a gateway's last answer asked for."""
+    asked = [name for name in sorted(answer) if name in held and held[name].digest != answer[name].digest]
+    whole = {*asked[:SHARDS_A_MESSAGE], *({ROSTER} & set(asked))}
+    return {name: part if name in whole else Sealed(part.digest) for name, part in held.items()}
+
+
+def after_answer(
+    held: Mapping[str, Sealed], shown: Mapping[str, Sealed], answer: Mapping[str, Sealed]
+) -> dict[str, Sealed]:
+    """A worker's parts. One that another gateway has replaced meanwhile stays, as this has not merged it."""
+    parts = dict(held)
+    for name, theirs in answer.items():
+        if held.get(name) is shown.get(name) and theirs.content:
+            parts[name] = theirs
+        elif held.get(name) is shown.get(name) and not theirs.digest:  # The gateway could not open it.
+            parts.pop(name, None)
+    return parts
+
+
+def digest_of_parts(digests: Mapping[str, bytes]) -> bytes:
+    return hashlib.sha256(msgspec.msgpack.encode(digests, order="sorted")).digest()
+
+
+def unseal(parts: Mapping[str, Sealed], secret: bytes) -> Opened:
+    """A part that is damaged or forged tells nothing."""
+    plain = {name: text for name, part in parts.items() if (text := _decrypt(name, part.content, secret))}
+    roster = plain.pop(ROSTER, b"{}")
+    old = msgspec.json.decode(roster, type=OldFile).keys
+    shards = {name: msgspec.json.decode(text, type=Shard) for name, text in plain.items()}
+    keys = old.converted().merge(shards) if old else Keyring(shards)
+    return Opened(msgspec.json.decode(roster, type=Roster), keys, old is not None)
+
+
+def encrypt(name: str, plain: bytes, secret: bytes) -> bytes:
+    nonce = secrets.token_bytes(NONCE_BYTES)
+    return nonce + _cipher(secret).encrypt(nonce, zlib.compress(plain, 1), _label(name))
+
+
+def _decrypt(name: str, content: bytes, secret: bytes) -> bytes:
     try:
-        packed = _cipher(secret).decrypt(sealed.content[:NONCE_BYTES], sealed.content[NONCE_BYTES:], None)
+        return zlib.decompress(
+            _cipher(secret).decrypt(content[:NONCE_BYTES], content[NONCE_BYTES:], _label(name))
+        )
     except (InvalidTag, ValueError):
-        return Roster()
-    return msgspec.json.decode(zlib.decompress(packed), type=Roster)
+        return b""
+
+
+def _label(name: str) -> bytes | None:
+    """So that no part passes for another. Relay 0.4 sealed only rosters, and with no label."""
+    return None if name == ROSTER else name.encode()
 
 
 def _cipher(secret: bytes) -> AESGCM:

@@ -7,6 +7,7 @@ from subprocess import DEVNULL
 import msgspec
 from fastapi import APIRouter, Request, Response
 from fastapi.responses import HTMLResponse, JSONResponse
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
 from relay.control.joining.keyring import OPERATOR
@@ -19,7 +20,12 @@ from relay.transport.tcp import is_own
 
 
 def monitoring_router(
-    cluster: Rings, context: Callable[[], int], model: str, fingerprint: str, registry: CollectorRegistry
+    cluster: Rings,
+    context: Callable[[], int],
+    model: str,
+    fingerprint: str,
+    registry: CollectorRegistry,
+    notices: Callable[[], list[str]],
 ) -> APIRouter:
     # Each route is a coroutine because FastAPI would run a function on a thread, and `cluster` is the loop's.
     router = APIRouter()
@@ -34,7 +40,7 @@ def monitoring_router(
     @router.get("/status")
     async def status() -> Response:
         return Response(
-            msgspec.json.encode(describe(cluster, model, fingerprint)),
+            msgspec.json.encode(replace(describe(cluster, model, fingerprint), notices=notices())),
             media_type="application/json",
         )
 

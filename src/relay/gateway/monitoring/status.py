@@ -55,6 +55,7 @@ class Status(Struct, frozen=True):
     problem: str | None = None  # Why it is not ready, and what to do.
     is_stuck: bool = False  # Waiting will not end the problem.
     queued: int = 0  # Requests that wait at this gateway to begin.
+    notices: list[str] = []  # What its operator should put right about its API keys.
 
     def about_drafters(self) -> list[str]:
         """Those that the rings do use, which depends on their first stages' memory."""

@@ -26,7 +26,7 @@ REQUEST = {"max_tokens": 48, "temperature": 0.7, "seed": 1, "ignore_eos": True}
 
 
 def show(console: Console, url: str, api_keys: Path | None) -> None:
-    key = probes.first_key(api_keys)
+    key = probes.some_key(url, api_keys)
     # The gateway is our own process, and its certificate is for the name that others know it by.
     with Client(url, key, patience_s=TIMEOUT_S, trust_env=False, verify=False) as client:
         off_tokens, off_rate = _complete(console, client, "off")

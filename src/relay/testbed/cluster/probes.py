@@ -7,7 +7,8 @@ from typing import Any
 import httpx
 import msgspec
 
-from relay.gateway.keys import own_headers, read_keys
+from relay.gateway.keys import own_headers, own_key
+from relay.gateway.keys_file import read_keys
 from relay.gateway.monitoring.status import Status
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import NodeState
@@ -15,8 +16,9 @@ from relay.testbed.fault_commands import NodeState
 PROBE_TIMEOUT_S = 5.0
 
 
-def first_key(api_keys: Path | None) -> str | None:
-    return next(iter(read_keys(api_keys))) if api_keys else None
+def some_key(url: str, api_keys: Path | None) -> str:
+    """The cluster's own keys cannot be read back, but this user's key for its gateway always works."""
+    return next(iter(read_keys(api_keys))) if api_keys else own_key(httpx.URL(url).port or 0)
 
 
 def is_healthy(url: str) -> bool:

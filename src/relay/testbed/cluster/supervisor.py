@@ -4,7 +4,7 @@ Each agent has a thread of this process, and its own state folder. They are admi
 and their nodes reach etcd through its guard. Two things differ from real machines: names are given and not
 drawn, and all share one copy of the model's files.
 
-Every start founds a new cluster, since the last run's machines may not be this one's.
+Every start founds a new cluster, since the last run's machines may not be this one's. Only the keys stay.
 """
 
 import threading
@@ -25,15 +25,15 @@ from relay.agent import startup
 from relay.agent.admin import new_token
 from relay.agent.agent import GATEWAY_GRACE_S, Agent
 from relay.agent.child import Child
+from relay.agent.first_keys import adopt_file, make_first_keys
 from relay.agent.network import Listeners
 from relay.agent.preflight import check_api, check_serving, find_draft_model
-from relay.agent.state_folder import StateFolder
+from relay.agent.state_folder import TOPOLOGY, StateFolder
 from relay.control.joining.messages import Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster
 from relay.disk import adopt, claimed
 from relay.errors import UserError, first_of
-from relay.gateway.keys import ensure_keys
 from relay.logs import LogFile
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.options import ApiOptions, NodeOptions, ServingOptions, flags
@@ -104,12 +104,14 @@ class Supervisor:
     def _url(self, port: int) -> str:
         return self.options.url(port, "::1" if ":" in self.options.host else LOOPBACK)
 
-    def found(self, checkpoint: Checkpoint, stages: int) -> None:
+    def found(self, checkpoint: Checkpoint, stages: int, terminal: Terminal) -> None:
         """Returns once every machine has been admitted. Their nodes are held back until `start`."""
         first, *others = everyone = list(roles(self.options, self._profile, stages))
         folders = {role.name: StateFolder(self._state_dir / role.name) for role in everyone}
         origin = folders[first.name]
         origin.save_roster(Roster(machines={name: _start_afresh(each) for name, each in folders.items()}))
+        adopt_file(self._state_dir / "api-keys", origin, self.options, terminal.say)
+        make_first_keys(origin, self.options, terminal.say)
         api, ports = _part(self.options, ApiOptions), chain(self.api_ports, iter(self._ports.reserve, None))
         layout = Layout(stages, self.options.rings, tuple(self._profile.sites[:stages]), next(ports), ())
         share_gb = self.options.kv_disk_gb / sum(
@@ -228,7 +230,7 @@ class Supervisor:
         listening.set_result(None)
 
     def _start_emulator(self) -> None:
-        path = self._state_dir / "topology.json"
+        path = self._state_dir / TOPOLOGY
         child = Child("emulator", self._group, self.logs, NODE_ENVIRONMENT)
         path.write_bytes(
             msgspec.json.format(msgspec.json.encode(Topology(self._profile, tuple(self._hosts))))
@@ -273,10 +275,10 @@ def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
         with ExitStack() as trial:
             startup.hold_api_port(Listeners(LOOPBACK, trial), options.host, port)
         state_dir = stack.enter_context(claimed(options.state_dir or Path(".relay") / str(port)))
-        options = replace(ensure_keys(options, state_dir / "api-keys", terminal.say), port=port)
+        options = replace(options, port=port)
         supervisor = stack.enter_context(closing(Supervisor(options, profile, state_dir)))
         terminal.wait("Starting each machine's agent, and etcd")
-        supervisor.found(checkpoint, stages)
+        supervisor.found(checkpoint, stages, terminal)
         faults = FaultServer(supervisor.services, supervisor.emulator_socket)
         stack.enter_context(serving(faults, supervisor.api_ports))
         supervisor.start(terminal)

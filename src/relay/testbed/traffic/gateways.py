@@ -11,7 +11,8 @@ import httpx
 import msgspec
 
 from relay.errors import UserError
-from relay.gateway.keys import own_headers, read_keys
+from relay.gateway.keys import own_headers
+from relay.gateway.keys_file import read_keys
 from relay.gateway.monitoring.status import Status
 
 ANSWER_S = 1.0

@@ -1,0 +1,156 @@
+"""The routes under `/admin`, by which an operator reads and changes the cluster.
+
+They are on the registrar, for gateways' certificates. A command with --state-dir calls them there, and a
+gateway forwards to them what an admin key sends it. A route that changes anything answers only once
+`admin.record` has confirmed it. Every refusal is the API's own error object.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+
+from relay.agent import admin, gossip
+from relay.agent.gossip import Gossiper
+from relay.agent.state_folder import StateFolder
+from relay.control.joining import key_commands
+from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
+from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
+from relay.control.joining.roster import Roster
+from relay.errors import UserError
+from relay.gateway.admin import MAX_ADMIN_BYTES
+from relay.gateway.errors import ApiError
+
+SYNC_LOOK_S = 0.05
+
+Body = TypeVar("Body")
+Route = Callable[[web.Request], Awaitable[object]]  # It returns what is to be sent as JSON.
+
+
+class AdminApi:
+    def __init__(self, folder: StateFolder, gossiper: Gossiper) -> None:
+        self._folder, self._gossiper = folder, gossiper
+        self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
+
+    def routes(self, check_caller: Callable[[web.Request], object]) -> list[web.RouteDef]:
+        table: list[tuple[str, str, Route]] = [
+            ("GET", "keys", self._list_keys),
+            ("POST", "keys", self._create_key),
+            ("POST", "keys/import", self._import_keys),
+            ("POST", "keys/revoke", self._revoke_keys),
+            ("DELETE", "keys/{id}", self._revoke_key),
+            ("*", "{rest:.*}", _no_such_route),
+        ]
+        return [
+            web.route(verb, f"/admin/{path}", _handler(route, check_caller)) for verb, path, route in table
+        ]
+
+    async def _list_keys(self, _: web.Request) -> object:
+        await self._sync()
+        return await asyncio.to_thread(key_commands.every_key, self._keys)
+
+    async def _create_key(self, request: web.Request) -> object:
+        body, key = await _body(request, CreateKey), new_key()
+        await self._sync()
+        change = key_commands.create(self._keys, body, digest_of(key), _now_ms())
+        await self._record(Roster(demands_keys=True), change)
+        return CreatedKey(key, id_of(digest_of(key)), body.tenant, body.admin)
+
+    async def _import_keys(self, request: web.Request) -> object:
+        body = await _body(request, ImportKeys)
+        async with self._importing:
+            await self._sync()
+            change, counts = await asyncio.to_thread(
+                key_commands.import_keys, self._keys, body.keys, _now_ms()
+            )
+            await self._record(Roster(demands_keys=bool(change.shards)), change)
+        return counts
+
+    async def _revoke_keys(self, request: web.Request) -> object:
+        return await self._revoke(await _body(request, RevokeKeys))
+
+    async def _revoke_key(self, request: web.Request) -> object:
+        return (await self._revoke(RevokeKeys(ids=[request.match_info["id"]])))[0]
+
+    async def _revoke(self, body: RevokeKeys) -> list[KeyInfo]:
+        """A key that this gateway can name is revoked at once, however far behind the gateway is."""
+        digests = None
+        if body.tenant is None and body.not_in is None and self._gossiper.demands_keys:
+            digests = await asyncio.to_thread(_select_if_known, self._keys, body)
+        if digests is None:
+            await self._sync()
+            digests = await asyncio.to_thread(key_commands.select, self._keys, body)
+        if not self._gossiper.demands_keys:
+            raise UserError(
+                "this cluster has never had a key, so it lets anyone in and there is none to revoke"
+            )
+        keys = self._keys
+        if not body.dry_run:
+            await self._record(Roster(), change := await asyncio.to_thread(Keyring.of, revoked=digests))
+            keys = await asyncio.to_thread(keys.merge, change.shards)
+        return await asyncio.to_thread(key_commands.describe, keys, digests)
+
+    @property
+    def _keys(self) -> Keyring:
+        return self._gossiper.keys
+
+    async def _sync(self) -> None:
+        """Returns once this gateway knows all that those within its reach do."""
+        deadline_s = time.monotonic() + admin.MAX_ROUNDS * gossip.EVERY_S
+        while problem := self._gossiper.problem:
+            if time.monotonic() > deadline_s:
+                raise ApiError(503, "catching_up", f"nothing has changed: {problem}")
+            await asyncio.sleep(SYNC_LOOK_S)
+        await self._gossiper.spread()
+
+    async def _record(self, change: Roster, keys: Keyring | None = None) -> None:
+        try:
+            await asyncio.to_thread(admin.record, self._folder, change, keys)
+        except UserError as error:
+            raise ApiError(503, "not_confirmed", str(error)) from None
+
+
+def _handler(
+    route: Route, check_caller: Callable[[web.Request], object]
+) -> Callable[[web.Request], Awaitable[web.Response]]:
+    async def handle(request: web.Request) -> web.Response:
+        check_caller(request)
+        try:
+            status, reply = 200, await route(request)
+        except (ApiError, UserError) as error:
+            refusal = error if isinstance(error, ApiError) else _refusal_for(error)
+            status, reply = refusal.status, refusal.body()
+        return web.Response(status=status, body=msgspec.json.encode(reply), content_type="application/json")
+
+    return handle
+
+
+def _refusal_for(error: UserError) -> ApiError:
+    if isinstance(error, key_commands.NoSuchKeyError):
+        return ApiError(404, "no_such_key", str(error))
+    return ApiError(400, "invalid_value", str(error))
+
+
+async def _no_such_route(request: web.Request) -> object:
+    raise ApiError(404, "not_found", f"Not Found: {request.method} {request.path}")
+
+
+async def _body(request: web.Request, kind: type[Body]) -> Body:
+    try:
+        return msgspec.json.decode(await request.clone(client_max_size=MAX_ADMIN_BYTES).read(), type=kind)
+    except (ValueError, RecursionError) as error:
+        raise UserError(f"the request is malformed: {error}") from None
+
+
+def _select_if_known(keys: Keyring, body: RevokeKeys) -> set[str] | None:
+    try:
+        return key_commands.select(keys, body)
+    except key_commands.NoSuchKeyError:
+        return None
+
+
+def _now_ms() -> int:
+    return int(time.time() * 1000)

@@ -1,0 +1,120 @@
+"""How a command reaches `/admin`: on a gateway's machine, or from anywhere with an admin key."""
+
+import os
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import msgspec
+from typer import Option
+
+from relay.cli.client_options import tidied
+from relay.errors import UserError
+
+if TYPE_CHECKING:
+    import httpx
+
+TIMEOUT_S, CONNECT_TIMEOUT_S = 900.0, 5.0
+
+Reply = TypeVar("Reply")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Cluster:
+    """A command takes this by `with_groups`. A flag comes before a variable, and a folder before a URL."""
+
+    state_dir: Annotated[
+        Path | None,
+        Option(help="As given to this machine's `serve`, `join --gateway` or `up`. Or set RELAY_STATE_DIR."),
+    ] = None
+    url: Annotated[
+        str | None, Option(help="Any gateway, with an admin key in RELAY_API_KEY. Or set RELAY_URL.")
+    ] = None
+
+    def call(self, method: str, path: str, reply: type[Reply], body: object = None) -> Reply:
+        """Returns only once a change is confirmed. Otherwise it raises UserError, which says why."""
+        content = None if body is None else msgspec.json.encode(body)
+        response = self._send(method, f"/admin/{path}", content)
+        try:
+            if response.is_success:
+                return msgspec.json.decode(response.content, type=reply)
+            raise UserError(_why_refused(response))
+        except msgspec.DecodeError:
+            raise UserError(f"{response.url} is not of this version of Relay; check --url") from None
+
+    def _send(self, method: str, path: str, content: bytes | None) -> "httpx.Response":
+        if self.state_dir and self.url:
+            raise UserError("give --state-dir or --url, not both")
+        state_dir = self.state_dir or (None if self.url else os.environ.get("RELAY_STATE_DIR"))
+        if not state_dir and (urls := self.url or os.environ.get("RELAY_URL")):
+            return _send(method, tidied(urls).split(","), path, content, _admin_header(), verify=True)
+        from relay.agent.state_folder import gateways_folder
+
+        folder = gateways_folder(Path(state_dir) if state_dir else None)
+        registrars = [f"https://{address}" for address in folder.registrars(folder.roster)]
+        return _send(method, registrars, path, content, {}, verify=folder.gateway.registrar_context())
+
+
+def _admin_header() -> dict[str, str]:
+    key = os.environ.get("RELAY_API_KEY", "").strip()
+    if not (key and key.isascii() and key.isprintable()):
+        raise UserError(
+            "--url needs an admin key in RELAY_API_KEY; "
+            "make one on a gateway's machine: relay keys create TENANT --admin"
+        )
+    return {"Authorization": f"Bearer {key}"}
+
+
+def _send(
+    method: str,
+    urls: Sequence[str],
+    path: str,
+    content: bytes | None,
+    headers: dict[str, str],
+    *,
+    verify: ssl.SSLContext | bool,
+) -> "httpx.Response":
+    """To the first that can be reached. Once one may have the request, no other is given it."""
+    import httpx
+
+    failures, timeout = [], httpx.Timeout(TIMEOUT_S, connect=CONNECT_TIMEOUT_S)
+    headers = headers | {"Content-Type": "application/json"}
+    for url in urls:
+        try:
+            # The environment names authorities and proxies for the outside world, and none for a registrar.
+            with httpx.Client(verify=verify, timeout=timeout, trust_env=_is_outside(url, verify)) as http:
+                return http.request(method, url + path, content=content, headers=headers)
+        except (
+            httpx.ConnectError,
+            httpx.ConnectTimeout,
+            httpx.InvalidURL,
+            httpx.UnsupportedProtocol,
+        ) as error:
+            failures.append(f"{url}: {str(error) or type(error).__name__}")
+        except (httpx.HTTPError, OSError) as error:
+            reason = str(error) or type(error).__name__
+            raise UserError(f"{url} broke off ({reason}), so nothing is confirmed; try again") from None
+    raise UserError(
+        f"no gateway answers ({'; '.join(failures)}), so nothing has changed; start one, and try again"
+    )
+
+
+def _is_outside(url: str, verify: ssl.SSLContext | bool) -> bool:
+    """A proxy must not see a key that was meant for this machine."""
+    from urllib.parse import urlsplit
+
+    from relay.transport.tcp import is_loopback
+
+    parts = urlsplit(url)
+    return verify is True and (parts.scheme == "https" or not is_loopback(parts.hostname or ""))
+
+
+def _why_refused(response: "httpx.Response") -> str:
+    if response.status_code == 401:
+        return "the gateway does not take the key in RELAY_API_KEY; it must be an admin key, and not revoked"
+    try:
+        return str(response.json()["error"]["message"])
+    except (ValueError, LookupError, TypeError):
+        return f"{response.url} answered {response.status_code}: {' '.join(response.text.split())[:200]}"

@@ -1,0 +1,132 @@
+"""`relay keys`: make, list, revoke and import the cluster's API keys."""
+
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+from typer import Argument, Option
+
+from relay.cli.admin import Cluster
+from relay.cli.groups import with_groups
+from relay.control.joining.key_commands import (
+    CreatedKey,
+    CreateKey,
+    Imported,
+    ImportedKey,
+    ImportKeys,
+    KeyInfo,
+    RevokeKeys,
+    some_of,
+)
+from relay.control.joining.keyring import digest_of
+from relay.errors import UserError
+from relay.gateway.keys_file import read_lines
+
+GUESSABLE_BELOW_CHARS = 16
+
+keys = typer.Typer(no_args_is_help=True, help="Make, list, revoke and import the cluster's API keys.")
+
+
+@keys.command()
+@with_groups
+def create(
+    tenant: Annotated[str, Argument(help="Whose it is. `operator` may also read /status and /metrics.")],
+    cluster: Cluster,
+    # Lets the key use /admin. There is no gain to measure. Off because its holder can make and revoke every
+    # key. Turn it on to run these commands with --url. See journal/api-keys.md.
+    admin: Annotated[bool, Option("--admin", help="It may also change the cluster, by /admin.")] = False,
+    note: Annotated[str, Option(help="What it is for, to show in the list.")] = "",
+) -> None:
+    """Print a new key. Only its digest is kept, so it cannot be shown again."""
+    request = CreateKey(tenant, admin, note)
+    request.check()
+    typer.echo(cluster.call("POST", "keys", CreatedKey, request).key)
+
+
+@keys.command("list")
+@with_groups
+def list_keys(
+    cluster: Cluster,
+    # Output that a program can read. There is no gain to measure, and no journal entry. Off because people
+    # read tables more easily. Turn it on in scripts.
+    as_json: Annotated[bool, Option("--json", help="Print JSON instead of a table.")] = False,
+) -> None:
+    """Show every key's id, tenant and state. Those in an --api-keys file are not the cluster's."""
+    found = cluster.call("GET", "keys", list[KeyInfo])
+    typer.echo(msgspec.json.format(msgspec.json.encode(found)).decode() if as_json else _table(found))
+
+
+@keys.command()
+@with_groups
+def revoke(
+    cluster: Cluster,
+    ids: Annotated[
+        list[str] | None, Argument(help="From `relay keys list`, or `-` to read keys from standard input.")
+    ] = None,
+    tenant: Annotated[str | None, Option(help="Every key of this tenant.")] = None,
+    not_in: Annotated[Path | None, Option(help="Every key that this file lacks, but for admin keys.")] = None,
+    # There is no gain to measure. Off because a revocation cannot be undone, and a selection may be wider
+    # than was meant. Turn it on once you have read what it selects. See journal/api-keys.md.
+    yes: Annotated[bool, Option("--yes", help="Revoke what --tenant or --not-in selects.")] = False,
+) -> None:
+    """End keys for good, on every gateway, whatever file lists them. Open streams go on."""
+    if sum([bool(ids), tenant is not None, not_in is not None]) != 1:
+        raise UserError("say which keys, by one of: their ids, `-`, --tenant NAME or --not-in FILE")
+    if not all(each.isprintable() for each in (*(ids or ()), tenant or "")):
+        raise UserError("an id or a tenant is printable text")
+    request = RevokeKeys(
+        ids=[each for each in ids or () if each != "-"],
+        sha256=_digests_from_input() if "-" in (ids or ()) else [],
+        tenant=tenant,
+        not_in=list(read_lines(not_in)) if not_in else None,
+        dry_run=not (ids or yes),
+    )
+    found = cluster.call("POST", "keys/revoke", list[KeyInfo], request)
+    typer.echo(_table(found))
+    if request.dry_run and found:
+        raise UserError("nothing has changed; to revoke those keys for good, add --yes")
+    if unknown := [each.id for each in found if each.tenant is None]:
+        typer.echo(f"Not among the cluster's keys, but now refused in any file: {some_of(unknown)}", err=True)
+
+
+@keys.command("import")
+@with_groups
+def import_keys(
+    file: Annotated[Path, Argument(help="KEY TENANT, or KEY, on each line.")], cluster: Cluster
+) -> None:
+    """Make a file's keys the cluster's. It only adds, and adds nothing if any line is refused."""
+    lines = read_lines(file)
+    request = ImportKeys([ImportedKey(digest, line.tenant, line.number) for digest, line in lines.items()])
+    counts = cluster.call("POST", "keys/import", Imported, request)
+    typer.echo(f"Keys added: {counts.added:,}. Known already: {counts.known:,}.")
+    if short := [f"line {line.number}" for line in lines.values() if len(line.key) < GUESSABLE_BELOW_CHARS]:
+        typer.echo(
+            f"Some are short enough to guess ({some_of(short)}); `relay keys create` makes safe ones.",
+            err=True,
+        )
+
+
+def _digests_from_input() -> list[str]:
+    """Any line's first word will do, since older versions took keys that no file may list now."""
+    lines = map(str.split, sys.stdin.buffer.read().decode("utf-8-sig", errors="replace").splitlines())
+    given = [words[0] for words in lines if words and not words[0].startswith("#")]
+    if not given:
+        raise UserError("standard input held no key")
+    if any("\0" in key or "\ufffd" in key for key in given):
+        raise UserError("standard input is not UTF-8 text")
+    return list(map(digest_of, given))
+
+
+def _table(found: Sequence[KeyInfo]) -> str:
+    """Plain columns, since there may be 200,000 rows, and scripts cut them."""
+    rows = [("id", "tenant", "state", "created", "note"), *map(_row, found)]
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
+
+
+def _row(key: KeyInfo) -> tuple[str, str, str, str, str]:
+    state = "revoked" if key.revoked else "admin" if key.admin else "active"
+    return key.id, key.tenant or "-", state, f"{key.created:%Y-%m-%d}" if key.created else "-", key.note

@@ -1,0 +1,80 @@
+"""Turns the API keys that Relay 0.3 and 0.4 stored, secrets and all, into a keyring. No I/O."""
+
+import re
+from collections import defaultdict
+
+from msgspec import Struct
+
+from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard, digest_of, id_of
+from relay.control.joining.old_keys import OldKey, OldKeys, OldText
+
+
+class StoredKey(Struct, frozen=True):
+    generation: int = 0
+    revision: int = 0
+    tenant: str = ""
+    secret: str = ""
+
+
+class StoredKeys(Struct, frozen=True):
+    """Relay 0.3 stored the first two fields, and 0.4 all four."""
+
+    stamp: int = 0
+    text: str = ""
+    is_final: bool = False
+    records: dict[str, StoredKey] = {}
+
+    def converted(self) -> Keyring:
+        texts, records = self._text_by_shard(), self._records_by_shard()
+        names = sorted({*texts, *records})
+        return Keyring(
+            {name: Shard(old=OldKeys(texts.get(name, OldText()), records[name])) for name in names}
+        )
+
+    def _text_by_shard(self) -> dict[str, OldText]:
+        """Every shard gets a part, even if it is empty, since a later text deletes the keys that it lacks."""
+        if not self.stamp:
+            return {}
+        parts: dict[str, list[tuple[str, str]]] = {
+            f"{n:0{SHARD_DIGITS}x}": [] for n in range(16**SHARD_DIGITS)
+        }
+        for key, tenant in sorted(old_lines(self.text).items()):
+            parts[key[:SHARD_DIGITS]].append((key, tenant))
+        rank = self.is_final, self.stamp, id_of(digest_of(self.text))
+        return {name: OldText(*rank, tuple(keys)) for name, keys in parts.items()}
+
+    def _records_by_shard(self) -> defaultdict[str, dict[str, OldKey]]:
+        parts = defaultdict[str, dict[str, OldKey]](dict)
+        for key, each in self.records.items():
+            is_shared = _is_key(each.secret)
+            tenant = _without_remark(each.tenant) if is_shared else ""
+            parts[key[:SHARD_DIGITS]][key] = OldKey(each.generation, each.revision, tenant, is_shared)
+        return parts
+
+
+class OldFile(Struct, frozen=True):
+    """A roster of either version, plain or unsealed, or a `keys-taken-*.json` of 0.4."""
+
+    api_keys: StoredKeys | None = None
+    known: StoredKeys | None = None
+
+    @property
+    def keys(self) -> StoredKeys | None:
+        return self.api_keys or self.known
+
+
+def old_lines(text: str) -> dict[str, str]:
+    """Tenants by digest, as those versions read a file of keys."""
+    lines = (line.split(maxsplit=1) for line in text.replace("\ufeff", "").splitlines())
+    return {
+        digest_of(key): _without_remark("".join(rest)) for key, *rest in filter(None, lines) if _is_key(key)
+    }
+
+
+def _is_key(word: str) -> bool:
+    """They took the `//` of a line that was switched off for a key, and the real key for its tenant."""
+    return any(map(str.isalnum, word)) and not word.startswith("#")
+
+
+def _without_remark(tenant: str) -> str:
+    return re.split(r"(?:^|\s)#", tenant, maxsplit=1)[0].strip()

@@ -1,0 +1,126 @@
+"""A file of API keys, as --api-keys and `relay keys import` take it. Relay never writes one.
+
+A line is `KEY TENANT` or `KEY`, and a `#` that begins a word begins a remark. Any other line gives no key.
+It is named by its number and never quoted, since it may hold one.
+"""
+
+import asyncio
+import re
+from pathlib import Path
+from typing import NamedTuple
+
+from relay.control.joining.key_commands import some_of
+from relay.control.joining.keyring import MAX_KEYS, digest_of, id_of, is_tenant
+from relay.errors import UserError
+
+LOOK_EVERY_S = 0.2
+SETTLE_S = 0.1  # For a writer that empties the file before it fills it.
+
+_REMARK = re.compile(r"(?:^|\s)#.*")
+# What a header can carry, less what would make it a comment, a cell of a table or a setting of some language.
+_KEY = re.compile(r"""(?!//|/\*|<!--)(?=.*[A-Za-z0-9])(?:(?![,;"'`=])[!-~])+(?<!:)=*""")
+_HEADINGS = ("key", "keys", "api", "apikey", "api_key", "api-key")
+
+
+class Line(NamedTuple):
+    number: int
+    key: str
+    tenant: str
+
+
+class Listing(NamedTuple):
+    lines: dict[str, Line]  # By their keys' digests.
+    flaws: list[str]
+
+
+def parse(text: str) -> Listing:
+    listing = Listing({}, [])
+    for number, line in enumerate(text.split("\n"), 1):
+        if not (words := _REMARK.sub("", line).split()):
+            continue
+        digest = digest_of(words[0])
+        tenant = words[1] if words[1:] else id_of(digest)
+        if flaw := _flaw_in(words):
+            listing.flaws.append(f"line {number} {flaw}")
+        elif (first := listing.lines.setdefault(digest, Line(number, words[0], tenant))).tenant != tenant:
+            listing.flaws.append(f"line {number} has the key of line {first.number}, with another tenant")
+    return listing
+
+
+def _flaw_in(words: list[str]) -> str | None:
+    if any("\ufffd" in word or "\0" in word for word in words):
+        return "is not UTF-8 text"
+    if words[0].lower() in _HEADINGS:
+        return "is a heading"
+    if len(words) > 2 or not _KEY.fullmatch(words[0]) or not all(map(is_tenant, words[1:])):
+        return "is not KEY or KEY TENANT"
+    return None
+
+
+def read_lines(path: Path) -> dict[str, Line]:
+    """By their keys' digests. Raises UserError unless every line is plain."""
+    try:
+        lines, flaws = parse(_text_of(path))
+    except OSError as error:
+        raise UserError(
+            f"Cannot read {path} ({error.strerror}), the file of --api-keys or to import."
+        ) from None
+    if flaws:
+        raise UserError(f"{path}: {some_of(flaws)}. Write KEY TENANT on each line, and # before a remark.")
+    if not lines:
+        raise UserError(f"{path} holds no API key. Write one on each line, as KEY or KEY TENANT.")
+    if len(lines) > MAX_KEYS:
+        raise UserError(f"{path} has {len(lines):,} keys, and the limit is {MAX_KEYS:,}.")
+    return lines
+
+
+def read_keys(path: Path) -> dict[str, str]:
+    """Each key's tenant, for a client. Raises UserError."""
+    return {line.key: line.tenant for line in read_lines(path).values()}
+
+
+class KeysFile:
+    """The keys that a file lists now. While it is missing it lists none."""
+
+    def __init__(self, path: Path) -> None:
+        self.path, self.tenants, self.problem = path, dict[str, str](), ""
+        self._text: str | None = ""
+        self._ends_its_lines = False  # Some tools never end the last, so only the first text can tell.
+        self.look()
+        self._ends_its_lines = (self._text or "\n").endswith("\n")
+
+    async def follow(self) -> None:
+        """For ever. A large file takes a while, so this reads it in a thread."""
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            if await asyncio.to_thread(self._read) != self._text:
+                await asyncio.sleep(SETTLE_S)
+                await asyncio.to_thread(self.look)
+
+    def look(self) -> None:
+        if (text := self._read()) == self._text:
+            return
+        lines, flaws = parse(text or "")
+        tenants = {digest: line.tenant for digest, line in lines.items()}
+        if text and lines and self._ends_its_lines:
+            digest, last = next(reversed(lines.items()))
+            if last.number > text.count("\n") and self.tenants.get(digest) != last.tenant:
+                del tenants[digest]
+                flaws.append(f"line {last.number} has no line break yet, so it may be half written")
+        if text is None:
+            self.problem = f"{self.path} is missing or cannot be read, so this gateway takes none of its keys"
+        else:
+            self.problem = f"Some lines of {self.path} give no key: {some_of(flaws)}" if flaws else ""
+        self._text, self.tenants = text, tenants
+
+    def _read(self) -> str | None:
+        try:
+            return _text_of(self.path)
+        except (FileNotFoundError, PermissionError, IsADirectoryError, NotADirectoryError):
+            return None
+        except OSError:  # Out of descriptors, say, which tells nothing of the file.
+            return self._text
+
+
+def _text_of(path: Path) -> str:
+    return path.read_text(encoding="utf-8-sig", errors="replace")

@@ -1,0 +1,179 @@
+"""State folders of Relay 0.3 and 0.4 open with every key and every deletion, and keep none in the clear.
+
+Those in `old_folders` were made by running each version. `serve --api-keys` had three keys, lost two, and
+then got one of those back along with a fourth. `second-earlier` is a copy from between the two edits.
+"""
+
+import itertools
+import shutil
+from functools import reduce
+from pathlib import Path
+
+import pytest
+
+from relay.agent.first_keys import adopt_file, make_first_keys, migrate
+from relay.agent.state_folder import StateFolder
+from relay.agent.witness import sealed_parts
+from relay.control.joining import sealing
+from relay.control.joining.keyring import Keyring, digest_of, id_of
+from relay.control.joining.messages import ROSTER
+from relay.control.joining.migration import StoredKey, StoredKeys
+from relay.control.joining.roster import Roster
+from relay.options import ApiOptions
+
+FOLDERS = Path(__file__).with_name("old_folders")
+IN_USE = {"kept", "returned", "late"}
+EXPOSED = ApiOptions(host="0.0.0.0")
+
+both_versions = pytest.mark.parametrize("version", ["0.3", "0.4"])
+
+
+def key_of(tenant: str) -> str:
+    return f"sk-{tenant}-0123456789abcdef"
+
+
+def copied(version: str, name: str, to: Path) -> StateFolder:
+    return StateFolder(shutil.copytree(FOLDERS / version / name, to / name))
+
+
+def migrated(folder: StateFolder, own_file: Path | None = None) -> str:
+    """Returns what was said."""
+    said: list[str] = []
+    migrate(folder, own_file, said.append)
+    return "\n".join(said)
+
+
+def tenants(keys: Keyring) -> set[str]:
+    assert all(key == digest_of(key_of(issue.tenant)) for key, issue in keys.in_use())
+    return {issue.tenant for _, issue in keys.in_use()}
+
+
+def text_of(stamp: int, *names: str) -> Keyring:
+    return StoredKeys(stamp, "".join(f"{key_of(name)} {name}\n" for name in names)).converted()
+
+
+@both_versions
+def test_a_folder_opens_whole_with_no_key_left_in_the_clear(version: str, tmp_path: Path) -> None:
+    folder = copied(version, "first", tmp_path)
+    before, text = folder.roster, folder.old_api_keys.read_text()
+
+    said = migrated(folder)
+
+    assert tenants(folder.keys) == IN_USE
+    assert folder.roster == before.merge(Roster(demands_keys=True)) and before.removed and before.gateways
+    clear = [each for each in folder.path.rglob("*") if each.is_file() and b"sk-" in each.read_bytes()]
+    assert [(each.name, each.read_text()) for each in clear] == [("api-keys.0.4", text)]
+    assert "relay keys import" not in said and "relay keys revoke" not in said
+    assert migrated(folder) == ""
+
+
+@both_versions
+def test_a_key_that_was_brought_back_survives_a_copy_that_says_it_is_deleted(
+    version: str, tmp_path: Path
+) -> None:
+    folders = [copied(version, name, tmp_path) for name in ("first", "second", "second-earlier")]
+    for folder in folders:
+        migrated(folder)
+    assert tenants(folders[-1].keys) == {"kept"}
+
+    for order in itertools.permutations(folder.keys for folder in folders):
+        assert tenants(reduce(lambda ours, theirs: ours.merge(theirs.shards), order)) == IN_USE
+
+
+def test_no_file_brings_back_a_key_that_was_deleted_under_0_4(tmp_path: Path) -> None:
+    migrated(folder := copied("0.4", "second", tmp_path))
+
+    key = digest_of(key_of("deleted"))
+    assert folder.keys.look_up(key, {key: "deleted"}) is None
+
+
+def test_a_damaged_roster_of_0_4_loses_no_key(tmp_path: Path) -> None:
+    folder = copied("0.4", "second", tmp_path)
+    folder.roster_file.write_bytes(folder.roster_file.read_bytes()[:-20])
+
+    migrated(folder)
+
+    assert tenants(folder.keys) == IN_USE
+    assert b"sk-" not in folder.roster_file.read_bytes()
+
+
+@both_versions
+def test_a_backup_in_the_old_files_place_changes_nothing_and_the_commands_are_named(
+    version: str, tmp_path: Path
+) -> None:
+    folder = copied(version, "second", tmp_path)
+    folder.old_api_keys.write_text(f"{key_of('kept')} kept\n{key_of('returned')} returned\nleaked eve\n")
+
+    said = migrated(folder)
+
+    assert tenants(folder.keys) == IN_USE
+    assert f"({id_of(digest_of('leaked'))}); to add them: relay keys import" in said
+    assert f"({id_of(digest_of(key_of('late')))}), which still work" in said
+
+
+@both_versions
+def test_a_migration_that_was_cut_short_is_run_again(version: str, tmp_path: Path) -> None:
+    migrated(folder := copied(version, "second", tmp_path))
+    keys, roster = folder.keys, folder.roster
+    next(folder.keys_folder.iterdir()).unlink()
+    shutil.copytree(FOLDERS / version / "second", folder.path, dirs_exist_ok=True)
+
+    migrated(folder)
+
+    assert (folder.keys, folder.roster) == (keys, roster)
+    assert sorted(each.name for each in folder.path.glob("api-keys*")) == ["api-keys.0.4", "api-keys.0.4.2"]
+
+
+def test_the_old_file_stays_if_it_is_the_one_that_api_keys_names(tmp_path: Path) -> None:
+    folder = copied("0.4", "second", tmp_path)
+
+    migrated(folder, own_file=folder.old_api_keys)
+
+    assert folder.old_api_keys.exists() and tenants(folder.keys) == IN_USE
+
+
+def test_a_workers_copy_from_0_4_has_the_keys_and_stays_until_it_has_their_shards() -> None:
+    worker = FOLDERS / "0.4" / "worker"
+    parts, secret = sealed_parts(StateFolder(worker)), bytes.fromhex((worker / "seal-secret").read_text())
+
+    roster, keys, is_old = sealing.unseal(parts, secret)
+
+    assert tenants(keys) == IN_USE and roster.removed and is_old
+    few, many = (sealing.SealedCopy(roster, each, secret) for each in (keys, keys.merge(text_of(1).shards)))
+    assert few.answer(parts, is_old=True)[ROSTER].content
+    assert not many.answer(parts, is_old=True)[ROSTER].content
+
+
+def test_remarks_and_lines_that_were_switched_off_are_neither_keys_nor_tenants() -> None:
+    lines = {"//": f"{key_of('former')} former", key_of("acme"): "acme  # laptop"}
+    records = {digest_of(key): StoredKey(1, 1, tenant, key) for key, tenant in lines.items()}
+    text = "".join(f"{key} {tenant}\n" for key, tenant in lines.items())
+
+    for keys in StoredKeys(1, text).converted(), StoredKeys(records=records).converted():
+        assert tenants(keys) == {"acme"}
+        assert "former" not in repr(keys)
+
+
+def test_an_image_that_still_ran_0_3_does_not_replace_an_upgraded_clusters_keys() -> None:
+    ours = text_of(2, "kept")
+
+    assert tenants(ours.merge(ours.finalised().shards).merge(text_of(3, "leaked").shards)) == {"kept"}
+
+
+def test_a_workers_text_of_0_3_counts_only_if_it_is_the_later() -> None:
+    earlier, later = text_of(2, "leaked"), text_of(3, "kept")
+    final = [each.merge(each.finalised().shards) for each in (earlier, later)]
+
+    for ours, workers in (later, final[0]), (final[0], final[1]):
+        assert tenants(ours.merge(ours.from_worker(workers).shards)) == {"kept"}
+
+
+def test_up_keeps_the_keys_that_an_older_version_made_for_it(tmp_path: Path) -> None:
+    (file := tmp_path / "api-keys").write_text(f"{key_of('default')} default\n")
+    folder, said = StateFolder(tmp_path / "first"), list[str]()
+
+    adopt_file(file, folder, EXPOSED, said.append)
+    make_first_keys(folder, EXPOSED, said.append)
+
+    assert tenants(folder.keys) == {"default"}
+    assert not file.exists() and len(said) == 1

@@ -1,0 +1,176 @@
+"""A file of keys gives the keys that its writer meant, or names the line that does not."""
+
+from pathlib import Path
+
+import pytest
+from prometheus_client import CollectorRegistry
+from starlette.datastructures import Headers
+
+from relay.control.joining.keyring import Issue, Keyring, digest_of, id_of
+from relay.control.joining.messages import Access
+from relay.errors import UserError
+from relay.gateway.access import AgentsWord
+from relay.gateway.key_notices import KeyNotices
+from relay.gateway.keys import ApiKeys
+from relay.gateway.keys_file import read_keys
+from relay.options import ApiOptions
+from relay.transport.tls import Credentials
+
+BOTH = "first alice\nsecond bob\n"
+
+
+class Gateway:
+    """With a file of its own, in a cluster that has these keys."""
+
+    def __init__(self, path: Path, text: str, word: AgentsWord | None = None) -> None:
+        (path := path / "keys").write_text(text)
+        self.path, self.registry = path, CollectorRegistry()
+        self.keys = ApiKeys(ApiOptions(api_keys=path), 8000, word)
+        self.notices = KeyNotices(self.keys, self.registry)
+
+    def save(self, text: str | None) -> str:
+        """Returns what it then has to say."""
+        self.path.unlink() if text is None else self.path.write_text(text)
+        assert self.keys.file
+        self.keys.file.look()
+        self.notices.look()
+        return "\n".join(self.notices.lines())
+
+    def tenants(self, *keys: str, path: str = "/v1/models") -> list[str | None]:
+        found = (self.keys.holder(Headers({"authorization": f"Bearer {key}"}), path) for key in keys)
+        return [each.tenant if each else None for each in found]
+
+
+@pytest.fixture
+def word(credentials: Credentials) -> AgentsWord:
+    credentials.registrar_authority.write_bytes(credentials.authority.read_bytes())
+    word = AgentsWord("nowhere", credentials)
+    word.access = Access(None)
+    return word
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"first alice\r\nsecond bob\r\n",
+        b"first alice\rsecond bob",
+        b"\xef\xbb\xbffirst alice\nsecond bob",
+        b"# Ours.\n\n  first\talice  # laptop\n  # third carol\nsecond  bob #caf\xe9\n",
+        "first\u00a0alice\nsecond bob\nsecond bob\n".encode(),
+    ],
+)
+def test_a_file_as_people_save_it_gives_the_same_keys(content: bytes, tmp_path: Path) -> None:
+    (tmp_path / "keys").write_bytes(content)
+
+    assert read_keys(tmp_path / "keys") == {"first": "alice", "second": "bob"}
+
+
+@pytest.mark.parametrize("key", ["a", "/k+Q==", "-x_Y", "p@ss#w0rd!", "id:secret"])
+def test_a_key_alone_is_a_tenant_of_its_own(key: str, tmp_path: Path) -> None:
+    assert Gateway(tmp_path, f"{key}\n").tenants(key, "") == [id_of(digest_of(key)), None]
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        *("// hidden carol", "//hidden carol", "// hidden", "; hidden", "- hidden", "-- hidden"),
+        *("hidden,carol", "hidden, carol", "hidden;carol", "hidden: carol", "TOKEN=hidden", '"hidden" carol'),
+        *(
+            "hidden Carol Ltd",
+            "hidden carol#x",
+            "hidden //carol",
+            "hidd\u00e9n carol",
+            "hidden\0\0",
+            "KEY TENANT",
+        ),
+        "first hidden",
+    ],
+)
+def test_a_line_that_is_not_plain_is_refused_by_its_number_and_not_quoted(line: str, tmp_path: Path) -> None:
+    with pytest.raises(UserError, match="line 3 ") as refusal:
+        Gateway(tmp_path, f"{BOTH}{line}\n")
+
+    assert "hidd" not in str(refusal.value).replace(str(tmp_path), "")
+
+
+def test_a_file_in_utf_16_is_refused_as_that(tmp_path: Path) -> None:
+    (tmp_path / "keys").write_text(BOTH, encoding="utf-16")
+
+    with pytest.raises(UserError, match="line 1 is not UTF-8"):
+        read_keys(tmp_path / "keys")
+
+
+def test_a_file_without_keys_does_not_leave_the_gateway_open(tmp_path: Path) -> None:
+    with pytest.raises(UserError, match="holds no API key"):
+        Gateway(tmp_path, "# None yet.\n\n")
+
+
+def test_a_line_that_is_switched_off_is_refused_and_the_rest_go_on(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, BOTH)
+
+    said = gateway.save("// first alice\nsecond bob\n")
+
+    assert gateway.tenants("first", "//", "second") == [None, None, "bob"]
+    assert "line 1 is not KEY or KEY TENANT" in said
+
+
+def test_a_lost_file_lets_nobody_in_and_loses_nothing(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, BOTH)
+
+    assert "is missing" in gateway.save(None)
+    assert gateway.keys.are_demanded and gateway.tenants("first", "second") == [None, None]
+
+    assert gateway.save(BOTH) == ""
+    assert gateway.tenants("first", "second") == ["alice", "bob"]
+
+
+def test_a_key_is_not_taken_under_half_of_its_tenants_name(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, BOTH)
+
+    assert "line 3 has no line break" in gateway.save(BOTH + "third car")
+    assert gateway.tenants("third") == [None]
+
+    gateway.save(BOTH + "third carol\n")
+    assert gateway.save(BOTH + "third carol") == ""
+    assert gateway.tenants("third") == ["carol"]
+
+
+def test_a_secret_that_never_had_a_line_break_can_be_rotated(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, "first alice")
+
+    gateway.save("second alice")
+
+    assert gateway.tenants("first", "second") == [None, "alice"]
+
+
+def test_a_backup_that_is_copied_back_deletes_no_key(tmp_path: Path, word: AgentsWord) -> None:
+    word.keys = Keyring.of({digest_of("third"): Issue(1, "carol")})
+    gateway = Gateway(tmp_path, BOTH + "third carol\n", word)
+
+    said = gateway.save(BOTH)
+
+    assert gateway.tenants("third") == [None]
+    assert said.endswith(f"relay keys revoke {id_of(digest_of('third'))}")
+    assert gateway.registry.get_sample_value("relay:keys_not_in_file") == 1
+    assert gateway.save(BOTH + "third carol\n") == ""
+    assert gateway.tenants("third") == ["carol"]
+
+
+def test_a_tool_that_writes_the_whole_file_does_not_undo_a_revocation(
+    tmp_path: Path, word: AgentsWord
+) -> None:
+    gateway = Gateway(tmp_path, BOTH, word)
+    word.keys = Keyring.of(revoked=[digest_of("second")])
+
+    gateway.save(text := BOTH + "third carol\n")
+
+    assert gateway.tenants("first", "second", "third") == ["alice", None, "carol"]
+    assert gateway.path.read_text() == text
+
+
+def test_an_admin_key_commands_a_gateway_whose_file_lacks_it(tmp_path: Path, word: AgentsWord) -> None:
+    word.keys = Keyring.of({digest_of("root"): Issue(1, "ops", is_admin=True)})
+    gateway = Gateway(tmp_path, BOTH, word)
+
+    assert gateway.tenants("root", path="/admin/keys") + gateway.tenants("root") == ["ops", None]
+    assert gateway.save(BOTH) == ""
