@@ -80,3 +80,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.source }} reaches {{ $labels.target }} by TCP, so each lost packet stalls it. `relay status` says why."
+
+  - name: A key that was meant to end is refused everywhere
+    rules:
+      - alert: RelayKeyNotRevoked
+        expr: relay:keys_not_in_file > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >
+            The --api-keys file of {{ $labels.instance }} lacks {{ $value }} of the cluster's keys, which other gateways still take.
+            `relay status` names the `relay keys revoke` that ends them.
+      - alert: RelayKeysNeedAttention
+        expr: relay:key_notices{kind!="not_revoked"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has the notice {{ $labels.kind }} about its API keys. `relay status` says what to do."

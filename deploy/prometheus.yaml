@@ -8,5 +8,5 @@ scrape_configs:
   - job_name: relay
     static_configs:
       - targets: ["127.0.0.1:8000"]  # List every gateway.
-    # If the gateways have API keys, this must be one of the tenant `operator`.
+    # If the gateways have API keys, give it one from `relay keys create operator`, and no admin key.
     # authorization: {credentials_file: /etc/prometheus/relay-key}

@@ -156,6 +156,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [One command a machine](joining.md). A machine joins with a signed token, and fetches only its own layers.
 - [Users' files, and the Hub](users-files.md). A model's files are read as `transformers` reads them, and the Hub is asked
   first, for only the files that will be read.
+- [API keys change only by command](api-keys.md). No file can lose or revive one, and a change costs one shard of 256.
 - [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
   opens no port.
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's

@@ -1,7 +1,6 @@
 # L1: One gateway's missing `api-keys` erased every key, and deleted keys came back
 
-State: partly mended. Each key is a record of its own, and only a whole text of a file deletes one. Two kinds of text that
-were not meant as an edit still count as one, and cannot be told from one: see the last section.
+State: mended. See the last section. Those before it tell of 0.4, which mended it only in part.
 
 ## How it showed
 
@@ -86,3 +85,13 @@ makes, each took effect.
 
 A tester saw in history 51713 that a new last line, cut within its tenant's name, was taken under the shorter name. It looks just like a line from an editor that adds no
 line break. No fix was tried. It is expected to fail in `tests/known_issues/test_keys.py`.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. These cases were expected to fail:
+
+| case | now |
+|---|---|
+| `test_a_backup_that_is_copied_back_with_the_present_time_deletes_no_key` | Passes, as `test_a_backup_that_is_copied_back_deletes_no_key` in `tests/gateway/test_keys_file.py`. Its own gateway refuses the key until the line is back. |
+| `test_a_tool_that_writes_the_whole_file_does_not_undo_another_gateways_deletion` | Passes, as `test_a_tool_that_writes_the_whole_file_does_not_undo_a_revocation` in `tests/gateway/test_keys_file.py`. |
+| `test_a_key_is_not_taken_under_half_of_its_tenants_name` | Passes, under that name in `tests/gateway/test_keys_file.py`. A file that has no last line break when its gateway starts is still taken as it is, there alone and only until it is whole. |

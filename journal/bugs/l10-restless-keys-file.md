@@ -24,3 +24,7 @@ has come back. Until the file rests no key is revived, and Relay does not write 
 
 While such a script runs, a deletion takes 5 s to reach other gateways. If one builds the file again for more than half a second, that gateway
 refuses each key until its line is back.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. This can no longer happen.

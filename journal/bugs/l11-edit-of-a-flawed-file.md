@@ -30,3 +30,7 @@ The record of a file has a new field.
 
 Two broke, and are mended. At first only a text that Relay had read counted as a backup, so one from under 0.3 did not. And a file's only key, if it had
 no tenant, could no longer be replaced by way of an empty file. `test_the_only_key_can_be_replaced_by_way_of_an_empty_file` shows that.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. This can no longer happen.

@@ -29,3 +29,7 @@ One inotify instance for such a file. It cannot see a writer on another machine,
 
 One broke, and is mended. After `touch -cm` or `truncate(2)` no close follows, so the file seemed open until its next edit. A change now counts only while
 somebody has it open. `test_another_users_file_is_not_open_for_having_been_cut` shows it.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. This can no longer happen.

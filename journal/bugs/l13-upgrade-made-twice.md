@@ -30,3 +30,7 @@ One broke, and is mended. At first only `serve` knew of the withheld deletions, 
 `test_any_gateway_that_is_level_makes_the_deletions_of_the_upgrade` shows it.
 That in turn deleted a key that was listed again before the others came. Listing it now counts as bringing it back: see `test_a_key_that_is_listed_again_during_the_upgrade_stays`.
 At first any text could do that, even a backup, which so undid a real deletion. Only a new one can now, as for any deleted key. The test that follows that one shows it.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. This can no longer happen.

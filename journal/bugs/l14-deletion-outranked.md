@@ -1,6 +1,6 @@
 # L14: A key that had once been brought back outlived its next deletion
 
-State: partly mended. It still does if it is taken out of a joiner's own file while that gateway is off, or of any file while its gateway is cut off.
+State: mended. See the last section. Those before it tell of 0.4, which mended it only in part.
 
 ## How it showed
 
@@ -33,3 +33,12 @@ One broke, and is mended. On a full disk the second deletion waited for room, an
 
 Another stays open. A gateway that is cut off still counts as level, so it decides before it hears of the return. Waiting for every gateway's word instead would,
 for as long as one was down, undo each return that was made knowing of the deletion. The records cannot tell the two apart. It is expected to fail too.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. These cases were expected to fail:
+
+| case | now |
+|---|---|
+| `test_a_joiners_deletion_holds_though_it_missed_the_keys_return` | Cannot be expressed: no key returns, and a joiner's file deletes nothing elsewhere. |
+| `test_a_deletion_holds_though_its_gateway_was_cut_off_at_the_keys_return` | Passes, as `test_a_revocation_holds_though_its_gateway_was_cut_off_while_the_key_was_imported_again` in `tests/control/test_keyring.py`. |

@@ -27,3 +27,7 @@ The roster's keys have a new field, `is_final`. Edits on a gateway that is taken
 
 One broke, and is mended. After an upgrade was undone and tried again, a worker's sealed roster from the first try outranked the edits in between.
 A worker's copy now brings neither mark. `test_a_workers_copy_from_an_upgrade_that_was_undone_changes_no_key` shows it.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. The rule about 0.3's text stays: `test_an_image_that_still_ran_0_3_does_not_replace_an_upgraded_clusters_keys` in `tests/agent/test_old_keys.py`.

@@ -21,3 +21,7 @@ The two files are swapped at once. If the one that comes out has been edited, or
 ## Cost
 
 None. A system that cannot swap files, such as macOS or NFS, keeps the two steps.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. This can no longer happen.

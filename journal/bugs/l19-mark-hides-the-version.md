@@ -21,3 +21,7 @@ The mark is dropped before the version line is looked for.
 ## Cost
 
 None.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. This can no longer happen.

@@ -46,3 +46,7 @@ brings none back, and a new file's first text, edited or not, brings back no key
 We first let no first text bring a key back. But `admitted_old_keys.py` gives `serve` a new file with a deleted key, and expects that to work.
 So a new text with a deleted key still counts, at any path, which is [L1](l1-keys-that-merge.md)'s open case.
 The test is `test_a_copy_at_another_path_brings_no_key_back`. `keys-taken-*.json` has a new field, `held_elsewhere`.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. This can no longer happen.

@@ -1,6 +1,6 @@
 # L7: A backup with its own time, or an editor's buffer, deleted newer keys
 
-State: partly mended. Two kinds of text are byte for byte an edit, and are taken as one.
+State: mended. See the last section. Those before it tell of 0.4, which mended it only in part.
 
 ## How it showed
 
@@ -49,3 +49,12 @@ Both have tests in `tests/known_issues/test_keys.py`.
 - A file that comes from 0.3, or that its operator wrote whole, has no version line until a key arrives. An editor that was opened on it before then can
   still do the above. Its text is the very one that a tool writes to delete that key, and sparing the key would leave such a tool no way to delete it.
 - A plain copy of a backup from 0.3 brings back the keys that were deleted under 0.3.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. These cases were expected to fail:
+
+| case | now |
+|---|---|
+| `test_a_plain_copy_of_a_backup_does_not_undo_a_deletion_under_the_last_version` | Passes, as `test_a_backup_in_the_old_files_place_changes_nothing_and_the_commands_are_named` in `tests/agent/test_old_keys.py`. 0.3 recorded no deletion, so an operator who imports such a backup, or gives it to `--api-keys`, does get its keys. |
+| `test_an_editor_on_a_file_with_no_version_line_deletes_no_key_that_arrived_meanwhile` | Cannot be expressed: no key arrives in any file, and no text deletes one. |

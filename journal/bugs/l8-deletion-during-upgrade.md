@@ -24,3 +24,7 @@ keys, or the same tenants. Otherwise it deletes nothing, and the terminal says h
 
 Such a file also deletes keys that were added on other gateways under 0.3, as any restart of 0.3 did. Nothing recorded where a key was added.
 Listing one in the file brings it back.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. An edit during the upgrade is not taken, and the gateway names the `relay keys revoke` that is still needed.

@@ -21,3 +21,7 @@ If the roster cannot be saved, the edit's deletions are shared from memory. The 
 ## Cost
 
 None. A new key still waits for room.
+
+## Since 0.5
+
+Keys [change only by command](../api-keys.md), and the reader and writer of the file, with their tests, are gone. A revocation holds from memory: `test_lost_files_lose_no_key_and_a_full_disk_keeps_none` in `tests/agent/test_old_disks.py`.

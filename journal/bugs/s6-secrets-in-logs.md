@@ -18,8 +18,8 @@ they are made. Refusals are limited in number and length, and lose any control c
 
 ## Test
 
-`test_no_log_holds_a_token` in `tests/testbed/test_up.py`; `test_keys_are_printed_when_they_are_made_and_never_again` in
-`tests/agent/test_keys_file.py`; `test_a_stranger_cannot_fill_the_terminal_nor_a_restart_log_a_token` in `test_old_disks.py`.
+`test_no_log_holds_a_token` in `tests/testbed/test_up.py`; the restart in
+`tests/agent/test_serving_alone.py`; `test_a_stranger_cannot_fill_the_terminal_nor_a_restart_log_a_token` in `test_old_disks.py`.
 
 ## Cost
 
