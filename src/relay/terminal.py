@@ -54,6 +54,10 @@ class Terminal:
         self._said_s = time.monotonic()
         self.console.print(f"{self._said_s - self._began_s:7.1f} s  {news}", markup=False, soft_wrap=True)
 
+    def warn(self, notice: str) -> None:
+        """News that the operator must act on, and so must see even if the rest is only logged."""
+        self.say(notice)
+
     def wait(self, what: str | None, done_bytes: int = 0, total_bytes: int = 0) -> None:
         """Say what is being waited for from now on, or with None that nothing is."""
         before = self._wait

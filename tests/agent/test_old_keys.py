@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.first_keys import adopt_file, make_first_keys, migrate
+from relay.agent.first_keys import gather_keys, make_first_keys, migrate
 from relay.agent.state_folder import StateFolder
 from relay.agent.witness import sealed_parts
 from relay.control.joining import sealing
@@ -172,8 +172,10 @@ def test_up_keeps_the_keys_that_an_older_version_made_for_it(tmp_path: Path) -> 
     (file := tmp_path / "api-keys").write_text(f"{key_of('default')} default\n")
     folder, said = StateFolder(tmp_path / "first"), list[str]()
 
-    adopt_file(file, folder, EXPOSED, said.append)
+    gather_keys(tmp_path, folder, EXPOSED, said.append)
     make_first_keys(folder, EXPOSED, said.append)
 
     assert tenants(folder.keys) == {"default"}
     assert not file.exists() and len(said) == 1
+    gather_keys(tmp_path, of_another_profile := StateFolder(tmp_path / "other"), EXPOSED, said.append)
+    assert of_another_profile.keys == folder.keys

@@ -8,6 +8,7 @@ gateway forwards to them what an admin key sends it. A route that changes anythi
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -25,14 +26,15 @@ from relay.gateway.admin import MAX_ADMIN_BYTES
 from relay.gateway.errors import ApiError
 
 SYNC_LOOK_S = 0.05
+ONLY_ITS_FILE = "This gateway takes only the keys in {}. For this one to work there too, add it to that file."
 
 Body = TypeVar("Body")
 Route = Callable[[web.Request], Awaitable[object]]  # It returns what is to be sent as JSON.
 
 
 class AdminApi:
-    def __init__(self, folder: StateFolder, gossiper: Gossiper) -> None:
-        self._folder, self._gossiper = folder, gossiper
+    def __init__(self, folder: StateFolder, gossiper: Gossiper, own_file: Path | None) -> None:
+        self._folder, self._gossiper, self._own_file = folder, gossiper, own_file
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
     def routes(self, check_caller: Callable[[web.Request], object]) -> list[web.RouteDef]:
@@ -57,7 +59,8 @@ class AdminApi:
         await self._sync()
         change = key_commands.create(self._keys, body, digest_of(key), _now_ms())
         await self._record(Roster(demands_keys=True), change)
-        return CreatedKey(key, id_of(digest_of(key)), body.tenant, body.admin)
+        warning = ONLY_ITS_FILE.format(self._own_file) if self._own_file and not body.admin else None
+        return CreatedKey(key, id_of(digest_of(key)), body.tenant, body.admin, warning)
 
     async def _import_keys(self, request: web.Request) -> object:
         body = await _body(request, ImportKeys)

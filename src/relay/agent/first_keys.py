@@ -40,8 +40,14 @@ def migrate(folder: StateFolder, own_file: Path | None, tell: Tell) -> None:
         leftover.unlink(missing_ok=True)
 
 
-def adopt_file(path: Path, folder: StateFolder, api: ApiOptions, tell: Tell) -> None:
-    """Under older versions `relay up` kept its keys only in this file, and read it only beyond loopback."""
+def gather_keys(state_dir: Path, folder: StateFolder, api: ApiOptions, tell: Tell) -> None:
+    """Give the first machine of `relay up` the keys of earlier runs, which may have had other machines.
+
+    Older versions kept them only in one file, which they read only beyond loopback.
+    """
+    earlier = (StateFolder(each).keys.shards for each in state_dir.glob("*/"))
+    folder.save_keys(reduce(Keyring.merge, earlier, Keyring()))
+    path = StateFolder(state_dir).old_api_keys
     if not is_stray(path, api.api_keys):
         return
     if folder.keys.shards:

@@ -7,6 +7,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 
 from relay.agent import gossip
+from relay.agent.admin_api import AdminApi
 from relay.agent.child import Child
 from relay.agent.enrolment import note_gateways
 from relay.agent.etcd_connection import EtcdConnection
@@ -110,7 +111,8 @@ class GatewayServices:
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
-        registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use)
+        admin = AdminApi(folder, self.gossiper, self._api.options.api_keys)
+        registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin)
         context = folder.registrar.server_context(clients=folder.worker.authority)
         await stack.enter_async_context(registrar.listening(listeners.bind, registrar_port, context))
         return [

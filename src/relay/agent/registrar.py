@@ -71,6 +71,7 @@ class Registrar:
         folder: StateFolder,
         gossiper: Gossiper,
         etcd: EtcdInUse,
+        admin: AdminApi,
     ) -> None:
         self._host, self._gossiper, self._in_use = host, gossiper, etcd
         self._allowances = etcd_guard.Allowances()
@@ -80,7 +81,7 @@ class Registrar:
         self._sealed = SealedCopy(gossiper.roster, gossiper.keys, self._seal_secret)
         self._reading_a_large_copy, self._keys_changed = asyncio.Lock(), asyncio.Event()
         gossiper.key_store.on_change = self._keys_changed.set
-        self._admin = AdminApi(folder, gossiper)
+        self._admin = admin
 
     @asynccontextmanager
     async def listening(self, host: str, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:

@@ -173,6 +173,8 @@ def _files_to_start_with(
 
 
 def _own_api(api: ApiOptions, port: int, folder: StateFolder, terminal: Terminal) -> HttpApi:
+    with suppress(OSError):  # Now, so that saving the roster syncs its name before any key is confirmed.
+        folder.keys_folder.mkdir(mode=0o700, exist_ok=True)
     for path in folder.set_aside_damaged_keys():
         terminal.say(
             f"A file of API keys is damaged, and is now {path}. Any other machine can restore its keys."

@@ -47,6 +47,8 @@ class StatusPrinter:
                 self._take_place("a spare")
             case {"event": "assigned", "ring": ring, "stage": stage}:
                 self._take_place(f"stage {stage} of ring {ring}")
+            case {"event": str(news)} if news.startswith("passing over the draft"):
+                self._terminal.say(_sentence(news))
             case {"event": "ended", "reason": reason}:
                 self._own_wait = f"About to try again: {reason}", 0, 0
                 self._terminal.say(_sentence(reason))
@@ -56,7 +58,7 @@ class StatusPrinter:
         if event.get("event") == "ended":
             self._terminal.say(_sentence(event["reason"]))
         elif notice := event.get("notice"):
-            self._terminal.say(notice)
+            self._terminal.warn(notice)
 
     def on_leaving(self) -> None:
         self._is_aside = False

@@ -49,12 +49,12 @@ class Cluster:
             raise UserError("give --state-dir or --url, not both")
         state_dir = self.state_dir or (None if self.url else os.environ.get("RELAY_STATE_DIR"))
         if not state_dir and (urls := self.url or os.environ.get("RELAY_URL")):
-            return _send(method, tidied(urls).split(","), path, content, _admin_header(), verify=True)
+            return _send(method, tidied(urls).split(","), path, content, _admin_header())
         from relay.agent.state_folder import gateways_folder
 
         folder = gateways_folder(Path(state_dir) if state_dir else None)
         registrars = [f"https://{address}" for address in folder.registrars(folder.roster)]
-        return _send(method, registrars, path, content, {}, verify=folder.gateway.registrar_context())
+        return _send(method, registrars, path, content, {}, folder.gateway.registrar_context())
 
 
 def _admin_header() -> dict[str, str]:
@@ -73,19 +73,19 @@ def _send(
     path: str,
     content: bytes | None,
     headers: dict[str, str],
-    *,
-    verify: ssl.SSLContext | bool,
+    identity: ssl.SSLContext | None = None,
 ) -> "httpx.Response":
     """To the first that can be reached. Once one may have the request, no other is given it."""
     import httpx
+
+    from relay.transport.http_client import client_for
 
     failures, timeout = [], httpx.Timeout(TIMEOUT_S, connect=CONNECT_TIMEOUT_S)
     headers = headers | {"Content-Type": "application/json"}
     for url in urls:
         try:
-            # The environment names authorities and proxies for the outside world, and none for a registrar.
-            with httpx.Client(verify=verify, timeout=timeout, trust_env=_is_outside(url, verify)) as http:
-                return http.request(method, url + path, content=content, headers=headers)
+            with httpx.Client(verify=identity, trust_env=False) if identity else client_for(url) as http:
+                return http.request(method, url + path, content=content, headers=headers, timeout=timeout)
         except (
             httpx.ConnectError,
             httpx.ConnectTimeout,
@@ -99,16 +99,6 @@ def _send(
     raise UserError(
         f"no gateway answers ({'; '.join(failures)}), so nothing has changed; start one, and try again"
     )
-
-
-def _is_outside(url: str, verify: ssl.SSLContext | bool) -> bool:
-    """A proxy must not see a key that was meant for this machine."""
-    from urllib.parse import urlsplit
-
-    from relay.transport.tcp import is_loopback
-
-    parts = urlsplit(url)
-    return verify is True and (parts.scheme == "https" or not is_loopback(parts.hostname or ""))
 
 
 def _why_refused(response: "httpx.Response") -> str:

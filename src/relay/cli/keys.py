@@ -43,7 +43,10 @@ def create(
     """Print a new key. Only its digest is kept, so it cannot be shown again."""
     request = CreateKey(tenant, admin, note)
     request.check()
-    typer.echo(cluster.call("POST", "keys", CreatedKey, request).key)
+    made = cluster.call("POST", "keys", CreatedKey, request)
+    typer.echo(made.key)
+    if made.warning:
+        typer.echo(made.warning, err=True)
 
 
 @keys.command("list")

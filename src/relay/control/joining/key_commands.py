@@ -54,6 +54,7 @@ class CreatedKey(Struct, frozen=True):
     id: str
     tenant: str
     admin: bool
+    warning: str | None = None
 
 
 class ImportedKey(Struct, frozen=True, forbid_unknown_fields=True, gc=False):

@@ -25,7 +25,7 @@ from relay.agent import startup
 from relay.agent.admin import new_token
 from relay.agent.agent import GATEWAY_GRACE_S, Agent
 from relay.agent.child import Child
-from relay.agent.first_keys import adopt_file, make_first_keys
+from relay.agent.first_keys import gather_keys, make_first_keys
 from relay.agent.network import Listeners
 from relay.agent.preflight import check_api, check_serving, find_draft_model
 from relay.agent.state_folder import TOPOLOGY, StateFolder
@@ -70,9 +70,13 @@ Group = TypeVar("Group", ApiOptions, ServingOptions)
 class _Logged(Terminal):
     """What an agent would tell its operator."""
 
-    def __init__(self, log: Path) -> None:
+    def __init__(self, log: Path, operators: Terminal) -> None:
         super().__init__()
-        self._log = LogFile(log)
+        self._log, self._operators = LogFile(log), operators
+
+    def warn(self, notice: str) -> None:
+        self.say(notice)
+        self._operators.warn(notice)
 
     def say(self, news: str) -> None:
         self._log.append(f"{news}\n".encode())
@@ -82,11 +86,11 @@ class _Logged(Terminal):
 
 
 class Supervisor:
-    def __init__(self, options: Options, profile: Profile, state_dir: Path) -> None:
+    def __init__(self, options: Options, profile: Profile, state_dir: Path, terminal: Terminal) -> None:
         self.options, self.logs = options, state_dir / "logs"
         self.services: dict[str, Service] = {}
         self.emulator_socket = socket_path(f"{options.port}-emulator")
-        self._profile, self._state_dir = profile, state_dir
+        self._profile, self._state_dir, self._terminal = profile, state_dir, terminal
         self._places = Places(profile.sites, options.wan)
         self._ports, self._group = Ports(), ProcessGroup()
         self.api_ports = [options.port or 0, *(self._ports.reserve() for _ in range(options.gateways - 1))]
@@ -104,14 +108,14 @@ class Supervisor:
     def _url(self, port: int) -> str:
         return self.options.url(port, "::1" if ":" in self.options.host else LOOPBACK)
 
-    def found(self, checkpoint: Checkpoint, stages: int, terminal: Terminal) -> None:
+    def found(self, checkpoint: Checkpoint, stages: int) -> None:
         """Returns once every machine has been admitted. Their nodes are held back until `start`."""
         first, *others = everyone = list(roles(self.options, self._profile, stages))
         folders = {role.name: StateFolder(self._state_dir / role.name) for role in everyone}
         origin = folders[first.name]
         origin.save_roster(Roster(machines={name: _start_afresh(each) for name, each in folders.items()}))
-        adopt_file(self._state_dir / "api-keys", origin, self.options, terminal.say)
-        make_first_keys(origin, self.options, terminal.say)
+        gather_keys(self._state_dir, origin, self.options, self._terminal.say)
+        make_first_keys(origin, self.options, self._terminal.say)
         api, ports = _part(self.options, ApiOptions), chain(self.api_ports, iter(self._ports.reserve, None))
         layout = Layout(stages, self.options.rings, tuple(self._profile.sites[:stages]), next(ports), ())
         share_gb = self.options.kv_disk_gb / sum(
@@ -184,7 +188,7 @@ class Supervisor:
 
     def _run(self, role: Role, set_up: Callable[..., AbstractContextManager[Agent]]) -> Future[None]:
         """The future is done once the agent is listening."""
-        listening, terminal = Future[None](), _Logged(self._log(f"{role.name}-agent"))
+        listening, terminal = Future[None](), _Logged(self._log(f"{role.name}-agent"), self._terminal)
         node = NodeOptions(
             advertise=self._places.address(role.site),
             node_port=self._node_port,
@@ -276,9 +280,9 @@ def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
             startup.hold_api_port(Listeners(LOOPBACK, trial), options.host, port)
         state_dir = stack.enter_context(claimed(options.state_dir or Path(".relay") / str(port)))
         options = replace(options, port=port)
-        supervisor = stack.enter_context(closing(Supervisor(options, profile, state_dir)))
+        supervisor = stack.enter_context(closing(Supervisor(options, profile, state_dir, terminal)))
         terminal.wait("Starting each machine's agent, and etcd")
-        supervisor.found(checkpoint, stages, terminal)
+        supervisor.found(checkpoint, stages)
         faults = FaultServer(supervisor.services, supervisor.emulator_socket)
         stack.enter_context(serving(faults, supervisor.api_ports))
         supervisor.start(terminal)
