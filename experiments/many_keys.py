@@ -1,4 +1,4 @@
-"""With many API keys, how soon does a change hold on three gateways, what does it cost, and does a lease lapse?
+"""With many API keys, how soon does a change hold, what does it cost, and does a lease lapse?
 
     python -m experiments.many_keys [KEYS] [CHANGES]
 
@@ -109,15 +109,11 @@ def main(count: int = 100_000, changes: int = 20) -> None:
             (each.io_counters().write_bytes - last) / changes / 2000
             for each, last in zip(agents, before, strict=True)
         ]
-        print(
-            f"written for each change: {written[0]:.0f} kB by a gateway's agent, {written[1]:.0f} kB by a worker's"
-        )
+        print(f"written for each change: {written[0]:.0f} kB by a gateway, {written[1]:.0f} kB by a worker")
         with longest_pauses(first, "the list"):
             began_s, _ = time.monotonic(), run(first, "list", "--json")
             print(f"list: {time.monotonic() - began_s:.1f} s")
-        print(
-            f"idle agent: {agents[0].cpu_percent(5):.0f}% of a core, {agents[0].memory_info().rss / 1e6:.0f} MB"
-        )
+        print(f"idle agent: {agents[0].cpu_percent(5):.0f}% CPU, {agents[0].memory_info().rss / 1e6:.0f} MB")
         logs = "".join(log.read_text() for log in Path(folder).glob("*/logs/[gw]*.log"))
         print(f"leases that lapsed: {logs.count('lease lapsed')}")
 

@@ -210,11 +210,11 @@ class History:
         self._deleted = set(past.deleted)
         self._note_holders()
         self._now += 1
-        for machine in self._machines.values():
-            self._start(machine)
 
     def run(self) -> None:
         """Raises BrokenPromiseError."""
+        for machine in self._machines.values():
+            self._restart(machine)
         events = {
             self._pass_time: 8,
             self._join: 5,
@@ -244,8 +244,8 @@ class History:
     # What the agents do.
 
     def _start(self, machine: Machine, *, is_new: bool = False) -> None:
-        if stored := machine.disk.old_keys:
-            machine.disk = Disk(machine.disk.roster, self._rules.convert(stored))
+        if machine.disk.old_keys:
+            self._migrate(machine, machine.disk.old_keys)
         machine.is_up, machine.memory = True, machine.disk
         machine.started = machine.horizon = self._now
         if machine.is_gateway:
@@ -258,6 +258,12 @@ class History:
             self._learn(machine, Roster(gateways=own, demands_keys=machine.file is not None))
             if machine.file is not None:
                 self._confirm(Change("demanded", ""))
+
+    def _migrate(self, gateway: Machine, stored: StoredKeys) -> None:
+        held = [change for change in self._confirmed if change.is_in(gateway.disk.knowledge)]
+        gateway.memory = gateway.disk = Disk(gateway.disk.roster, self._rules.convert(stored))
+        if lost := [change for change in held if not self._obeys(gateway, change)]:
+            raise BrokenPromiseError(f"{gateway.name} lost {lost} in its migration")
 
     def _learn(self, gateway: Machine, roster: Roster, shards: Mapping[str, Shard] | None = None) -> None:
         merged = gateway.roster if roster is gateway.roster else gateway.roster.merge(roster)
