@@ -173,6 +173,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   one incremental parser reads tool calls.
 - [Structured output in a pipelined ring](grammars.md). The last stage applies the grammar. The first follows it only to
   draft better.
+- [Tool calls](tool-calls.md). A grammar watches a call and never drives its name, and the parser takes what can be read in only
+  one way.
 - [One caller must not stop the others](hostile-callers.md). Helper processes parse every request, and every byte that
   the gateway holds is counted to a tenant.
 - [One guard for each class of fault](one-guard-a-class.md). Why two audits missed fifteen faults, and the check that each

@@ -25,7 +25,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L17](l17-image-with-the-last-version.md) | A machine image that still had 0.3 replaced an upgraded cluster's keys | mended | yes |
 | [L18](l18-edit-before-the-rename.md) | An edit of `api-keys` just before Relay's own rewrite was lost | mended | yes |
 | [L19](l19-mark-hides-the-version.md) | A byte order mark hid the version line, so an editor's old buffer deleted a newer key | mended |  |
-| [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | **partly mended** | yes |
+| [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
 | [W4](w4-gemma-indentation.md) | Gemma 3 from a folder wrote every indentation as `▁▁▁▁` | mended | yes |
@@ -61,12 +61,12 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W33](w33-suffix-runs-on.md) | A completion with `suffix` wrote on into the next file | mended | yes |
 | [W34](w34-stop-token-and-thoughts-dropped.md) | A stop token that was to be included, and a turn's earlier reasoning items, were dropped | mended | yes |
 | [W35](w35-reworded-out-of-its-format.md) | Once a conversation was reworded, the model's calls came back as text | mended | yes |
-| [W36](w36-escapes-bent.md) | Under a JSON grammar, `\u00e9` was bent into a control character | **partly mended** | yes |
-| [W37](w37-bounds-change-numbers.md) | A bound in a schema changed a valid number | **partly mended** | yes |
-| [W38](w38-answer-turned-into-call.md) | A strict tool turned an answer into a call | **partly mended** | yes |
-| [W39](w39-values-in-tags.md) | A parameter in tags could not be null, a string arrived as null, and an answer lost characters | **partly mended** | yes |
+| [W36](w36-escapes-bent.md) | Under a JSON grammar, `\u00e9` was bent into a control character | mended | yes |
+| [W37](w37-bounds-change-numbers.md) | A bound in a schema changed a valid number | mended | yes |
+| [W38](w38-answer-turned-into-call.md) | A strict tool turned an answer into a call | mended | yes |
+| [W39](w39-values-in-tags.md) | A parameter in tags could not be null, a string arrived as null, and an answer lost characters | mended | yes |
 | [W40](w40-resumed-under-another-limit.md) | A stream that was resumed after a change of `--max-model-len` was of another prompt | mended | yes |
-| [W41](w41-late-key-renamed.md) | A key that came out of its schema's order was renamed or lost | **partly mended** | yes |
+| [W41](w41-late-key-renamed.md) | A key that came out of its schema's order was renamed or lost | mended | yes |
 | [W42](w42-new-setting-cuts-an-answer.md) | After a new setting, a resumed answer was cut short and called finished | mended | yes |
 | [W43](w43-tokenizer-read-again.md) | A spare read the tokenizer again, unchecked, and its grammars chose other tokens | mended | yes |
 | [W44](w44-text-around-a-call.md) | Text before and after a call was run together | mended | yes |
@@ -74,6 +74,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W46](w46-greedy-model-sampled.md) | A model that asks for greedy output was sampled, and its limit on output was ignored | mended |  |
 | [W47](w47-hubs-cache-misjudged.md) | A Hub id was served without its chat template, or refused though its files were cached | mended |  |
 | [W48](w48-edited-files-misread.md) | Four kinds of edited file were misread in silence | mended |  |
+| [W55](w55-call-in-open-thought.md) | A call that ended an unclosed thought was an empty `stop` | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -101,7 +102,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H18](h18-stopping-every-gateway.md) | SIGTERM to every gateway's machine at once took ten minutes | mended |  |
 | [H19](h19-retrial-crashes-gateway.md) | A client that gave up in three outages crashed the gateway | mended |  |
 | [H20](h20-answered-probe-barred.md) | A request that a stop ended early was barred, though it was answered again and again | mended | yes |
-| [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | **partly mended** | yes |
+| [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended | yes |
 | [H22](h22-restart-on-a-full-disk.md) | A machine could not restart on a full disk | mended | yes |
 | [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | **partly mended** | yes |
 | [H24](h24-dead-gateway-comes-back.md) | A dead gateway's name came back when its successor moved, and closed every gateway | mended | yes |
@@ -127,6 +128,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H44](h44-naming-a-crowd.md) | A gateway that heard of a large roster answered nobody while it printed the names | mended |  |
 | [H45](h45-abandoned-fetch-goes-on.md) | A returning gateway's abandoned fetch went on beside the next | mended |  |
 | [H46](h46-serve-moves-to-loopback.md) | After a change to `--stages 1`, the other machines could not follow `serve` | mended | yes |
+| [H53](h53-calls-in-one-tag.md) | Several whole calls inside one tag were a 500 | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -1,6 +1,6 @@
 # H21: A valid tool that was not strict got a 400 once a call was forced
 
-State: partly mended. Its grammar leaves out only what it cannot enforce. One that compiles too slowly is still refused, and several tools are guided only as far as 300 subschemas and 128 KiB.
+State: mended. Nothing is compiled, so every forced tool is guided, up to 512 KiB of schemas without their descriptions.
 
 ## How it showed
 
@@ -43,9 +43,7 @@ that break it stay out (`gateway/api/tools/lenient.py`). In tags, the named para
 The test is `test_what_a_grammar_cannot_enforce_costs_a_forced_call_no_other_guidance`. It costs one more compilation for each schema, and up to 48 for one that fails.
 After those, the keywords that have not been tried stay out too, which takes about five bad ones in a large schema. A schema whose very types and properties do not compile is not guided.
 
-## What is left
-
-Both are expected to fail, in `tests/known_issues/test_calls.py`.
+## What that left
 
 A grammar that compiles, but takes over 0.25 s to, is refused. A fallback that went by the clock would give two gateways different grammars for one stream, and a `resume` would
 join two answers. Nor does size tell the time: 30 integers with a large `multipleOf` are refused, and an `enum` of 5,000 values is not.
@@ -53,3 +51,9 @@ join two answers. Nor does size tell the time: 30 integers with a large `multipl
 Once several tools pass 300 subschemas, those that no longer fit have only their names guided, as all do beyond 128 KiB without descriptions. A bound of 16 KiB was tried, and cost one tool
 with 700 labels its guidance. With no such bound, a tester found
 that 128 plain tools then took too long to compile, and got a 400 that they had not had before. Each finished call is still checked.
+
+## The last fix
+
+The patches above are gone, with the compiler that they were part of. JSON is now read by a recognizer of our own, in which the model's own draw stands while its text can still become valid
+([tool calls](../tool-calls.md)). It unfolds a schema as far as the output goes into it, and leaves what it cannot follow to the check. So no keyword and no count of subschemas costs a tool its guidance.
+The tests are `test_of_many_forced_tools_that_are_not_strict_all_are_guided` and the two after it, in `tests/gateway/test_content_fidelity.py`.

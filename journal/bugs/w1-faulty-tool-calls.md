@@ -1,6 +1,6 @@
 # W1: A faulty or cut tool call arrived as a valid call with other arguments
 
-State: partly mended. Only a reply's first call streams, and some prose after a good call fails it. But for outputs that are letter for letter those of a good call, a call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked incomplete if the request's own limit cut it.
+State: mended. But for outputs that are letter for letter those of a good call, a call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked incomplete if the request's own limit cut it.
 
 ## How it showed
 
@@ -82,9 +82,7 @@ stops inside an object's last string. That joins the twins above, as it already 
 request's tools is now a call, which is checked but not guided, and such an answer is text (`test_a_faulty_header_in_harmony_loses_no_call_and_no_answer`).
 That at first failed a request with a tool named `python`, if the model wrote code for Harmony's own. Such code is reasoning again, and only JSON is a call (`test_code_for_harmonys_own_python_is_no_call_of_a_tool_of_that_name`).
 
-## What is left
-
-Both are expected to fail, in `tests/known_issues/test_calls.py`.
+## What that left
 
 **Only the first call's arguments stream.** To a client, the start of a call is the mark that the one before is finished. OpenAI's SDK announces `arguments.done` when a new index comes, and
 Messages' blocks follow one another. Only the rest of the output shows whether the earlier call was whole, or whether the later is the rest of one of its values. So streaming the later call
@@ -92,3 +90,6 @@ would again let an agent run half a command. Nothing is lost by the wait, and th
 
 **Prose such as `{a: "b", c: {d: "e"}}` at the end of a line fails a good call.** It is letter for letter a call that lacks its last mark, and whose value holds code up to `{d: "e`.
 Values often hold code, so accepting more of it as prose would run more calls in part.
+
+Neither is a wrong answer: one is a delay, and the other an explicit error. Both follow from the formats, so they and the twins are stated limits, in
+[the API's page](../../docs/api.md#tools-and-reasoning). The last three tests of `tests/gateway/test_call_delivery.py` hold Relay to them.

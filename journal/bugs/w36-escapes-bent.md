@@ -1,6 +1,6 @@
 # W36: Under a JSON grammar, `\u00e9` was bent into a control character
 
-State: **partly mended**. `\/` and a raw DEL are still forbidden in a string that has a length, or that no schema describes. Those and `\u00e9` are in one that has a `pattern` or a `format`.
+State: mended. A string may have any of JSON's escapes, under any schema.
 
 ## How it showed
 
@@ -22,16 +22,22 @@ A duration may skip a unit, and have a sign or a fraction of a second, as Pydant
 
 ## Test
 
-`test_a_document_is_allowed_in_either_spelling_just_if_it_is_valid`, `test_a_value_may_have_its_rarer_spellings_and_no_other_gets_in_by_them` and the one after it, in `tests/gateway/test_round_trips.py`. What is left is in `tests/known_issues/test_calls.py`.
+`test_a_document_is_allowed_in_either_spelling_just_if_it_is_valid`, `test_a_value_may_have_its_rarer_spellings_and_no_other_gets_in_by_them` and the one after it, in `tests/gateway/test_round_trips.py`.
 
 ## Cost
 
 Tokens under a JSON grammar may change. A key with a plain letter escaped can dodge its property's schema in the grammar, and the check of the finished answer then fails it.
 [W41](w41-late-key-renamed.md) has the cost in time. A field of those two formats takes half as long again to compile.
 
-## What is left
+## What that left
 
 A pattern is matched against the decoded string, so none can allow a spelling: that would take a compiler of regexes of our own. Values that no schema describes, as under `json_object`, are still llguidance's alone.
 So are strings within a listed array or object, and all of a schema beyond W41's limits, such as an `enum` of 400 Chinese names.
 
 A regex of our own for a string with a length was tried. It took 16% more of a helper's memory for each schema, and 300 such schemas then killed a small helper (`tests/ring/test_grammar_turns.py`). So it was taken out.
+
+## The last fix
+
+The patches above are gone, with the compiler that they were part of. JSON is now read by a recognizer of our own, in which the model's own draw stands while its text can still become valid
+([tool calls](../tool-calls.md)). It decodes a string before it matches a pattern, a length or a list, so no spelling is special.
+The test is `test_a_string_may_have_any_escape_in_any_schema`, in `tests/grammar/test_schemas.py`.

@@ -1,6 +1,6 @@
 # W37: A bound in a schema changed a valid number
 
-State: **partly mended**. In a few kinds of schema, a number with bounds still cannot have an exponent, or every trailing zero.
+State: mended. A valid number may have any spelling. One that is out of bounds is never bent into them by an exponent.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ the rules would pass 32 KiB, which is about 35 different ranges, or those of all
 
 ## Test
 
-`tests/gateway/test_round_trips.py` holds random ranges and nested schemas to a validator, both ways. What is left is in `tests/known_issues/test_calls.py`.
+`tests/gateway/test_round_trips.py` holds random ranges and nested schemas to a validator, both ways.
 
 ## Cost
 
@@ -43,3 +43,10 @@ and a listed decimal that begins another may have trailing zeros.
 
 **Tried, and not kept.** The same tester saw `12.0` arrive as 120 under `integer`. With a point and zeros allowed, SmolLM2's right `12` and `31` became `12.00` and `31.0`, in two of six prompts, and a client that
 decodes into an integer type refuses those. So an integer, a whole `multipleOf` and a list of integers still have only plain digits.
+
+## The last fix
+
+The patches above are gone, with the compiler that they were part of. JSON is now read by a recognizer of our own, in which the model's own draw stands while its text can still become valid
+([tool calls](../tool-calls.md)). A number is judged when it ends. Digits that only an exponent could save are on trial until then, so 5e-05 stands under `maximum: 1`,
+and 45 is taken back. The cost is that `12.0` reaches a client under `integer` if the model writes it, as JSON Schema allows.
+The tests are `test_a_number_may_have_an_exponent_that_alone_brings_it_within_its_bounds` and its neighbours, in `tests/gateway/test_round_trips.py`.

@@ -1,6 +1,6 @@
 # W38: A strict tool turned an answer into a call
 
-State: **partly mended**. Under `allowed_tools`, an answer that quotes a call's whole opening still becomes a call. For Llama that is now all of `{"name": "...", "parameters"`.
+State: mended. Unless a call is forced, no name is driven. A quoted call that is whole and names a real or a barred tool is still a call, which is a stated limit.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ and must then write another, whose name is guided. The parser drops the first.
 
 ## Test
 
-`test_a_strict_tool_makes_no_call_of_what_names_no_tool_and_holds_each_that_does`, and the tests of Llama with barred tools, in `tests/gateway/test_round_trips.py`. What is left is in `tests/known_issues/test_calls.py`.
+`test_a_strict_tool_makes_no_call_of_what_names_no_tool_and_holds_each_that_does`, and the tests of Llama with barred tools, in `tests/gateway/test_round_trips.py`.
 
 ## Cost
 
@@ -37,6 +37,13 @@ SmolLM2 was given Llama's format and 14 prompts, before and after the name was l
 Two cheaper ways to end the barred call failed. After forced empty arguments, the model left the next call's empty too. A forced line break after `"parameters"` forbade the token `":`,
 so the model wrote a curly quote, and the call arrived as text.
 
-## What is left
+## What that left
 
 An answer that has all of a call's opening is, so far, letter for letter a call of a tool that does not exist. A grammar cannot look ahead, and leaving those free cost SmolLM2 half of its calls, as above.
+
+## The last fix
+
+The trouble was wider than this page said: with one strict tool and no `allowed_tools`, `<tool_call>\n{"name": "example"` could only go on as a real tool's call.
+Now free text refuses nothing, and a call's opening is only watched. An allowed name gets guided arguments, and an unknown one is as with no grammar.
+A barred name is on trial, and is taken back only once its arguments open. So Llama no longer writes a barred call and starts over. [Tool calls](../tool-calls.md) has the measurements.
+The tests are `test_a_name_that_is_no_tools_is_never_driven_to_one` and the three after it, in `tests/gateway/test_guided_calls.py`.

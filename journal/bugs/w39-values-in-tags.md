@@ -1,6 +1,6 @@
 # W39: A parameter in tags could not be null, a string arrived as null, and an answer lost characters
 
-State: **partly mended**. Under a schema that says nothing of its type, an array or object with white space around it arrives as a string.
+State: mended. Where a template writes a string and another value alike, the string is taken. That is a limit of the formats.
 
 ## How it showed
 
@@ -35,7 +35,10 @@ A tester of the fix found that an array with a line to itself arrived as a strin
 
 A schema that has only the keywords of an array or an object, such as `items`, now counts as naming that type.
 
-## What is left
+## What that left
 
 Under a schema that allows anything, `\n["a"]\n` is letter for letter how the template writes that string. Reading it as an array, as 0.3.0 did, breaks the round trip of the string in
-`test_a_parameter_in_tags_arrives_as_it_was_written`. No reader can get both right, so the one that follows the template is kept. It is expected to fail, in `tests/known_issues/test_calls.py`.
+`test_a_parameter_in_tags_arrives_as_it_was_written`. No reader can get both right, so the one that follows the template is kept.
+
+That is now a stated limit, in [the API's page](../../docs/api.md#tools-and-reasoning). Its test is
+`test_with_no_type_an_array_that_has_a_line_to_itself_is_the_string_that_the_template_writes_so`, in `tests/gateway/test_round_trips.py`.

@@ -1,6 +1,6 @@
 # W41: A key that came out of its schema's order was renamed or lost
 
-State: **partly mended**. In a closed object, in large schemas, and under a few keywords, an optional key that was passed over still cannot come later.
+State: mended. A declared key may come anywhere. Only `strict` holds the required ones to their order.
 
 ## How it showed
 
@@ -37,9 +37,15 @@ Of 18 plain requests, 8 gained keys or never ended. An open object had the same 
 What stays was compared with the old order on 20 prompts, with SmolLM2 and Gemma 3, as answers and as forced calls, closed, open and nested. Where the replies part, the old one has a renamed key,
 such as `author_name`, and the new one has the declared key.
 
-## What is left
+## What that left
 
 In a closed object, a key that was passed over is lost. A grammar cannot tell at the comma whether the model means that key, and a lost value does less harm than an invented one.
 
 In an open one, the old order stays until the required keys are written. It stays beyond 200 subschemas in a schema or in all the guided tools, 64 keys in an object, or 32 KiB of rules. Larger grammars might compile too slowly, and be refused.
-It also stays under the keywords that W37's way cannot pass, and in an object that has no `type`. That is expected to fail, in `tests/known_issues/test_calls.py`.
+It also stays under the keywords that W37's way cannot pass, and in an object that has no `type`.
+
+## The last fix
+
+The patches above are gone, with the compiler that they were part of. JSON is now read by a recognizer of our own, in which the model's own draw stands while its text can still become valid
+([tool calls](../tool-calls.md)). A key that was passed over is on trial until it is finished. If the model meant another, the comma is taken back, and the object closes.
+The tests are `test_a_key_may_come_late_in_any_schema`, in `tests/grammar/test_schemas.py`, and `test_no_model_is_driven_to_a_key_that_it_passed_over`, in `tests/gateway/test_round_trips.py`.

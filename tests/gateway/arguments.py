@@ -4,9 +4,10 @@ import json
 
 from relay.gateway.api.served_model import ServedModel
 from relay.grammar.calls.formats import MARKS, CallFormat
-from relay.grammar.lark.grammars import json_grammar
+from relay.grammar.forms import json_form
+from relay.grammar.spec import Grammar
 from tests.gateway.calls import tool
-from tests.gateway.conversations import CHECKPOINT, parse
+from tests.gateway.conversations import CHECKPOINT, allows, parse
 from tests.gateway.families import blocks_of
 
 MODEL = ServedModel(CHECKPOINT)
@@ -14,9 +15,8 @@ NULL, RATE = {"type": "null"}, {"type": "number", "exclusiveMinimum": 0, "maximu
 
 
 def allowed(schema: dict, documents: list[str]) -> list[str]:
-    start = MODEL.grammars.matcher(json_grammar(schema))
-    copies = ((each, start.deep_copy()) for each in documents)
-    return [each for each, copy in copies if copy.consume_tokens(MODEL.encode(each)) and copy.is_accepting()]
+    grammar = Grammar(json_form(schema))
+    return [each for each in documents if allows(MODEL, grammar, each)]
 
 
 SUBSET = {"mode": "auto", "tools": [{"type": "function", "function": {"name": "f"}}]}

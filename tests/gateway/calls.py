@@ -95,5 +95,6 @@ def tool(name: str = "f", strict: bool = False, **parameters) -> dict:
 
 def may_write(model: ServedModel, text: str, **fields) -> bool:
     """After an empty thought, if the template has opened one."""
-    grammar = parse(model, reasoning_effort="none", **fields).prompts[0].job.sampling.grammar
-    return allows(model, grammar, "</think>\n\n" * grammar.lark.startswith("start: thought") + text)
+    request = parse(model, reasoning_effort="none", **fields)
+    thought = "</think>\n\n" * bool(request.syntax and request.syntax.reasoning == "open")
+    return allows(model, request.prompts[0].job.sampling.grammar, thought + text)

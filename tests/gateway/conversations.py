@@ -9,7 +9,9 @@ from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.dialects.chat import ChatBody, parse_chat
 from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
+from relay.grammar import forms
 from relay.grammar.spec import Grammar
+from relay.grammar.states import read
 from relay.model.checkpoint import open_checkpoint
 from tests.gateway.scripted import ScriptedGateway
 
@@ -47,13 +49,21 @@ def parse(model: ServedModel, **fields):
     return parse_chat(ChatBody.of({"messages": HELLO, **fields}), model, None)
 
 
+def grammar_of(model: ServedModel, **fields) -> Grammar:
+    return parse(model, **fields).prompts[0].job.sampling.grammar
+
+
 def prompt(model: ServedModel, **fields) -> str:
     return model.decode(parse(model, **fields).prompts[0].job.prompt)
 
 
 def allows(model: ServedModel, grammar: Grammar | str, text: str) -> bool:
-    matcher = model.grammars.matcher(grammar if isinstance(grammar, str) else grammar.lark)
-    return matcher.consume_tokens(model.encode(text)) and matcher.is_accepting()
+    """Whether a model may write this by itself, and then end. The length of a trial is not bounded."""
+    grammar = Grammar(lark=grammar) if isinstance(grammar, str) else grammar
+    if grammar.form and (state := read(forms.start(grammar.form), text.encode())) and state.may_end:
+        return True
+    matcher = grammar.lark and model.grammars.matcher(grammar.lark)
+    return bool(matcher and matcher.consume_tokens(model.encode(text)) and matcher.is_accepting())
 
 
 def check_room_in_a_cache_of_64(gateway: ScriptedGateway, path: str, **body) -> None:

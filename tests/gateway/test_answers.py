@@ -16,9 +16,9 @@ from relay.gateway.errors import ApiError
 from tests.gateway.conversations import CHECKPOINT, HELLO, allows, check_room_in_a_cache_of_64, parse
 from tests.gateway.scripted import ScriptedGateway
 
-SCHEMA = {"type": "object", "additionalProperties": {"type": "integer"}, "minProperties": 2}
+SCHEMA = {"type": "object", "additionalProperties": {"type": "integer"}, "not": {"required": ["c"]}}
 FORMAT = {"type": "json_schema", "schema": SCHEMA}
-VALID, INVALID = '{"a": 1, "b": 2}', '{"a": 1, "a": 2}'
+VALID, INVALID = '{"a": 1, "b": 2}', '{"a": 1, "c": 2}'
 
 
 @pytest.fixture(scope="module")
@@ -167,3 +167,51 @@ def test_a_completions_limit_must_fit_a_cache_that_is_smaller_than_the_models_co
     check_room_in_a_cache_of_64(gateway, "/v1/chat/completions", messages=HELLO, max_tokens=999)
     with pytest.raises(ApiError, match="Ask for at most 4"):
         check_room_in_a_cache_of_64(gateway, "/v1/completions", prompt=[5] * 60, max_tokens=5)
+
+
+@pytest.mark.parametrize(
+    ("part", "valid", "invalid"),
+    [
+        ({"type": "array", "uniqueItems": True}, [1, 2], [1, 1]),
+        ({"type": "object", "propertyNames": {"maxLength": 1}}, {"a": 1}, {"ab": 1}),
+        ({"type": "array", "contains": {"const": 1}}, [2, 1], [2]),
+        ({"type": "string", "pattern": LOOKAHEAD, "format": "unheard-of", "x-own": 1}, "a.", ".a"),
+        ({"if": {"minimum": 5}, "then": {"multipleOf": 5}, "examples": "one", "description": None}, 10, 7),
+    ],
+)
+@pytest.mark.parametrize(
+    "draft", [{}, {"$schema": "https://json-schema.org/draft-07/schema"}, {"$schema": "x:y"}]
+)
+def test_any_keyword_is_taken_and_the_answer_is_held_to_it(gateway, draft, part, valid, invalid):
+    form = {"type": "json_schema", "json_schema": {"schema": whole(value=part) | draft, "strict": False}}
+
+    def reply_to(value: object) -> dict:
+        gateway.says(json.dumps({"value": value}))
+        return gateway.http.post(
+            "/v1/chat/completions", json={"messages": HELLO, "response_format": form}
+        ).json()
+
+    assert json.loads(reply_to(valid)["choices"][0]["message"]["content"]) == {"value": valid}
+    assert reply_to(invalid)["error"]["code"] == "invalid_output"
+
+
+@pytest.mark.parametrize(
+    "schema", [{"type": "str"}, {"$ref": "#/$defs/none"}, {"minLength": "3"}, {"enum": []}]
+)
+def test_a_schema_that_cannot_be_checked_or_met_is_refused(gateway, schema):
+    tools = [{"function": {"name": "f", "parameters": whole(a=schema)}}]
+
+    for fields in ({"guided_json": schema}, {"tools": tools, "tool_choice": "required"}):
+        with pytest.raises(ApiError, match="schema") as refusal:
+            parse(gateway.model, **fields)
+        assert refusal.value.status == 400
+
+
+def test_any_object_is_checked_too(gateway):
+    gateway.says("[1]")
+
+    reply = gateway.http.post(
+        "/v1/chat/completions", json={"messages": HELLO, "response_format": {"type": "json_object"}}
+    )
+
+    assert reply.json()["error"]["code"] == "invalid_output"

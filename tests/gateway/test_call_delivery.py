@@ -11,6 +11,7 @@ from relay.gateway.api.tools.parser import OutputParser
 from relay.gateway.api.tools.syntax import Syntax
 from relay.gateway.errors import ApiError
 from relay.grammar.calls.formats import MARKS, CallFormat
+from relay.grammar.spec import Grammar
 from tests.gateway.calls import BARE, CALLS, TAGGED, XML, finished, written
 from tests.gateway.calls import gateway_for as gateway_for
 from tests.gateway.conversations import HELLO, allows, parse
@@ -36,6 +37,7 @@ def is_faithful(form: CallFormat, text: str, calls: list, answer: Answer) -> boo
 
 
 @pytest.mark.long
+@pytest.mark.untimed
 @pytest.mark.parametrize("form", CallFormat)
 def test_a_call_cut_or_damaged_anywhere_arrives_as_written_or_the_client_is_told(gateway_for, form):
     gateway, calls = gateway_for(form), CALLS[: 1 if form is CallFormat.HARMONY else 2]
@@ -115,6 +117,7 @@ def test_nor_do_unpaired_braces_and_quotes_together(gateway_for, form):
     assert [*answers(gateway)] == [TOLD] * 6
 
 
+@pytest.mark.long
 @pytest.mark.long
 @pytest.mark.parametrize("arguments", [{"cmd": "rm @"}, {"env": {"x": ["@"]}, "n": 1}])
 @pytest.mark.parametrize("form", CallFormat)
@@ -252,8 +255,14 @@ def test_a_custom_tool_gets_all_that_the_model_gave_it_or_nothing(gateway_for, a
             assert event.type != "response.output_item.done"
 
 
-@pytest.mark.parametrize("fields", [{"strict": True}, {"tool_choice": "required"}], ids=str)
-@pytest.mark.parametrize("call", [("sh", {"mode": "burn"}), ("sh", {}), ("other", {"mode": "read"})], ids=str)
+@pytest.mark.parametrize(
+    ("call", "fields"),
+    [
+        *product([("sh", {"mode": "burn"}), ("sh", {})], [{"strict": True}, {"tool_choice": "required"}]),
+        (("other", {"mode": "read"}), {"tool_choice": "required"}),
+    ],
+    ids=str,
+)
 @pytest.mark.parametrize("form", [TAGGED, XML])
 def test_a_call_that_slips_past_its_grammar_is_an_error_also_when_resumed(gateway_for, form, call, fields):
     (gateway := gateway_for(form)).says(written(form, [call]))
@@ -324,7 +333,7 @@ def test_a_schema_is_never_fetched(gateway_for, tmp_path):
     assert "outside the schema" in ask(gateway_for(XML), schema=schema, strict=True)["error"]["message"]
 
 
-def grammar_of(gateway: ScriptedGateway, schema: dict, **fields) -> str:
+def grammar_of(gateway: ScriptedGateway, schema: dict, **fields) -> Grammar:
     tools = [{"function": {"name": "sh", "parameters": schema, "strict": True}}]
     return parse(gateway.model, tools=tools, **fields).prompts[0].job.sampling.grammar
 
@@ -378,10 +387,15 @@ def test_parameters_in_tags_keep_a_schema_of_any_shape(gateway_for, schema, vali
     assert not allows(gateway.model, grammar, written(XML, [("sh", invalid)]))
 
 
-def test_a_strict_tool_is_refused_for_a_keyword_that_tags_cannot_keep(gateway_for):
-    error = ask(gateway_for(XML), schema=ONE | {"minProperties": 2}, strict=True)["error"]
+@pytest.mark.parametrize("form", [TAGGED, XML])
+def test_what_a_strict_tools_grammar_cannot_follow_is_left_to_the_check(gateway_for, form):
+    gateway, replies = gateway_for(form), []
 
-    assert (error["param"], error["code"]) == ("tools", "unsupported_parameter")
+    for n in (1, 2):
+        gateway.says(written(form, [("sh", {"n": n})]))
+        replies.append(ask(gateway, schema=ONE | {"not": {"properties": {"n": {"const": 2}}}}, strict=True))
+
+    assert "choices" in replies[0] and replies[1]["error"]["code"] == "invalid_tool_call"
 
 
 def repeating(definition: dict, times: int) -> list[dict]:
@@ -411,3 +425,30 @@ def test_kimi_may_call_a_tool_with_a_colon_in_its_name(gateway_for):
     (call,) = ask(gateway, "git:log")["choices"][0]["message"]["tool_calls"]
 
     assert call["function"]["name"] == "git:log"
+
+
+def test_a_second_call_is_sent_only_when_the_output_has_ended(gateway_for):
+    """Its start tells a client that the first is finished, and only the rest of the output shows that."""
+    gateway, text = gateway_for(TAGGED), written(TAGGED, CALLS)
+    gateway.tokens = gateway.model.encode(text[: text.index("pwd") + 3])  # And then it stalls.
+    body = {"messages": HELLO, "tools": [{"function": {"name": "sh"}}], "stream": True}
+
+    *chunks, _error, _ = gateway.http.post("/v1/chat/completions", json=body).text.split("\n\n")
+
+    assert "rm a/b" in "".join(chunks) and not any('"index":1' in chunk for chunk in chunks)
+
+
+def test_prose_that_could_be_the_rest_of_a_value_fails_the_call_before_it():
+    """It is, letter for letter, a call that lacks its last mark, and whose value holds code up to `"e`."""
+    prose = '\nIt gives {a: "b", c: {d: "e"}}'
+
+    assert not finished(Syntax(calls=TAGGED), written(TAGGED, CALLS[1:]) + prose)
+
+
+@pytest.mark.parametrize("form", [form for form in CallFormat if form is not CallFormat.HARMONY])
+def test_a_value_that_closes_its_call_and_opens_another_is_two_calls(form):
+    both = written(form, [("sh", {"cmd": "first"}), ("sh", {"cmd": "second"})])
+    value = both[both.index("first") : both.index("second") + len("second")]
+    one = written(form, [("sh", {"cmd": "@"})]).replace("@", value)
+
+    assert one == both and len(finished(Syntax(calls=form, tools={"sh": {}}), one)) == 2

@@ -9,6 +9,7 @@ from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.grammar.calls.formats import CallFormat
+from relay.grammar.forms import MAX_FORM_BYTES
 from tests.gateway.calls import NUMBER, TEXT, WITH_TAGS, may_write, tool, written
 from tests.gateway.calls import gateway_for as gateway_for
 from tests.gateway.conversations import CHECKPOINT, HELLO, prompt
@@ -287,18 +288,37 @@ def test_what_a_grammar_cannot_enforce_costs_a_forced_call_no_other_guidance(
     assert not (is_allowed(unit="k") or is_allowed(days=1) or is_allowed(unit="c", days=8))
 
 
-def test_of_many_forced_tools_that_are_not_strict_as_many_are_guided_as_compile_in_time(gateway_for):
+def test_of_many_forced_tools_that_are_not_strict_all_are_guided(gateway_for):
     form, long = CallFormat.TAGGED_JSON, {f"parameter_{number}": NUMBER for number in range(20)}
-    tools = [tool("huge", properties={"s": {"const": "é" * 3_000}})]
-    tools += [tool(f"f{number}", properties={"n": NUMBER, **long}) for number in range(30)]
+    tools = [tool("huge", properties={"s": {"const": "é" * 25_000}})]
+    tools += [tool(f"f{number}", properties={"n": NUMBER, **long}) for number in range(40)]
+    fields = {"tools": tools, "tool_choice": "required", "truncate_prompt_tokens": 9}
 
-    def takes_a_string(name: str) -> bool:
-        call = written(form, [(name, {"n": "a"})])
-        return may_write(
-            gateway_for(form).model, call, tools=tools, tool_choice="required", truncate_prompt_tokens=9
-        )
+    def takes(name: str, value: object) -> bool:
+        return may_write(gateway_for(form).model, written(form, [(name, {"n": value})]), **fields)
 
-    assert [*map(takes_a_string, ("f0", "f29"))] == [False, True]
+    assert takes("f39", 1) and not takes("f0", "a") and not takes("f39", "a")
+
+
+def test_a_valid_tool_that_is_not_strict_can_be_forced_whatever_its_multiples(gateway_for):
+    form, bounds = CallFormat.TAGGED_JSON, {"minimum": 10**6, "maximum": 10**12}
+    slow = tool(properties={f"n{n}": NUMBER | bounds | {"multipleOf": 9973 + n} for n in range(90)})
+    fields = {"tools": [slow], "tool_choice": "required", "truncate_prompt_tokens": 9}
+    calls = (written(form, [("f", {"n89": n})]) for n in (10_062_000, 10_062_001))
+
+    assert [may_write(gateway_for(form).model, each, **fields) for each in calls] == [True, False]
+
+
+def test_descriptions_do_not_count_against_the_size_of_a_grammar_and_all_else_does(gateway_for):
+    model, long = gateway_for(CallFormat.XML).model, "a" * MAX_FORM_BYTES
+    described = shape(description=TEXT | {"description": long}) | {"required": ["description"]}
+
+    assert [
+        may_write(model, each, guided_json=described)
+        for each in ('{"description": ""}', '{"description": 1}')
+    ] == [True, False]
+    with pytest.raises(ApiError, match=f"longer than {MAX_FORM_BYTES} bytes"):
+        may_write(model, "", guided_json={"const": long})
 
 
 def test_a_forced_tool_that_is_not_strict_is_held_to_a_long_list_of_labels(gateway_for):

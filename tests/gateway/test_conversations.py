@@ -266,7 +266,8 @@ def test_a_bad_chat_is_refused_by_the_name_of_its_field(field, fields):
 def test_a_grammar_is_not_worn_out_by_the_streams_that_follow_it():
     model, chance = ServedModel(CHECKPOINT), random.Random(0)
     words = [token for token, token_bytes in enumerate(model.token_bytes) if token_bytes.isalpha()]
-    grammar = parse(model, guided_json={"type": "string", "maxLength": 9000}).prompts[0].job.sampling.grammar
+    lark = 'start: %json {"type": "string", "maxLength": 9000}'
+    grammar = parse(model, guided_grammar=lark).prompts[0].job.sampling.grammar
 
     for _ in range(3):  # Each visits more of the lexer's states than its limit, with the masks on the way.
         state = model.grammars.start(grammar.lark).after(model.encode('"'))

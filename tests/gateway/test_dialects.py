@@ -14,7 +14,7 @@ import pytest
 from pydantic import BaseModel, Field
 
 from relay.gateway.api.request_handler import KEEP_ALIVE_S
-from relay.grammar.lark.grammars import json_grammar
+from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
@@ -223,9 +223,7 @@ def test_messages_continues_a_prefill_and_names_its_stop_sequence(claude):
 def test_a_schema_gives_the_references_object_in_every_dialect(gpt, claude):
     ask = {"model": "alias", "extra_body": UNTHINKING}
     schema = Pet.model_json_schema() | {"additionalProperties": False}
-    tokens = reference(
-        100, "# user:\nhi<|endoftext|>\n# assistant:\n", grammar=Grammar(lark=json_grammar(schema))
-    )
+    tokens = reference(100, "# user:\nhi<|endoftext|>\n# assistant:\n", grammar=Grammar(json_form(schema)))
     form = {"format": {"type": "json_schema", "schema": schema}}
 
     with (

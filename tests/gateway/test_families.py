@@ -111,19 +111,12 @@ def test_a_second_turn_keeps_the_familys_format_whatever_the_clients_ids(name):
     assert "Kimi" not in name or "Return of functions.f:0" in text
 
 
-# The others' templates write more than a grammar asks for: an id, or the header in another order.
-@pytest.mark.parametrize(
-    "name",
-    sorted(
-        FORMATS.keys()
-        - {GPT_OSS, "Mistral-Small-3.2-24B-Instruct-2506", "mistralai-Mistral-Nemo-Instruct-2407"}
-    ),
-)
+@ALL
 @pytest.mark.parametrize("choice", ["required", "auto"])
 def test_a_grammar_allows_what_the_template_writes_and_no_wrong_value(name, choice):
     model, call = model_of(name), {"path": "ab", "mode": "read", "lines": [1, 2]}
     request = parse(model, tools=STRICT, tool_choice=choice)
-    text = THOUGHTS.get(name, "") + written(name, [call] * 2, STRICT).strip()
+    text = THOUGHTS.get(name, "") + written(name, [call] * MOST_CALLS.get(name, 2), STRICT).strip()
 
     assert allows(model, request.prompts[0].job.sampling.grammar, text)
     assert not allows(model, request.prompts[0].job.sampling.grammar, text.replace("read", "burn"))
@@ -142,7 +135,7 @@ def tagged(tmp_path_factory):
 
 
 @ALL
-def test_a_forced_call_is_valid_and_is_framed_by_the_models_special_tokens(tagged, name):
+def test_a_forced_call_is_valid_and_may_be_framed_by_the_models_special_tokens(tagged, name):
     model, named = (
         ServedModel(tagged, template=FOLDER / f"{name}.jinja"),
         {"type": "function", "function": {"name": "open"}},
@@ -163,7 +156,9 @@ def test_a_forced_call_is_valid_and_is_framed_by_the_models_special_tokens(tagge
         "",
     )
     jsonschema_rs.validate(PARAMETERS, json.loads(call.content))
-    assert any(TAGS.fullmatch(model.decode([token])) for token in piece.tokens if str(token) not in closing)
+    framed = model.encode(model.decode(piece.tokens[:-1]))  # A random model may spell a tag out.
+    assert any(TAGS.fullmatch(model.decode([token])) for token in framed if str(token) not in closing)
+    assert model.engines.start(choice.job.sampling.grammar).after(framed).allows(piece.tokens[-1])
 
 
 THOUGHT = "<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant"

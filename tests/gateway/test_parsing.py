@@ -69,7 +69,7 @@ def parse(model: ServedModel = MODEL, tenant: str | None = None, **fields: objec
         ("guided_regex", {"guided_regex": "("}),
         ("guided_grammar", {"guided_grammar": "root ::= missing"}),
         ("guided_choice", {"guided_regex": "a", "guided_choice": ["a"]}),
-        ("structured_outputs", {"structured_outputs": {"json": {"type": "array", "uniqueItems": True}}}),
+        ("structured_outputs", {"structured_outputs": {"json": {"type": "list"}}}),
         ("response_format", {"response_format": {"type": "json_schema"}}),
         ("resume", {"seed": 1, "resume": {"token_ids": [1]}, "guided_choice": ["yes"]}),
     ],

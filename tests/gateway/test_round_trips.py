@@ -1,6 +1,7 @@
 """A valid value, in any ordinary spelling, passes its grammar and its parser, and arrives as it was."""
 
 import json
+import re
 from datetime import timedelta
 from decimal import Decimal
 from functools import cache
@@ -13,15 +14,15 @@ import pytest
 from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
-from relay.gateway.api.bodies import Function
-from relay.gateway.api.tools.grammars import optional_calls
 from relay.gateway.api.tools.syntax import Syntax
 from relay.grammar.calls.formats import MARKS, CallFormat
-from relay.grammar.lark.grammars import json_grammar
+from relay.grammar.forms import json_form
+from relay.grammar.spec import Grammar
 from tests.gateway.arguments import MODEL, NULL, ONLY_F, RATE, allowed, arguments_in, call_with
 from tests.gateway.calls import TEXT, WITH_TAGS, may_write, tool, written
 from tests.gateway.calls import gateway_for as gateway_for
-from tests.gateway.conversations import allows, parse
+from tests.gateway.conversations import HELLO, allows, grammar_of, parse
+from tests.gateway.driving import driven
 from tests.gateway.families import GPT_OSS, blocks_of, model_of
 
 BOUNDS = [0, 1, 2, 10, 100, 1e6, 0.5, 0.25, 0.05, 0.95, 0.001, 1e-6, 2.5e-7, 1.05, 99.99, 273.15, 6.02e17]
@@ -59,7 +60,6 @@ def either(first, second):
 
 
 def object_of(members, required, others):
-    members = dict(sorted(members.items()))  # A grammar takes them in order.
     schema = {"type": "object", "properties": {name: each[0] for name, each in members.items()}}
     schema |= {"required": sorted(required & members.keys()), "additionalProperties": others and others[0]}
     values = {name: each[1] for name, each in members.items()} | {"z": others[1] if others else st.none()}
@@ -88,46 +88,48 @@ def test_a_document_is_allowed_in_either_spelling_just_if_it_is_valid(case, data
     assert allowed(schema, spelled) == valid
 
 
+@pytest.mark.parametrize("is_strict", [False, True])
 @pytest.mark.parametrize("others", [False, True])
 @pytest.mark.parametrize("required", ["", "a", "b", "c", "ac"])
-def test_an_optional_key_may_come_late_once_and_only_where_any_other_key_may(required, others):
+def test_a_declared_key_may_come_once_and_anywhere_and_another_after_the_required(
+    required, others, is_strict
+):
     schema = {"type": "object", "properties": dict.fromkeys("abc", NULL), "required": [*required]}
-    orders = {"".join(each) for count in range(6) for each in permutations("aabcz", count)}
-    texts = {"{" + ", ".join(f'"{key}": null' for key in each) + "}": each for each in orders}
+    form = {"schema": schema | {"additionalProperties": others}, "strict": is_strict}
+    grammar = grammar_of(MODEL, response_format={"type": "json_schema", "json_schema": form})
 
     def is_valid(order: str) -> bool:
-        waits = all(each in order[:at] for at, key in enumerate(order) for each in required if each < key)
-        late = [at for at, key in enumerate(order) if key < max(order[: at + 1])]
-        waits &= all(others and {*required} <= {*order[:at]} for at in late)
-        return waits and {*required} <= {*order} and order.count("a") < 2 and (others or "z" not in order)
+        waits = "z" not in order or (others and {*required} <= {*order.partition("z")[0]})
+        is_ordered = not is_strict or "".join(key for key in order if key in required) == required
+        return waits and is_ordered and {*required} <= {*order} and order.count("a") < 2
 
-    found = allowed(schema | {"additionalProperties": others}, [*texts])
-    assert {texts[each] for each in found} == set(filter(is_valid, orders))
+    for order in {"".join(each) for count in range(6) for each in permutations("aabcz", count)}:
+        text = "{" + ", ".join(f'"{key}": null' for key in order) + "}"
+        assert allows(MODEL, grammar, text) == is_valid(order), order
 
 
+@pytest.mark.parametrize("is_strict", [False, True])
 @pytest.mark.parametrize("others", [False, True])
 @pytest.mark.parametrize("form", [*WITH_TAGS, CallFormat.TAGGED_JSON])
-def test_a_forced_calls_optional_parameter_may_come_late_only_if_it_takes_others(gateway_for, form, others):
+def test_a_forced_calls_parameter_may_come_late(gateway_for, form, others, is_strict):
     properties = dict.fromkeys("abc", TEXT)
-    tools = [tool(properties=properties, required=["b"], additionalProperties=others)]
+    tools = [tool("f", is_strict, properties=properties, required=["b", "c"], additionalProperties=others)]
     fields = {"tools": tools, "tool_choice": "required"}
 
     def is_allowed(order: str) -> bool:
         call = written(form, [("f", dict.fromkeys(order, "x"))]).replace("B", "b")
         return may_write(gateway_for(form).model, call, **fields)
 
-    assert all(map(is_allowed, ["b", "abc"]))
-    assert [*map(is_allowed, ["ba", "bca", "bza"])] == [others] * 3
-    assert not any(map(is_allowed, ["", "a", "cb", "zb", "baB"]))
+    assert all(map(is_allowed, ["bc", "abc", "bac", "bca"]))
+    assert is_allowed("bcza") == others and is_allowed("cb") != is_strict
+    assert not any(map(is_allowed, ["", "a", "zbc", "bcaB"]))
 
 
-def test_no_comma_is_allowed_after_a_closed_objects_last_key():
-    """A model that takes it for a key of its own would be driven to one that it passed over."""
+def test_no_model_is_driven_to_a_key_that_it_passed_over():
+    """It may have taken the comma for a key of its own."""
     schema = {"type": "object", "properties": {"a": NULL, "b": NULL}, "additionalProperties": False}
-    matcher = MODEL.grammars.matcher(json_grammar(schema))
 
-    assert matcher.consume_tokens(MODEL.encode('{"b": null'))
-    assert not matcher.consume_tokens(MODEL.encode(","))
+    assert driven(MODEL, Grammar(json_form(schema)), '{"b": null, "phone": 1}') == '{"b": null}'
 
 
 @pytest.mark.parametrize(
@@ -182,22 +184,23 @@ def near_bounds() -> list[str]:
 @given(ranges)
 @example({"type": "number", "minimum": 0.5, "exclusiveMaximum": 1})
 @example({"type": "number", "minimum": 0, "maximum": 0.05})
-def test_a_number_is_allowed_just_if_it_is_within_its_bounds_with_its_exponent_and_without(schema):
+def test_a_number_is_allowed_just_if_it_is_within_its_bounds(schema):
     is_valid = jsonschema_rs.validator_for(schema).is_valid
     valid = [each for each in near_bounds() if is_valid(json.loads(each))]
-    valid = [each for each in valid if is_valid(json.loads(each.lower().partition("e")[0]))]
     assume(valid and not any(abs(schema[key]) > 2**53 for key in schema if "exclusive" in key))
 
     assert allowed(schema, near_bounds()) == valid, schema
 
 
 @pytest.mark.parametrize(
-    ("low", "high", "opening"), [(0, 1, "4"), (0, 4, "4.3"), (10, 100, "5."), (0, 9, "-")]
+    ("low", "high", "meant"), [(0, 1, "45"), (0, 4, "4.3"), (10, 100, "5.5"), (0, 9, "-42.50")]
 )
-def test_no_opening_is_allowed_that_only_an_exponent_or_zeros_could_bring_within_bounds(low, high, opening):
-    matcher = MODEL.grammars.matcher(json_grammar({"type": "number", "minimum": low, "maximum": high}))
+def test_a_number_out_of_bounds_is_not_brought_within_them_by_an_exponent_or_zeros(low, high, meant):
+    grammar = Grammar(json_form({"type": "number", "minimum": low, "maximum": high}))
 
-    assert not matcher.consume_tokens(MODEL.encode(opening))
+    number = driven(MODEL, grammar, meant)
+
+    assert re.fullmatch(r"[0-9]{1,3}(\.[0-9]{1,2})?", number) and low <= float(number) <= high
 
 
 @pytest.mark.parametrize(
@@ -216,25 +219,25 @@ def test_llamas_strict_call_is_guided_however_it_opens(gateway_for, opening):
 
 @pytest.mark.parametrize("more", [{"multipleOf": 0.01}, {"allOf": [{"minimum": 0}]}], ids=str)
 def test_a_number_that_begins_its_bound_is_allowed_beside_other_keywords(more):
-    grammar = json_grammar({"type": "number", "minimum": 0.5, "maximum": 99.99, **more})
+    grammar = Grammar(json_form({"type": "number", "minimum": 0.5, "maximum": 99.99, **more}))
 
     assert allows(MODEL, grammar, "99.9") and not allows(MODEL, grammar, "100")
 
 
 def test_a_schema_that_holds_itself_lets_a_number_have_an_exponent_at_any_depth():
     below = {"type": "array", "items": {"$ref": "#"}}
-    grammar = json_grammar({"type": "object", "properties": {"rate": RATE, "below": below}})
+    grammar = Grammar(json_form({"type": "object", "properties": {"rate": RATE, "below": below}}))
 
     assert allows(MODEL, grammar, '{"below": [{"rate": 1e-5}, {"rate": 1E-05}], "other": 1}')
     assert not allows(MODEL, grammar, '{"below": [{"rate": 1e5}]}')
 
 
-def test_many_strict_tools_with_ranges_still_fit_in_a_grammar():
+def test_many_strict_tools_with_ranges_are_all_guided(gateway_for):
+    form, model = CallFormat.TAGGED_JSON, gateway_for(CallFormat.TAGGED_JSON).model
     tools = [tool(f"f{at}", True, properties={"text": TEXT, "rate": RATE}) for at in range(128)]
+    calls = (written(form, [("f127", {"rate": rate})]) for rate in (1e-05, 7))
 
-    grammar = optional_calls(CallFormat.TAGGED_JSON, [Function.of(each["function"]) for each in tools])
-
-    assert MODEL.grammars.start(grammar)
+    assert [may_write(model, each, tools=tools, truncate_prompt_tokens=9) for each in calls] == [True, False]
 
 
 OPTIONAL = {"type": ["string", "null"]}
@@ -334,20 +337,17 @@ def test_llamas_answer_may_begin_as_a_call_does_even_if_some_tools_are_barred(ga
 
 
 @pytest.mark.parametrize(
-    "barred",
+    "opening",
     [
         '{"name": "g", "parameters"',
-        '<|python_tag|> {"name":"ff","arguments"',
-        '{"type": "function", "name": " f", "parameters"',
+        '<|python_tag|> {"name":"g","arguments"',
+        '{"type": "function", "name": "g", "parameters"',
     ],
 )
-def test_llama_starts_over_after_a_call_of_a_barred_tool(gateway_for, barred):
-    model = gateway_for(CallFormat.BARE_JSON).model
-    first = barred + ': {"b": "}; "}}'
-    good, bad = (f'{first}; {{"name": "{name}", "parameters": {{"a": 1}}}}' for name in "fg")
+def test_llamas_call_of_a_barred_tool_is_refused_however_it_opens(gateway_for, opening):
+    model, call = gateway_for(CallFormat.BARE_JSON).model, opening + ': {"b": "}; "}}'
 
-    assert may_write(model, good, **ONLY_F) and arguments_in(model, good, **ONLY_F) == ['{"a": 1}']
-    assert not may_write(model, bad, **ONLY_F) and not may_write(model, first, **ONLY_F)
+    assert may_write(model, call.replace('"g"', '"f"'), **ONLY_F) and not may_write(model, call, **ONLY_F)
 
 
 @pytest.mark.parametrize(("spaces", "kept"), [("\n\n    ", "    "), ("\t", "\t"), (" \n", ""), (" ", "")])
@@ -365,11 +365,16 @@ def test_an_answer_in_harmony_may_quote_the_end_of_a_message():
     assert found == [("text", answer)]
 
 
-def test_a_tag_and_a_brace_begin_a_call_of_a_tool_that_exists(gateway_for):
-    model, tools = gateway_for(CallFormat.TAGGED_JSON).model, [tool("get", True)]
-    texts = written(CallFormat.TAGGED_JSON, [("open", {})]), '<tool_call>\n{"type": "function"}'
+def test_a_call_of_a_tool_that_does_not_exist_is_as_with_no_grammar(gateway_for):
+    (gateway := gateway_for(CallFormat.TAGGED_JSON)).says(
+        text := written(CallFormat.TAGGED_JSON, [("open", {})])
+    )
+    tools = [tool("get", True)]
 
-    assert not any(may_write(model, each, tools=tools) for each in texts)
+    reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, tools=tools)
+
+    assert may_write(gateway.model, text, tools=tools)
+    assert [call.function.name for call in reply.choices[0].message.tool_calls] == ["open"]
 
 
 @pytest.mark.parametrize(
@@ -417,3 +422,40 @@ def test_code_for_harmonys_own_python_is_no_call_of_a_tool_of_that_name():
 
     assert blocks_of(syntax, text) == [("reasoning", "print(1)"), ("text", "It is 1.")]
     assert blocks_of(syntax, header + '<|message|> {"a": 1}') == [("python", '{"a": 1}')]
+
+
+def test_a_number_with_bounds_may_have_an_exponent_in_any_schema():
+    assert allowed({"type": "object", "patternProperties": {"^a": RATE}}, ['{"a": 1e-05}'])
+
+
+@pytest.mark.parametrize(
+    ("schema", "number"), [(RATE, "5e-05"), ({"type": "number", "minimum": 1000}, "1e6")]
+)
+def test_a_number_may_have_an_exponent_that_alone_brings_it_within_its_bounds(schema, number):
+    assert allowed(schema, [number])
+
+
+@pytest.mark.parametrize("number", ["12.0", "5e6"])
+def test_an_integer_may_have_a_point_or_an_exponent(number):
+    assert allowed({"type": "integer"}, [number])
+
+
+@pytest.mark.parametrize(
+    ("form", "answer"),
+    [
+        (CallFormat.BARE_JSON, '{"name": "Bob", "parameters": [1]}'),
+        (CallFormat.XML, "Write `<tool_call>\n<function=name>` first."),
+    ],
+)
+def test_an_answer_may_have_a_calls_whole_opening_even_if_some_tools_are_barred(gateway_for, form, answer):
+    assert may_write(gateway_for(form).model, answer, **ONLY_F)
+
+
+def test_with_no_type_an_array_that_has_a_line_to_itself_is_the_string_that_the_template_writes_so(
+    gateway_for,
+):
+    form, tools, text = CallFormat.MINIMAX, [tool(properties={"p": {"description": "Any."}})], '\n["a"]\n'
+
+    found = arguments_in(gateway_for(form).model, call_with(form, text, False), tools=tools)
+
+    assert found == [json.dumps({"p": text})]

@@ -10,15 +10,17 @@ from llguidance.gbnf_to_lark import any_to_lark
 from msgspec.structs import fields
 
 from relay.backend.interface import Sampling
-from relay.gateway.api.bodies import Function
-from relay.gateway.api.tools.grammars import after_reasoning, forced_calls, optional_calls
+from relay.grammar import forms
 from relay.grammar.calls.formats import CallFormat
+from relay.grammar.calls.heads import Tool
+from relay.grammar.calls.parameters import parameter_types
 from relay.grammar.lark.grammars import (
     GrammarError,
     choice_grammar,
     grammars_of,
     regex_grammar,
 )
+from relay.grammar.lark.thoughts import as_answer
 from relay.grammar.spec import Grammar
 from relay.ring.messages import Job
 from relay.testbed.traffic.schemas import draw_schema
@@ -34,7 +36,7 @@ RECORD = {
     "required": ["name", "description"],
     "additionalProperties": False,
 }
-TOOLS = [Function(name="open", parameters=RECORD, strict=True)]
+TOOLS = (Tool("open", forms.schema_text(RECORD), True, parameter_types(RECORD)),)
 COUNTED = f'start: ("x = " record "\\n")+\nrecord[max_tokens=12]: %json {json.dumps(RECORD)}'
 GRAMMARS = {
     "none": None,
@@ -50,10 +52,14 @@ GRAMMARS = {
     "parametric": 'start: p::0\np::_: "" %if is_ones([0:2])\n'
     ' | "the first " p::set_bit(0) %if bit_clear(0)\n | "the second " p::set_bit(1) %if bit_clear(1)',
     "special token": 'start: /[a-z]{2,9}/ " is all" <|endoftext|>',
-    "reasoning": after_reasoning(lark_json(RECORD), "possible"),
-    **{f"{form} calls": forced_calls(form, TOOLS, one=False) for form in CallFormat},
-    **{f"{form} calls or text": optional_calls(form, TOOLS) for form in CallFormat},
+    "reasoning": as_answer(lark_json(RECORD), "", "possible", CallFormat.TAGGED_JSON),
 }
+CALLS = {
+    f"{form} {kind}": Grammar(forms.encode(forms.Form(calls=forms.Calls(kind, TOOLS), format=form)))
+    for form in CallFormat
+    for kind in ("forced", "optional")
+}
+REPLAYED = {name: lark and Grammar(lark=lark) for name, lark in GRAMMARS.items()} | CALLS
 OPTIONS = {
     "greedy": {"temperature": 0},
     "truncated": {"temperature": 1.5, "top_k": 20, "top_p": 0.9, "min_p": 0.01},
@@ -70,13 +76,11 @@ def test_no_sampling_option_is_left_out_of_these_tests():
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("grammar", GRAMMARS.values(), ids=GRAMMARS)
+@pytest.mark.parametrize("grammar", REPLAYED.values(), ids=REPLAYED)
 def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
     options = [*OPTIONS.values(), *([] if grammar else [NEVER_BESIDE_A_GRAMMAR])]
-    samplings = (
-        Sampling(seed, grammar=grammar and Grammar(lark=grammar), **each) for seed, each in enumerate(options)
-    )
+    samplings = (Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(options))
     unbroken = {job: sim.unsplit(job) for job in (Job("a", PROMPT, TOKENS, each) for each in samplings)}
     for job, tokens in unbroken.items():
         for cut in range(TOKENS):
@@ -106,7 +110,7 @@ def test_a_mask_is_the_same_however_the_tokens_before_it_were_replayed(grammar, 
     "grammar",
     [
         COUNTED,
-        after_reasoning(COUNTED, "open"),
+        as_answer(COUNTED, "", "open", CallFormat.TAGGED_JSON),
         "start: a\na[lazy, max_tokens # Why not?\n = 3]: /[a-z]*;/",
         'start: /"/ a "/"\na[max_tokens=3]: /[a-z]*/',
         json.dumps({"grammars": [{"lark_grammar": "start: a\na[max_tokens=3]: /[a-z]*/"}]}),

@@ -1,16 +1,106 @@
-"""What the recognizer is to follow, in the form in which it travels to the ring."""
+"""What the recognizer is to follow, in the form in which it travels to the ring.
+
+A reply is an answer in JSON, or calls, or either, each perhaps after a thought. Schemas travel as JSON text,
+so their numbers stay exact.
+"""
 
 import json
 from collections.abc import Mapping
+from typing import Any, Literal
 
+import msgspec
+from msgspec import Struct
+
+from relay.grammar.calls.formats import MESSAGE, THOUGHTS, CallFormat, Reasoning, around_thought
+from relay.grammar.calls.heads import Heads, Tool
+from relay.grammar.calls.pieces import NOTHING, Decided, Gap, either, marked, rare
+from relay.grammar.calls.prose import Thought
+from relay.grammar.calls.replies import CallsForAnswer, ForcedCalls, OptionalCalls
 from relay.grammar.schema import Schema
-from relay.grammar.states import State
+from relay.grammar.states import GrammarError, State, literal
+
+MAX_FORM_BYTES = 512 * 2**10  # Schemas travel without their descriptions, so this is a thousand usual tools.
+
+# "optional" calls may come anywhere in free text. Those "for_answer" may replace a constrained answer.
+CallsKind = Literal["forced", "optional", "for_answer"]
 
 
-def json_form(schema: Mapping[str, object]) -> bytes:
-    return json.dumps(schema).encode()
+class Answer(Struct, frozen=True, omit_defaults=True):
+    schema: bytes
+    is_strict: bool = False  # Its keys come in the schema's order.
+    header: str = ""  # In Harmony, that of the message which holds it.
 
 
-def start(form: bytes) -> State:
-    """Raises GrammarError."""
-    return Schema(form, keeps_order=False).start()
+class Calls(Struct, frozen=True, omit_defaults=True):
+    kind: CallsKind
+    tools: tuple[Tool, ...]
+    barred: tuple[str, ...] = ()  # The model sees these tools too.
+    is_single: bool = False
+
+
+class Form(Struct, frozen=True, omit_defaults=True):
+    answer: Answer | None = None
+    calls: Calls | None = None
+    reasoning: Reasoning = "none"
+    format: CallFormat = CallFormat.TAGGED_JSON
+
+
+_decode = msgspec.msgpack.Decoder(Form).decode
+
+
+def encode(form: Form) -> bytes:
+    """The same form has the same bytes in any process."""
+    return msgspec.msgpack.encode(form, order="deterministic")
+
+
+def schema_text(schema: Mapping[str, Any]) -> bytes:
+    return json.dumps(schema, ensure_ascii=False, separators=(",", ":")).encode(errors="surrogatepass")
+
+
+def json_form(schema: Mapping[str, Any], *, strict: bool = False) -> bytes:
+    return encode(Form(Answer(schema_text(schema), strict)))
+
+
+def start(encoded: bytes) -> State:
+    """Raises GrammarError. A tool's schema is read only when that tool is called."""
+    if len(encoded) > MAX_FORM_BYTES:
+        raise GrammarError(f"without its descriptions, it is longer than {MAX_FORM_BYTES} bytes")
+    try:
+        form = _decode(encoded)
+    except msgspec.DecodeError as error:
+        raise GrammarError(f"it is no form of a reply: {error}") from None
+    if form.calls and form.calls.kind == "optional":
+        return _free_reply(form, form.calls)
+    calls = _calls(form, form.calls) if form.calls else NOTHING
+    reply = either(_answer(form.answer) if form.answer else None, calls)
+    if not (marks := THOUGHTS.get(form.reasoning)):
+        return reply
+    before, after = around_thought(marks, form.format)
+    thought = Thought(marks.end.encode(), marked(after, reply), calls)
+    return either(Gap(marked(marks.begin, thought), before.encode()), reply) if marks.begin else thought
+
+
+def _answer(answer: Answer) -> State:
+    document = Schema(answer.schema, keeps_order=answer.is_strict).start()
+    if not answer.header:
+        return document
+    typed = (rare(f"<|constrain|>{each}{MESSAGE}", document) for each in ("json", "JSON"))
+    rest = either(literal(MESSAGE.encode(), document), *typed)
+    return literal(answer.header.removesuffix(MESSAGE).encode(), rest)
+
+
+def _calls(form: Form, calls: Calls) -> State:
+    if calls.kind == "forced":
+        return ForcedCalls(form.format, Heads(form.format, calls.tools), is_single=calls.is_single).start()
+    heads = Heads(
+        form.format, calls.tools, is_exact=form.format is CallFormat.BARE_JSON and bool(form.answer)
+    )
+    return CallsForAnswer(form.format, heads, is_single=calls.is_single).start()
+
+
+def _free_reply(form: Form, calls: Calls) -> State:
+    reply = OptionalCalls(form.format, Heads(form.format, calls.tools), calls.barred)
+    if not (marks := THOUGHTS.get(form.reasoning)):
+        return reply.start()
+    thought = Thought(marks.end.encode(), reply.start(), None)
+    return reply.start(Gap(literal(marks.begin.encode(), Decided(thought)))) if marks.begin else thought

@@ -14,8 +14,7 @@ from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import OutputConstraint
 from relay.gateway.api.truncation import cut_in_fingerprint, fingerprint_with_cut
 from relay.gateway.errors import bad_field, context_exceeded
-from relay.grammar.lark.grammars import GrammarError
-from relay.grammar.spec import Grammar
+from relay.grammar.states import GrammarError
 from relay.ring.messages import Job
 
 MAX_PROMPT_LOGPROBS = 2**16  # For one prompt, top logprobs included. They reach the gateway in one message.
@@ -111,12 +110,12 @@ def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> 
 
 def _check_grammar(constraint: OutputConstraint, resumed: Sequence[int], model: ServedModel) -> None:
     try:
-        model.engines.check(Grammar(lark=constraint.grammar))
+        model.engines.check(constraint.grammar)
     except GrammarError as error:
         raise bad_field(constraint.field, f"the output cannot be held to this: {error}") from None
     try:
         if resumed:
-            model.engines.check(Grammar(lark=constraint.grammar), resumed)
+            model.engines.check(constraint.grammar, resumed)
     except GrammarError as error:
         raise bad_field("resume", f"it does not follow {constraint.field}: {error}") from None
 
@@ -182,7 +181,7 @@ def _sampling(
         allowed_tokens=tuple(sorted(set(body.allowed_token_ids or ()))),
         logprobs=dialect.logprobs,
         prompt_logprobs=_prompt_logprobs(body, dialect, prompt_tokens),
-        grammar=Grammar(lark=dialect.constraint.grammar) if dialect.constraint else None,
+        grammar=dialect.constraint.grammar if dialect.constraint else None,
         stop_tokens=tuple(sorted(stop_criteria.stop_tokens)) if body.min_tokens else (),
         stop_from=prompt_tokens + body.min_tokens if body.min_tokens else 0,
     )

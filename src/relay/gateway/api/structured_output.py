@@ -1,6 +1,5 @@
 """Structured output: from the many fields that ask for it to one grammar, which the last stage enforces."""
 
-import json
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -9,17 +8,28 @@ import pydantic_core
 from relay.gateway.api.bodies import GenerationBody, JsonObject, StructuredOutputs
 from relay.gateway.api.gbnf.lark import to_lark
 from relay.gateway.api.gbnf.syntax import is_gbnf
-from relay.gateway.api.tools.checks import flaw_in_schema
+from relay.gateway.api.tools.checks import held_schema
 from relay.gateway.errors import bad_field
-from relay.grammar.lark.grammars import choice_grammar, json_grammar, regex_grammar
+from relay.grammar import forms
+from relay.grammar.lark.grammars import choice_grammar, regex_grammar
+from relay.grammar.spec import Grammar
+
+_ANY_OBJECT: JsonObject = {"type": "object"}
 
 
 class OutputConstraint(NamedTuple):
     field: str  # To blame if the grammar is bad.
-    grammar: str
-    schema: bytes | None = None  # If the answer is JSON, it is checked against this once it is finished.
-    is_json: bool = False
-    is_any_object: bool = False
+    grammar: Grammar
+    answer: forms.Answer | None = None  # If the answer is JSON.
+
+    @property
+    def schema(self) -> bytes | None:
+        """A finished answer is checked against this."""
+        return self.answer.schema if self.answer else None
+
+    @property
+    def is_any_object(self) -> bool:
+        return self.schema == forms.schema_text(_ANY_OBJECT)
 
 
 # The fields of vLLM's older versions and of llama.cpp, each with its name in `structured_outputs`.
@@ -51,28 +61,26 @@ def _in_response_format(body: GenerationBody) -> Iterator[OutputConstraint]:
     if form.type == "json_schema" and form.json_schema is None:
         raise bad_field("response_format", "its field 'json_schema' is required")
     schema = form.json_schema.definition if form.json_schema else form.definition
-    yield _json("response_format", {"type": "object"} if schema is None else schema)
+    is_strict = bool(form.json_schema and form.json_schema.strict)
+    yield _json("response_format", _ANY_OBJECT if schema is None else schema, is_strict=is_strict)
 
 
 def _in_structured_outputs(asked: StructuredOutputs, field: str) -> Iterator[OutputConstraint]:
     if asked.json_schema is not None:
         yield _json(field, _schema(asked.json_schema, field))
     if asked.json_object:
-        yield _json(field, {"type": "object"})
+        yield _json(field, _ANY_OBJECT)
     if asked.regex is not None:
-        yield OutputConstraint(field, regex_grammar(asked.regex))
+        yield OutputConstraint(field, Grammar(lark=regex_grammar(asked.regex)))
     if asked.choice is not None:
-        yield OutputConstraint(field, choice_grammar(asked.choice))
+        yield OutputConstraint(field, Grammar(lark=choice_grammar(asked.choice)))
     if asked.grammar is not None:
-        yield OutputConstraint(field, _lark(asked.grammar, field))
+        yield OutputConstraint(field, Grammar(lark=_lark(asked.grammar, field)))
 
 
-def _json(field: str, schema: JsonObject) -> OutputConstraint:
-    """A schema that is valid in no draft, and that llguidance takes all the same, has only its grammar."""
-    is_any_object = schema == {"type": "object"}
-    is_checked = not is_any_object and not flaw_in_schema(schema)
-    checked = json.dumps(schema).encode() if is_checked else None
-    return OutputConstraint(field, json_grammar(schema), checked, is_json=True, is_any_object=is_any_object)
+def _json(field: str, schema: JsonObject, *, is_strict: bool = False) -> OutputConstraint:
+    answer = forms.Answer(held_schema(schema, field, "its schema"), is_strict)
+    return OutputConstraint(field, Grammar(forms.encode(forms.Form(answer))), answer)
 
 
 def _schema(given: JsonObject | str, field: str) -> JsonObject:

@@ -3,15 +3,21 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from relay.gateway.api.bodies import Function, GenerationBody
 from relay.gateway.api.conversation import Rendered
-from relay.gateway.api.replies import encode
 from relay.gateway.api.structured_output import OutputConstraint, constraint_of
-from relay.gateway.api.tools import checks, grammars
+from relay.gateway.api.tools.checks import held_schema
 from relay.gateway.api.tools.syntax import Syntax
 from relay.gateway.errors import bad_field
-from relay.grammar.calls.formats import MARKS, THOUGHTS, around_thought
-from relay.grammar.calls.parameters import parameter_types
+from relay.grammar import forms
+from relay.grammar.calls.formats import MARKS, THOUGHTS, CallFormat, around_thought
+from relay.grammar.calls.heads import Tool
+from relay.grammar.calls.parameters import Parameter, parameter_types
+from relay.grammar.lark.thoughts import as_answer
+from relay.grammar.spec import Grammar
+from relay.grammar.states import GrammarError
 
 MAX_TOOLS_BYTES = 8 * 2**20  # As the parser keeps them. A `$ref` can repeat a long list any number of times.
 
@@ -33,55 +39,72 @@ class ToolUse(NamedTuple):
     def is_restricted(self) -> bool:
         return self.bars_some or any(tool.strict for tool in self.tools)
 
+    def holds(self, tool: Function) -> bool:
+        """Whether its calls are guided by its schema, and checked against it."""
+        return tool.strict or self.must_call
+
 
 def constraint_of_chat(body: GenerationBody, use: ToolUse, rendered: Rendered) -> OutputConstraint | None:
-    tools, form, answer = use.tools, rendered.call_format, constraint_of(body)
-    reasoning = rendered.before_forced if answer or use.must_call else rendered.reasoning
-    answer = answer and answer._replace(grammar=grammars.as_answer(answer.grammar, rendered.reasoning))
-    if tools and (answer or use.must_call):
-        one = not use.is_parallel or use.is_named
-        instead = answer.grammar if answer and not use.must_call else None
-        grammar = grammars.forced_calls(form, tools, one=one, instead=instead)
-        answer = (answer if answer and instead else OutputConstraint("tools", ""))._replace(grammar=grammar)
-    elif use.is_restricted:
-        answer = OutputConstraint("tools", grammars.optional_calls(form, tools, bars_others=use.bars_some))
-    return answer and answer._replace(grammar=grammars.after_reasoning(answer.grammar, reasoning, form))
+    asked, form = constraint_of(body), rendered.call_format
+    if use.must_call or (not asked and use.is_restricted):
+        reasoning = rendered.before_forced if use.must_call else rendered.reasoning
+        calls = _calls("forced" if use.must_call else "optional", use, form)
+        return OutputConstraint("tools", Grammar(forms.encode(forms.Form(None, calls, reasoning, form))))
+    if not asked:
+        return None
+    header = THOUGHTS[rendered.reasoning].answer if rendered.reasoning in THOUGHTS else ""
+    reply = forms.Form(
+        asked.answer and replace(asked.answer, header=header),
+        _calls("for_answer", use, form) if use.tools else None,
+        rendered.before_forced,
+        form,
+    )
+    lark = asked.grammar.lark and as_answer(asked.grammar.lark, header, rendered.before_forced, form)
+    return asked._replace(grammar=Grammar(forms.encode(reply) if reply.answer or reply.calls else b"", lark))
+
+
+def _calls(kind: forms.CallsKind, use: ToolUse, form: CallFormat) -> forms.Calls:
+    tools = tuple(_held(each, form) if use.holds(each) else Tool(each.name) for each in use.tools)
+    barred = tuple(sorted(use.barred)) if kind == "optional" else ()
+    return forms.Calls(kind, tools, barred, is_single=use.is_named or not use.is_parallel)
+
+
+def _held(function: Function, form: CallFormat) -> Tool:
+    tool = Tool(function.name, _schema(function), function.strict, _parameters(function, form))
+    try:
+        tool.arguments()
+    except GrammarError as error:
+        raise bad_field("tools", f"no call can be held to the schema of '{tool.name}': {error}") from None
+    return tool
+
+
+def _schema(function: Function) -> bytes:
+    return held_schema(function.parameters, "tools", f"the schema of '{function.name}'")
+
+
+def _parameters(function: Function, form: CallFormat) -> dict[str, Parameter]:
+    return parameter_types(function.parameters) if MARKS[form].parameter else {}
 
 
 def syntax_of_chat(use: ToolUse, rendered: Rendered, constraint: OutputConstraint | None) -> Syntax | None:
-    tools = use.tools
-    if not tools and rendered.reasoning == "none":
+    if not use.tools and rendered.reasoning == "none":
         return None
-    is_xml = MARKS[rendered.call_format].parameter
-    types = {tool.name: parameter_types(tool.parameters) if is_xml else {} for tool in tools}
+    form, thought = rendered.call_format, THOUGHTS.get(rendered.reasoning)
+    types = {tool.name: _parameters(tool, form) for tool in use.tools}
     tools_bytes = sum(len(name) + each.size_bytes for tool in types.values() for name, each in tool.items())
     if tools_bytes > MAX_TOOLS_BYTES:
         raise bad_field("tools", "their schemas unfold into too many parameters and values")
-    form = rendered.call_format if tools else None
-    must_call, thought = use.must_call, THOUGHTS.get(rendered.reasoning)
-    is_answer_forced = constraint is not None and constraint.field != "tools"
+    is_lark = bool(constraint and constraint.grammar.lark)
     return Syntax(
         rendered.reasoning,
-        form,
+        form if use.tools else None,
         types,
-        only_known_tools=must_call or use.is_restricted,
-        may_start_over=use.bars_some and not (must_call or is_answer_forced),
-        must_call=must_call,
-        calls_or_answer=bool(constraint and constraint.is_json),  # A client's own grammar may write calls.
+        only_known_tools=use.must_call or use.bars_some,
+        must_call=use.must_call,
+        calls_or_answer=bool(constraint and constraint.answer),  # A client's own grammar may write calls.
         answer_is_any_object=bool(constraint and constraint.is_any_object),
-        schemas={tool.name: encode(tool.parameters) for tool in tools if _is_checked(tool, must_call)},
+        schemas={tool.name: _schema(tool) for tool in use.tools if use.holds(tool)},
         one_call=not use.is_parallel,
-        after_thought=around_thought(thought, rendered.call_format)[1]
-        if thought and is_answer_forced
-        else None,
+        after_thought=around_thought(thought, form)[1] if thought and is_lark else None,
         tools_bytes=tools_bytes,
     )
-
-
-def _is_checked(tool: Function, must_call: bool) -> bool:
-    """Whether its calls are held to its schema. Only a strict tool is refused for one that is invalid."""
-    if not (tool.strict or must_call):
-        return False
-    if (flaw := checks.flaw_in_schema(tool.parameters)) and tool.strict:
-        raise bad_field("tools", f"the schema of '{tool.name}' is invalid: {flaw}")
-    return flaw is None

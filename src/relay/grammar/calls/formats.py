@@ -12,12 +12,6 @@ SEPARATORS = (",", ";")  # One may part two calls that share a tag.
 ARGUMENTS_KEYS, NOTE_KEYS = ("arguments", "parameters"), ("id", "type")
 PYTHON_TAG = "<|python_tag|>"  # Llama 3 may write it before a call.
 PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}
-# Regexes for Llama's call as far as its arguments, with any white space that JSON allows.
-BEFORE_BARE_NAME, BARE_NAME, AFTER_BARE_NAME = (
-    each.replace(" ", r"[ \t\r\n]*")
-    for each in (r' \{ ("type" : "function" , )?"name" : "', r'[^"\\]*', '" , "(parameters|arguments)"')
-)
-START_OVER = "}; "  # After the arguments of a tool that is barred, a grammar forces this and another call.
 
 
 class CallFormat(StrEnum):

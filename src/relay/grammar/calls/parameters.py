@@ -1,49 +1,44 @@
-"""The little that the gateway itself must understand of a tool's JSON schema. None of it is trusted."""
+"""The types that a tool's schema gives its parameters, for the formats that do not show them."""
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from functools import lru_cache
-from itertools import islice, product
-from typing import Any, NamedTuple
-from urllib.parse import unquote
+from typing import NamedTuple
 
 import jsonschema_rs
 
-Schema = Mapping[str, Any]
+from relay.grammar.schema.keywords import KINDS, SCALARS, Part, Parts, listed, named, types_of
+from relay.grammar.schema.references import References
+from relay.grammar.schema.unfolding import alternatives_in
+from relay.grammar.states import GrammarError
 
-MAX_DEPTH = 8
-MAX_VARIANTS = 64
 # Names are matched on the event loop, so only by an engine that takes linear time, and within these limits.
 MAX_PATTERNS, MAX_PATTERN_CHARS, MAX_REGEX_BYTES = 16, 256, 2**16
 _SLOW_TO_COMPILE = re.compile(r"\(\?(?!:)|\\[pP]")  # Flags, and Unicode's classes: up to 150 ms.
 _REPETITION = re.compile(r"\\.|\[(?:\\.|[^\]\\])*+\]|\{([0-9]+),([0-9]+)\}")  # Not in an escape or a class.
 # These stand for parameters that have no name in a schema. No written name has a `<`.
 _ANY_OTHER, _MATCHING = "<other>", "<matching>"
-NOTES = frozenset({"title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id"})
-_TYPE_OF = {
-    str: "string",
-    bool: "boolean",
-    int: "integer",
-    float: "number",
-    type(None): "null",
-    list: "array",
-}
+NOTES = frozenset({"title", "description", "default", "examples", "deprecated", "$comment"})
 # A schema with only the keywords of one type forbids no other type, but is not meant for one.
 _KEYWORDS_OF = {
     "string": {"minLength", "maxLength", "pattern"},
     "array": {"items", "prefixItems", "minItems", "maxItems", "uniqueItems"},
     "object": {"properties", "required", "additionalProperties", "patternProperties"},
 }
-_COMBINING = ("allOf", "anyOf", "oneOf")
+_ONLY_STRUCTURE = {"$ref", "allOf", "anyOf", "oneOf", "$schema", "$id", *NOTES}
 _PARAMETER_BYTES, _STRING_BYTES = 512, 96
 
 
 class Parameter(NamedTuple):
     """How to read a value that is written bare. XML does not show whether 12 is a string."""
 
-    types: frozenset[str]
+    types: frozenset[str]  # Empty if its schema does not say.
     strings: frozenset[str] = frozenset()  # Those that its schema lists, if it may have another type too.
     is_required: bool = False
+
+    @property
+    def may_be_string(self) -> bool:
+        return "string" in self.types or not self.types
 
     @property
     def size_bytes(self) -> int:
@@ -54,60 +49,57 @@ class Parameter(NamedTuple):
 _AS_WRITTEN = Parameter(frozenset({"string"}))
 
 
-class Variant(NamedTuple):
-    """One of the shapes that a schema allows a call's arguments."""
-
-    properties: dict[str, Schema]
-    required: frozenset[str]
-    others: frozenset[str]  # The keywords that say more than this.
-
-
-def variants(schema: Schema, root: Schema, depth: int = 0) -> list[Variant]:
-    """Follows `$ref`, `allOf`, `anyOf` and `oneOf`. What it cannot follow is among `others`."""
-    required = frozenset(map(str, _listed(schema, "required")))
-    target = _target(schema, root)
-    followed = (*_COMBINING, *(() if target is None else ["$ref"])) if depth < MAX_DEPTH else ()
-    others = frozenset(schema.keys() - {"properties", "required", *followed})
-    found = [Variant(properties(schema, root), required, others)]
-    if not followed:
-        return found
-    # Each of these must hold, by any one of its options.
-    parts = [[each] for each in _listed(schema, "allOf")]
-    parts += [options for key in ("anyOf", "oneOf") if (options := _listed(schema, key))]
-    parts += [[target]] if target is not None else []
-    for options in parts:
-        shapes = [v for each in options if isinstance(each, dict) for v in variants(each, root, depth + 1)]
-        found = [_both_variants(*pair) for pair in islice(product(found, shapes), MAX_VARIANTS + 1)] or found
-    return found
-
-
-def properties(schema: Schema, root: Schema | None = None) -> dict[str, Schema]:
-    """The schema's properties, with their `$ref`s resolved."""
-    declared = schema.get("properties")
-    return (
-        {name: _resolved(each, root or schema) for name, each in declared.items()}
-        if isinstance(declared, dict)
-        else {}
-    )
-
-
-def parameter_types(schema: Schema) -> dict[str, Parameter]:
+def parameter_types(schema: Part) -> dict[str, Parameter]:
+    try:
+        unfold = alternatives_in(References(schema))
+    except GrammarError:  # A tool that is only offered may have a broken `$ref`.
+        unfold = alternatives_in(References({}))
     found: dict[str, Parameter] = {}
-    named = [pair for variant in variants(schema, schema) for pair in variant.properties.items()]
-    for name, each in (*named, *_for_other_names(schema)):
-        types, strings, _ = found.get(name, Parameter(frozenset()))
-        listed = {value for value in constants(each) if isinstance(value, str)}
-        found[name] = Parameter(types | types_of(each, schema), strings | listed)
-    required = {name for variant in variants(schema, schema) for name in variant.required}
+    read: set[tuple[object, ...]] = set()
+    alternatives = unfold([schema])
+    required = {
+        name for parts in alternatives for part in parts for name in map(str, listed(part, "required"))
+    }
+    for parts in alternatives:
+        for name, schemas in _members(parts).items():
+            if (key := (name, *map(id, schemas))) not in read:
+                read.add(key)
+                new, old = _parameter(unfold(schemas)), found.get(name, Parameter(frozenset()))
+                found[name] = Parameter(old.types | new.types, old.strings | new.strings, name in required)
     return {
-        name: Parameter(types, frozenset() if types == {"string"} else strings, name in required)
-        for name, (types, strings, _) in found.items()
+        name: each._replace(strings=frozenset()) if each.types == {"string"} else each
+        for name, each in found.items()
     }
 
 
+def _members(parts: Parts) -> dict[str, list[object]]:
+    found: dict[str, list[object]] = {}
+    for part in parts:
+        keyed = {_MATCHING + pattern: each for pattern, each in named(part, "patternProperties").items()}
+        others = {_ANY_OTHER: each} if (each := named(part, "additionalProperties")) else {}
+        for name, schema in {**named(part, "properties"), **keyed, **others}.items():
+            found.setdefault(name, []).append(schema)
+    return found
+
+
+def _parameter(alternatives: Sequence[Parts]) -> Parameter:
+    types = [*map(_types, alternatives)]
+    lists = (part[SCALARS].get("string", ()) for parts in alternatives for part in parts if SCALARS in part)
+    named_types = frozenset() if None in types else frozenset().union(*filter(None, types))
+    return Parameter(named_types, frozenset().union(*lists))
+
+
+def _types(parts: Parts) -> frozenset[str] | None:
+    """None if they do not say."""
+    if given := [{*types} for part in parts if (types := types_of(part)) is not KINDS]:
+        wider = (each | {"integer"} if "number" in each else each for each in given)
+        return frozenset[str]().union(*given).intersection(*wider)
+    said = {keyword for part in parts for keyword in part} - _ONLY_STRUCTURE
+    return frozenset(kind for kind, own in _KEYWORDS_OF.items() if said and said <= own) or None
+
+
 def has_enough(names: Collection[str], declared: Mapping[str, Parameter]) -> bool:
-    """Whether a tool's schema shows a list with these to be whole. One that requires nothing shows it only
-    of a list that has everything."""
+    """Whether a tool's schema shows a list of these to be whole. If it requires none, that takes them all."""
     due = {name for name, each in declared.items() if each.is_required} or declared.keys()
     return bool(due) and due <= set(names)
 
@@ -149,81 +141,3 @@ def _matcher(pattern: str) -> jsonschema_rs.Validator | None:
         return jsonschema_rs.validator_for({"pattern": pattern}, pattern_options=limits)
     except ValueError:
         return None
-
-
-def _for_other_names(schema: Schema) -> list[tuple[str, Schema]]:
-    top = _resolved(schema, schema)
-    keyed = patterns.items() if isinstance(patterns := top.get("patternProperties"), dict) else ()
-    others = _resolved(top.get("additionalProperties"), schema)
-    found = [(_MATCHING + pattern, _resolved(each, schema)) for pattern, each in keyed]
-    return [*found, (_ANY_OTHER, others)] if others else found
-
-
-def types_of(schema: Schema, root: Schema, depth: int = 0) -> frozenset[str]:
-    """The JSON types that the schema allows. An empty set means that it does not say."""
-    if declared := schema.get("type"):
-        return frozenset(map(str, declared if isinstance(declared, list) else [declared]))
-    if values := constants(schema):
-        return frozenset(_TYPE_OF.get(type(value), "object") for value in values)
-    said = schema.keys() - NOTES
-    if not depth and said and (meant := [kind for kind, own in _KEYWORDS_OF.items() if said <= own]):
-        return frozenset(meant)
-    options = schema.get("anyOf") or schema.get("oneOf") or schema.get("allOf")
-    if not isinstance(options, list) or depth == MAX_DEPTH or takes_anything(schema, root):
-        return frozenset()
-    typed = [types for each in options if (types := types_of(_resolved(each, root), root, depth + 1))]
-    named: frozenset[str] = frozenset().union(*typed)
-    if options is not schema.get("allOf"):
-        return named
-    return named.intersection(*(each | {"integer"} if "number" in each else each for each in typed))
-
-
-def takes_anything(schema: Schema, root: Schema) -> bool:
-    """As Pydantic's `Any` does, also if it is optional."""
-
-    def said(each: Schema) -> set[str]:
-        return {key for key in each.keys() - NOTES - {"format", "nullable"} if not key.startswith("x-")}
-
-    options = _listed(schema, "anyOf") if said(schema) == {"anyOf"} else [schema]
-    return any(not said(_resolved(each, root)) for each in options)
-
-
-def constants(schema: Schema) -> list[object]:
-    """The only values that it allows, if it lists them."""
-    values = [schema["const"]] if "const" in schema else schema.get("enum")
-    return values if isinstance(values, list) else []
-
-
-def _listed(schema: Schema, keyword: str) -> list[object]:
-    return values if isinstance(values := schema.get(keyword), list) else []
-
-
-def _both_variants(first: Variant, second: Variant) -> Variant:
-    joint = {name: _both(first.properties.get(name, {}), each) for name, each in second.properties.items()}
-    return Variant(first.properties | joint, first.required | second.required, first.others | second.others)
-
-
-def _both(first: Schema, second: Schema) -> Schema:
-    clashes = any(first[key] != second[key] for key in first.keys() & second.keys() - NOTES)
-    return {"allOf": [first, second]} if clashes else {**first, **second}
-
-
-def _resolved(schema: object, root: Schema, depth: int = 0) -> Schema:
-    if not isinstance(schema, dict):
-        return {}
-    if depth == MAX_DEPTH or (target := _target(schema, root)) is None:
-        return schema
-    neighbours = {key: value for key, value in schema.items() if key != "$ref"}
-    return _both(_resolved(target, root, depth + 1), neighbours)
-
-
-def _target(schema: Schema, root: Schema) -> Schema | None:
-    if not isinstance(reference := schema.get("$ref"), str) or not reference.startswith("#"):
-        return None
-    target: object = root
-    for step in reference.split("/")[1:]:
-        if isinstance(target, list):
-            target = {str(at): each for at, each in enumerate(target)}
-        key = unquote(step).replace("~1", "/").replace("~0", "~")
-        target = target.get(key) if isinstance(target, dict) else None
-    return target if isinstance(target, dict) else None

@@ -12,21 +12,25 @@ _JSON_TYPES = {dict: "object", list: "array", bool: "boolean", int: "integer", f
 
 
 def as_json(written: str, parameter: Parameter, marks: Marks) -> str:
-    """It stays a string unless it reads as another type that it may have.
+    if is_string(written, parameter, marks):
+        return f'"{escaped(written)}"'
+    return PYTHON_WORDS.get(written.strip(), written.strip())
+
+
+def is_string(written: str, parameter: Parameter, marks: Marks) -> bool:
+    """It is, unless it reads as another type that it may have.
 
     If it may be a string, it is another type only where the template would have written that just so,
     or where it is an array or an object, and its schema names that type.
     """
-    types, text = parameter.types, written.strip()
-    may_be_string = "string" in types or not types
+    types, may_be_string, text = parameter.types, parameter.may_be_string, written.strip()
     if marks.has_python_words or not may_be_string:
         text = PYTHON_WORDS.get(text, text)
     is_padded = written != written.strip() and {"[": "array", "{": "object"}.get(text[:1]) not in types
     value = NOT_JSON if may_be_string and is_padded else decoded(text)
     found = "null" if value is None else _JSON_TYPES.get(type(value))
     fits = "string" not in types or found in types or (found == "integer" and "number" in types)
-    is_string = not fits or value is NOT_JSON or written in parameter.strings
-    return f'"{escaped(written)}"' if is_string else text
+    return not fits or value is NOT_JSON or written in parameter.strings
 
 
 def decoded(text: str) -> object:

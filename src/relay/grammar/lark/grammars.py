@@ -13,7 +13,7 @@ import functools
 import json
 import re
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -22,15 +22,8 @@ from tokenizers import Tokenizer
 
 from relay.grammar.interface import mask_of
 from relay.grammar.lark.parser import Alphabet, Lookahead, Parser, matcher_of
-from relay.grammar.lark.schema_numbers import (
-    rounded_keyword,
-    with_bounds_kept,
-    with_short_numbers,
-    without_rounded_keywords,
-)
-from relay.grammar.lark.schema_rules import Spellings, with_spellings
+from relay.grammar.lark.schema_numbers import rounded_keyword
 from relay.grammar.lark.states import REVIEWED, LarkState, NotAllowed
-from relay.grammar.lark.string_spellings import with_whole_formats
 from relay.grammar.states import GrammarError as GrammarError
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
@@ -49,28 +42,6 @@ _REFUSED = re.compile(r"\b(?!(?:capture|stop_capture|suffix)\b)\w+\s*=|<\[|%llgu
 # Outside free text, any of these means that llguidance may see free text elsewhere than we do.
 _UNREAD = re.compile(r'["/<\\]|[^ -~\t\r\n]')
 _SCHEMA = re.compile(r"%json\s*(?=\{)")
-
-
-def json_grammar(schema: Mapping[str, object]) -> str:
-    return f"start: {json_rule(schema)}"
-
-
-def json_rule(
-    schema: Mapping[str, object], *, lenient: bool = False, spellings: Spellings = Spellings.ALL
-) -> str:
-    """The body of a Lark rule. If `lenient`, keywords that cannot be enforced are passed over."""
-    kept = without_rounded_keywords(schema) if lenient else schema
-    whole = functools.partial(_left_to_llguidance, lenient=lenient)
-    return with_spellings(kept, spellings, whole)
-
-
-def _left_to_llguidance(schema: Mapping[str, object], lenient: bool) -> str:
-    # As `json.dumps` does it. Free whitespace lets a small model ramble, and forces fewer tokens.
-    spacing = {"item_separator": ", ", "key_separator": ": ", "whitespace_flexible": False}
-    # Or a model could begin `\u00e9`, and would have to finish a control character.
-    options = {**spacing, "json_allow_general_unicode_escapes": True, "lenient": lenient}
-    mended = with_whole_formats(with_short_numbers(with_bounds_kept(schema)))
-    return f"%json {json.dumps(mended | {'x-guidance': options})}"
 
 
 def regex_grammar(pattern: str) -> str:

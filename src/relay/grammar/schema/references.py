@@ -41,7 +41,7 @@ class References:
             schema, base = unread.pop()
             if isinstance(schema, dict) and id(schema) not in self._bases:
                 base = self._bases[id(schema)] = self._named(schema, base)
-                unread += [(each, base) for each in _subschemas(schema, _HOLD_BY_NAME | _DEFINITIONS)]
+                unread += [(each, base) for each in subschemas(schema)]
 
     def _named(self, schema: Part, base: str) -> str:
         """Notes its addresses, and returns the one that its references start from."""
@@ -61,7 +61,7 @@ class References:
         while unread:
             if isinstance(schema := unread.pop(), dict) and id(schema) not in seen:
                 seen.add(id(schema))
-                unread += _subschemas(schema, _HOLD_BY_NAME)
+                unread += subschemas(schema, _HOLD_BY_NAME)
                 if isinstance(reference := schema.get("$ref"), str):
                     target = self._targets[id(schema)] = self._resolve(reference, self._bases[id(schema)])
                     unread.append(target)
@@ -102,7 +102,7 @@ def _child(holder: object, step: str) -> object:
     return holder.get(step) if isinstance(holder, dict) else None
 
 
-def _subschemas(schema: Part, by_name: set[str]) -> Iterator[Any]:
+def subschemas(schema: Part, by_name: set[str] = _HOLD_BY_NAME | _DEFINITIONS) -> Iterator[Any]:
     for keyword, value in schema.items():
         if keyword in _HOLD_ONE:
             yield value

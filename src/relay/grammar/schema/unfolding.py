@@ -4,7 +4,7 @@ What must always hold: each valid value has one of the shapes. A union that is t
 over, and `oneOf` is read as `anyOf`.
 """
 
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from typing import Any
 
 from relay.grammar.schema.containers import ArrayShape, ObjectShape
@@ -92,6 +92,17 @@ class Unfolder:
             case "object":
                 return ObjectShape(parts, self)
         return WordShape(kind, parts)
+
+
+def alternatives_in(references: References) -> Callable[[Sequence[object]], Sequence[Parts]]:
+    """Gives, for a value that must meet all of some schemas, each set of parts that would do."""
+    constants = Cache()
+
+    def unfold(schemas: Sequence[object]) -> Sequence[Parts]:
+        walk = _Walk(references, constants)
+        return _product([walk.alternatives(each, ()) for each in schemas])
+
+    return unfold
 
 
 class _Walk:

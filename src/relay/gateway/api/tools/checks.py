@@ -14,11 +14,19 @@ import msgspec
 
 from relay.gateway.api.tools.parts import Call
 from relay.gateway.api.tools.syntax import Syntax
+from relay.gateway.errors import bad_field
 from relay.grammar.calls.formats import MARKS
-from relay.grammar.calls.parameters import Schema
+from relay.grammar.calls.parameters import NOTES
+from relay.grammar.forms import schema_text
+from relay.grammar.schema.keywords import Part
+from relay.grammar.schema.references import subschemas
 
 MAX_FLAW_CHARS = 300
-_OLDER_DRAFTS = ("http://json-schema.org/draft-07/schema#", "http://json-schema.org/draft-04/schema#")
+_DRAFTS = (
+    "https://json-schema.org/draft/2020-12/schema",
+    "http://json-schema.org/draft-07/schema#",
+    "http://json-schema.org/draft-04/schema#",
+)
 
 # Runs `flaw_under_schema` away from the event loop: a hostile schema can make it take any time.
 SchemaCheck = Callable[[bytes], Awaitable[str | None]]
@@ -52,7 +60,23 @@ def flaw_under_schema(question: bytes) -> str | None:
     return None
 
 
-def flaw_in_schema(schema: Schema) -> str | None:
+def held_schema(schema: Part, field: str, whose: str) -> bytes:
+    """As a grammar and the final check take it: in JSON, without its notes. Raises ApiError.
+
+    What a grammar cannot follow is left to that check, so a schema that cannot be checked is refused.
+    """
+    unread = [bare := json.loads(schema_text(schema))]
+    for each in unread:
+        if isinstance(each, dict):
+            for keyword in NOTES:
+                each.pop(keyword, None)
+            unread += subschemas(each)
+    if flaw := flaw_in_schema(bare):
+        raise bad_field(field, f"{whose} is invalid: {flaw}")
+    return schema_text(bare)
+
+
+def flaw_in_schema(schema: Part) -> str | None:
     try:
         _validator(schema)
     except (ValueError, jsonschema_rs.ReferencingError) as error:
@@ -60,15 +84,20 @@ def flaw_in_schema(schema: Schema) -> str | None:
     return None
 
 
-def _validator(schema: Schema) -> jsonschema_rs.Validator:
-    """Schemas seldom name their draft. Pydantic 1 writes tuples as draft 7 does, and OpenAPI bounds as 4."""
-    for draft in ({}, *({"$schema": each} for each in _OLDER_DRAFTS)):
+def _validator(schema: Part) -> jsonschema_rs.Validator:
+    """Schemas seldom name their draft, or misspell it.
+
+    Pydantic 1 writes tuples as draft 7 does, and OpenAPI writes bounds as draft 4 does.
+    """
+    with suppress(ValueError, jsonschema_rs.ReferencingError):
+        return _validator_as_named(schema)
+    for draft in _DRAFTS:
         with suppress(ValueError):
-            return _validator_as_named({**draft, **schema})
+            return _validator_as_named({**schema, "$schema": draft})
     return _validator_as_named(schema)  # For its complaint.
 
 
-def _validator_as_named(schema: Schema) -> jsonschema_rs.Validator:
+def _validator_as_named(schema: Part) -> jsonschema_rs.Validator:
     return jsonschema_rs.validator_for(dict(schema), validate_formats=False, retriever=_fetch_nothing)
 
 

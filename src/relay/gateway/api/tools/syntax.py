@@ -11,7 +11,6 @@ class Syntax(Struct, frozen=True):
     calls: CallFormat | None = None  # None if no tool may be called.
     tools: dict[str, dict[str, Parameter]] = {}  # Those that may be called.
     only_known_tools: bool = False  # A call of any other is an error, and not left to the client.
-    may_start_over: bool = False  # Some tools are barred, so the grammar may force `START_OVER`.
     must_call: bool = False
     calls_or_answer: bool = False  # A grammar allows calls alone, or a JSON answer alone.
     answer_is_any_object: bool = False  # That answer has no schema.
@@ -20,20 +19,3 @@ class Syntax(Struct, frozen=True):
     after_thought: str | None = None  # If a grammar forces this, any more white space is the answer's own.
     tools_bytes: int = 0  # About how much memory `tools` takes.
     min_indent: int = 0  # The output ends before a line that is indented less. For fill-in.
-
-
-from relay.grammar.calls.formats import CALL, END_CALL, END_THINK, MARKS, OPENED, THINK, THOUGHTS, Marks  # noqa: E402
-
-__all__ = [
-    "CALL",
-    "END_CALL",
-    "END_THINK",
-    "MARKS",
-    "OPENED",
-    "THINK",
-    "THOUGHTS",
-    "CallFormat",
-    "Marks",
-    "Reasoning",
-    "Syntax",
-]

@@ -1,18 +1,12 @@
 """Calls that are one JSON object, with the tool's name inside."""
 
-import re
-
 from relay.gateway.api.tools.parts import NotWhole, require
 from relay.gateway.api.tools.readers.reader import MarkedReader, Reader
 from relay.gateway.api.tools.scanner import Step
 from relay.grammar.calls.formats import (
-    AFTER_BARE_NAME,
     ARGUMENTS_KEYS,
-    BARE_NAME,
-    BEFORE_BARE_NAME,
     NOTE_KEYS,
     PYTHON_TAG,
-    START_OVER,
     lines_of,
 )
 from relay.grammar.calls.values import NOT_JSON, decoded
@@ -139,18 +133,13 @@ class BareReader(_ObjectReader):
 
     def read(self) -> Step[None]:
         yield from self._scanner.accept(PYTHON_TAG)
-        unused = yield from self._object()
-        is_barred = re.match(BEFORE_BARE_NAME + BARE_NAME + AFTER_BARE_NAME, unused or "")
-        if self._syntax.may_start_over and is_barred and (yield from self._scanner.accept(START_OVER)):
-            unused = yield from self._object()
-        while unused is None:
+        while (unused := (yield from self._object())) is None:
             if (yield from self._scanner.accept_after_spaces(",")):
                 self._parts.slip()
                 require((yield from self._has_neighbour("{")))
             yield from self._end_json_call("{", separator=";")
             yield from self._pass_over(";")
             yield from self._scanner.spaces()
-            unused = yield from self._object()
         self._parts.text(unused)
         yield from self._rest_as_text()
 

@@ -1,5 +1,0 @@
-"""Moved to `relay.grammar.calls.parameters`."""
-
-from relay.grammar.calls.parameters import properties
-
-__all__ = ["properties"]
