@@ -365,15 +365,23 @@ def test_an_answer_in_harmony_may_quote_the_end_of_a_message():
     assert found == [("text", answer)]
 
 
-def test_a_call_of_a_tool_that_does_not_exist_is_as_with_no_grammar(gateway_for):
+def test_a_barred_call_that_no_grammar_could_see_coming_is_an_error(gateway_for):
+    (gateway := gateway_for(CallFormat.TAGGED_JSON)).says('<tool_call>{"arguments": {}, "name": "g"}')
+
+    reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, **ONLY_F}).json()
+
+    assert reply["error"]["code"] == "invalid_tool_call"
+
+
+@pytest.mark.parametrize("fields", [{"tools": [tool("get", True)]}, ONLY_F], ids=["strict", "barred"])
+def test_a_call_of_a_tool_that_does_not_exist_is_as_with_no_grammar(gateway_for, fields):
     (gateway := gateway_for(CallFormat.TAGGED_JSON)).says(
         text := written(CallFormat.TAGGED_JSON, [("open", {})])
     )
-    tools = [tool("get", True)]
 
-    reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, tools=tools)
+    reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, **fields)
 
-    assert may_write(gateway.model, text, tools=tools)
+    assert may_write(gateway.model, text, **fields)
     assert [call.function.name for call in reply.choices[0].message.tool_calls] == ["open"]
 
 

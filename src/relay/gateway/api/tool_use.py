@@ -99,7 +99,7 @@ def syntax_of_chat(use: ToolUse, rendered: Rendered, constraint: OutputConstrain
         rendered.reasoning,
         form if use.tools else None,
         types,
-        only_known_tools=use.must_call or use.bars_some,
+        barred=use.barred,
         must_call=use.must_call,
         calls_or_answer=bool(constraint and constraint.answer),  # A client's own grammar may write calls.
         answer_is_any_object=bool(constraint and constraint.is_any_object),

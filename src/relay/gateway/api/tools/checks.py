@@ -34,7 +34,7 @@ SchemaCheck = Callable[[bytes], Awaitable[str | None]]
 
 def flaw_in_form(call: Call, syntax: Syntax) -> str | None:
     assert syntax.calls is not None
-    if syntax.only_known_tools and call.name not in syntax.tools:
+    if call.name in syntax.barred or (syntax.must_call and call.name not in syntax.tools):
         return "names a tool that it may not call"
     try:
         arguments = msgspec.json.decode(call.arguments, type=dict[str, Any])
