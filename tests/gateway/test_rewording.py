@@ -2,8 +2,9 @@
 
 import pytest
 
+from relay.gateway.api.served_model import ServedModel
 from relay.grammar.calls.formats import CallFormat
-from tests.gateway.conversations import parse, prompt
+from tests.gateway.conversations import CHECKPOINT, parse, prompt
 from tests.gateway.conversations import served as served
 from tests.gateway.families import ALL, FOLDER, FORMATS, GPT_OSS, TOOLS, model_of
 from tests.gateway.templates import QWEN, QWEN_CODER
@@ -63,3 +64,10 @@ def test_a_message_that_is_continued_may_speak_of_the_end_of_a_thought(name):
     text = prompt(model_of(name), messages=[*messages_of("U"), reply], continue_final_message=True)
 
     assert text.endswith(reply["content"])
+
+
+def test_a_model_whose_template_has_no_tools_is_told_to_answer_once_it_has_a_result():
+    """Otherwise SmolLM2 repeats its call without end."""
+    text = prompt(ServedModel(CHECKPOINT), tools=[{"function": {"name": "f"}}])
+
+    assert "do not repeat the call" in text.partition("</tool_call>")[2]

@@ -27,6 +27,10 @@ REMINDER, END_REMINDER = "<system-reminder>", "</system-reminder>"  # As Claude 
 _MARK = "Relay{}Mark"  # Letters and digits, which no template escapes or trims.
 _BEFORE_TOOLS = "You can call these tools:\n<tools>\n"
 _AFTER_TOOLS = "\n</tools>\n\nTo call one, reply with:\n"
+# Without this, a small model answers each result with the same call again.
+_AFTER_EXAMPLE = (
+    "\n\nThe user then sends you its result. Use that to answer in plain words, and do not repeat the call."
+)
 
 ToolStyle = Literal["as given", "filled in", "described", "in plain words"]  # The last: past calls too.
 _TOOL_STYLES: tuple[ToolStyle, ...] = ("as given", "filled in", "described", "in plain words")
@@ -397,7 +401,7 @@ def _with_tools_described(turns: list[Turn], tools: Sequence[JsonObject], marks:
     )
     listed = "\n".join(json.dumps(tool, ensure_ascii=False) for tool in tools)
     example = marks.begin + marks.call + call + marks.end_call + marks.end
-    prompt = joined([own(_BEFORE_TOOLS), listed, own(_AFTER_TOOLS + example)])
+    prompt = joined([own(_BEFORE_TOOLS), listed, own(_AFTER_TOOLS + example + _AFTER_EXAMPLE)])
     if turns[0]["role"] == "system":
         prompt, turns = joined([turns[0]["content"], prompt], "\n\n"), turns[1:]
     return [{"role": "system", "content": prompt}, *turns]
