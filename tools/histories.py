@@ -40,6 +40,7 @@ from relay.errors import UserError
 
 GATEWAYS, WORKERS = ("g-a", "g-b", "g-c"), ("w-a", "w-b", "w-c")
 STEPS = 70
+UPGRADED_MS = 1000  # After every text of Relay 0.3 in the pasts.
 SECRET = b"the authority's"
 PASTS = Path(__file__).with_name("old_keys.json.gz")
 CUT_SHORT = 0.15  # The share of conversations that break off before both sides agree.
@@ -112,8 +113,7 @@ class Inherited(NamedTuple):
 
     def is_in(self, known: Knowledge) -> bool:
         ours, last = known.keys.shard(self.subject).old, self.last.old
-        has_text = ours.text.stamp == last.text.stamp
-        return has_text and ours.records.get(self.subject) == last.records.get(self.subject)
+        return ours.texts >= last.texts and ours.records.get(self.subject) == last.records.get(self.subject)
 
 
 @dataclass(frozen=True)
@@ -336,26 +336,14 @@ class History:
         running = [each for each in self._machines.values() if each.is_up]
         for machine in self._draws.sample(running, len(running)):
             if machine.is_gateway:
-                self._learn(machine, machine.roster, self._final_text(machine))
+                closing = machine.keys.closing(UPGRADED_MS + self._now).shards if machine.is_level else None
+                self._learn(machine, machine.roster, closing)
                 machine.rule.on_round(machine.roster)
                 for other in self._reached(machine, machine.roster):
                     self._exchange(machine, other)
             else:
                 self._testify(machine)
         self._check()
-
-    def _final_text(self, gateway: Machine) -> Mapping[str, Shard]:
-        """If it is not 0.3's last text, no witness was in reach, and the last now passes for an image's."""
-        final = gateway.keys.finalised().shards if gateway.is_level else {}
-        if final:
-            self._check()
-            stamp = next(iter(final.values())).old.text.stamp
-            lapsed = [
-                c for c in self._confirmed if isinstance(c, Inherited) and c.last.old.text.stamp != stamp
-            ]
-            for change in lapsed:
-                del self._confirmed[change]
-        return final
 
     def _may_admit(self, gateway: Machine, token: Roster) -> bool:
         self._hear_say(gateway, token)
@@ -595,7 +583,7 @@ class History:
         for gateway in gateways:
             if not self._may_admit(gateway, Roster()):
                 raise BrokenPromiseError(f"{gateway.name} never catches up")
-            if lost := [each for each in kept if each in self._confirmed and not self._obeys(gateway, each)]:
+            if lost := [each for each in kept if not self._obeys(gateway, each)]:
                 raise BrokenPromiseError(f"{gateway.name} has lost {lost}")
             if gateway.keys != gateways[0].keys:
                 raise BrokenPromiseError(f"{gateway.name} has other keys than {gateways[0].name}")
@@ -626,7 +614,8 @@ def failure_of(seed: int, rules: Rules | None = None) -> str | None:
     try:
         history.run()
     except BrokenPromiseError as error:
-        return "\n".join([*history.story, str(error), f"Replay it with: python -m tools.histories {seed} 1"])
+        replay = f"python -m tools.histories {seed} 1 {(rules or Rules()).pasts}"
+        return "\n".join([*history.story, str(error), f"Replay it with: {replay}"])
     return None
 
 

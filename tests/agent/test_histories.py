@@ -11,6 +11,8 @@ from relay.control.joining.migration import StoredKeys
 from relay.control.joining.roster import Roster
 from tools.histories import Rules, failure_of
 
+pytestmark = pytest.mark.long
+
 SEEDS = range(1000)
 
 

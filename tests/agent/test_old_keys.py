@@ -154,18 +154,27 @@ def test_remarks_and_lines_that_were_switched_off_are_neither_keys_nor_tenants()
         assert "former" not in repr(keys)
 
 
+def closed(keys: Keyring, at_ms: int) -> Keyring:
+    return keys.merge(keys.closing(at_ms).shards)
+
+
 def test_an_image_that_still_ran_0_3_does_not_replace_an_upgraded_clusters_keys() -> None:
-    ours = text_of(2, "kept")
+    ours = closed(text_of(2, "kept"), 5)
 
-    assert tenants(ours.merge(ours.finalised().shards).merge(text_of(3, "leaked").shards)) == {"kept"}
+    assert tenants(closed(ours.merge(text_of(6, "leaked").shards), 7)) == {"kept"}
 
 
-def test_a_workers_text_of_0_3_counts_only_if_it_is_the_later() -> None:
-    earlier, later = text_of(2, "leaked"), text_of(3, "kept")
-    final = [each.merge(each.finalised().shards) for each in (earlier, later)]
+def test_the_last_text_of_0_3_counts_though_its_disk_turns_up_after_the_upgrade() -> None:
+    ours = closed(text_of(2, "leaked"), 5)
 
-    for ours, workers in (later, final[0]), (final[0], final[1]):
-        assert tenants(ours.merge(ours.from_worker(workers).shards)) == {"kept"}
+    assert tenants(ours.merge(text_of(3, "kept").shards)) == {"kept"}
+
+
+def test_a_worker_that_saw_an_abandoned_upgrade_does_not_undo_later_edits_under_0_3() -> None:
+    workers, ours = closed(text_of(2, "leaked"), 5), text_of(6, "kept")
+
+    for gateway in ours, closed(ours, 7):
+        assert tenants(gateway.merge(gateway.from_worker(workers).shards)) == {"kept"}
 
 
 def test_up_keeps_the_keys_that_an_older_version_made_for_it(tmp_path: Path) -> None:

@@ -29,7 +29,8 @@ BOTH = Keyring.of({FIRST: Issue(1, "alice"), SECOND: Issue(1, "bob")})
 words, numbers = st.sampled_from("abc"), st.integers(0, 2)
 old_keys = st.builds(
     OldKeys,
-    st.builds(OldText, st.booleans(), numbers, words, st.tuples(st.tuples(words, words))),
+    st.frozensets(st.builds(OldText, numbers, words, st.tuples(st.tuples(words, words)))),
+    numbers,
     st.dictionaries(words, st.builds(OldKey, numbers, numbers, words, st.booleans())),
 )
 shards = st.builds(

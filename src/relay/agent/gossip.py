@@ -204,7 +204,7 @@ class Gossiper:
         """Apart from the rounds, which a slow disk must not hold up."""
         while True:
             if self.is_level:
-                await self.key_store.merge(self.keys.finalised().shards)
+                await self.key_store.merge(self.keys.closing(int(time.time() * 1000)).shards)
             await self.key_store.save()
             await asyncio.sleep(SAVE_EVERY_S)
 

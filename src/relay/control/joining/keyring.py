@@ -142,22 +142,23 @@ class Keyring(Struct, frozen=True, dict=True):
         ours = self.hashes
         return all(name in merged.shards or ours.get(name) == hash for name, hash in merged.hashes.items())
 
-    def finalised(self) -> "Keyring":
-        """What a gateway adds once it has synced with the others. See `OldText.is_final`."""
-        texts = {name: shard.old.text for name, shard in self.shards.items()}
-        open_texts = {name: text for name, text in texts.items() if text.stamp and not text.is_final}
-        return Keyring(
-            {name: Shard(old=OldKeys(replace(text, is_final=True))) for name, text in open_texts.items()}
-        )
+    def closing(self, now_ms: int) -> "Keyring":
+        """What a gateway adds once it has synced with the others. See `OldKeys.closed_ms`."""
+        closed = {
+            name: Shard(old=OldKeys(closed_ms=max(now_ms, shard.old.text.stamp)))
+            for name, shard in self.shards.items()
+            if shard.old.texts and not shard.old.closed_ms
+        }
+        return Keyring(closed)
 
     def from_worker(self, theirs: "Keyring") -> "Keyring":
         """A worker's keys, as they count here. The gateways may have gone back on an upgrade that it saw."""
-        unmarked = {
-            name: replace(shard, old=replace(shard.old, text=replace(shard.old.text, is_final=False)))
+        reopened = {
+            name: replace(shard, old=replace(shard.old, closed_ms=0))
             for name, shard in theirs.shards.items()
-            if shard.old.text.is_final and self.shard(name).old.text.stamp > shard.old.text.stamp
+            if 0 < shard.old.closed_ms < self.shard(name).old.text.stamp
         }
-        return Keyring(theirs.shards | unmarked)
+        return Keyring(theirs.shards | reopened)
 
 
 def new_key() -> str:

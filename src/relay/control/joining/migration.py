@@ -26,12 +26,14 @@ class StoredKeys(Struct, frozen=True):
 
     def converted(self) -> Keyring:
         texts, records = self._text_by_shard(), self._records_by_shard()
-        names = sorted({*texts, *records})
-        return Keyring(
-            {name: Shard(old=OldKeys(texts.get(name, OldText()), records[name])) for name in names}
-        )
+        closed_ms = self.stamp if self.is_final else 0
+        old = {
+            name: OldKeys(texts.get(name, frozenset()), closed_ms, records[name])
+            for name in {*texts, *records}
+        }
+        return Keyring({name: Shard(old=old[name]) for name in sorted(old)})
 
-    def _text_by_shard(self) -> dict[str, OldText]:
+    def _text_by_shard(self) -> dict[str, frozenset[OldText]]:
         """Every shard gets a part, even if it is empty, since a later text deletes the keys that it lacks."""
         if not self.stamp:
             return {}
@@ -40,8 +42,8 @@ class StoredKeys(Struct, frozen=True):
         }
         for key, tenant in sorted(old_lines(self.text).items()):
             parts[key[:SHARD_DIGITS]].append((key, tenant))
-        rank = self.is_final, self.stamp, id_of(digest_of(self.text))
-        return {name: OldText(*rank, tuple(keys)) for name, keys in parts.items()}
+        rank = self.stamp, id_of(digest_of(self.text))
+        return {name: frozenset({OldText(*rank, tuple(keys))}) for name, keys in parts.items()}
 
     def _records_by_shard(self) -> defaultdict[str, dict[str, OldKey]]:
         parts = defaultdict[str, dict[str, OldKey]](dict)

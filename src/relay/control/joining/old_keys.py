@@ -19,20 +19,26 @@ class OldKey(Struct, frozen=True, order=True, array_like=True, gc=False):
 class OldText(Struct, frozen=True, order=True, array_like=True):
     """Relay 0.3 kept all the keys as one text, of which the latest held. This is one shard's part of it."""
 
-    # Gateways have synced since they left 0.3, so any later text is from an old image that still ran it.
-    is_final: bool = False
-    stamp: int = 0
+    stamp: int = 0  # The time of its edit, in milliseconds.
     digest: str = ""  # Of the whole text, so that every shard breaks a tie alike.
     keys: tuple[tuple[str, str], ...] = ()  # Digests and tenants.
 
 
 class OldKeys(Struct, frozen=True):
-    text: OldText = OldText()
+    texts: frozenset[OldText] = frozenset()  # Each that has turned up.
+    # When the gateways had left 0.3, if they have. A later text is from an old image that still ran it.
+    closed_ms: int = 0
     records: dict[str, OldKey] = {}  # By digest. They outrank the text.
 
     def merge(self, other: "OldKeys") -> "OldKeys":
         later = {key: max(record, self.records.get(key, record)) for key, record in other.records.items()}
-        return OldKeys(max(self.text, other.text), self.records | later)
+        return OldKeys(self.texts | other.texts, max(self.closed_ms, other.closed_ms), self.records | later)
+
+    @property
+    def text(self) -> OldText:
+        """The one that holds."""
+        in_time = (each for each in self.texts if not self.closed_ms or each.stamp <= self.closed_ms)
+        return max(in_time, default=OldText())
 
     @property
     def tenants(self) -> dict[str, str]:
