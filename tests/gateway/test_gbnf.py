@@ -5,6 +5,7 @@ import re
 from itertools import product
 
 import pytest
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 
 from relay.gateway.api.gbnf.lark import to_lark
 from relay.gateway.errors import ApiError
@@ -83,6 +84,13 @@ def test_a_rule_that_only_ends_with_itself_is_one_lexeme():
     assert re.search(r"^start: LEXEME_\d+$", lark, re.MULTILINE)
 
 
+def test_a_json_string_stays_one_lexeme():
+    """By single characters, each token would copy a row of the parse for every character so far."""
+    (free_text,) = (line for line in to_lark(JSON).splitlines() if "[^" in line)
+
+    assert free_text.count(r"/\x{22}/") == 2
+
+
 @pytest.mark.parametrize(
     ("gbnf", "text"),
     [
@@ -103,6 +111,24 @@ def test_words_and_free_text_that_may_touch_are_followed_with_no_mask(gbnf, text
         state = state.after([token])
 
     assert all(map(state.allows, model().end_tokens))
+
+
+@pytest.mark.parametrize(
+    "gbnf",
+    [
+        'root ::= "<p>" ([^<]+ | root)* "</p>"',
+        'root ::= "<p>" inline+ "</p>"\ninline ::= text | "*" inline+ "*"\ntext ::= [^*<]+',
+        'root ::= "<p>" content "</p>"\ncontent ::= (text " "? | root) content | ""\ntext ::= [^<]+',
+        'root ::= "<p>" items "</p>"\nitems ::= item items?\nitem ::= [^<]+ | root',
+    ],
+    ids=range(4),
+)
+def test_a_loop_within_a_loop_leaves_the_parser_one_way_to_read_free_text(gbnf):
+    """With one for each place at which a run could begin, a row would pass this limit on its items."""
+    limits = LLParserLimits(max_items_in_row=100)
+    matcher = LLMatcher(LLTokenizer("byte"), to_lark(gbnf), log_level=0, limits=limits)
+
+    assert matcher.consume_tokens(list(b"<p>" + b"some text " * 100 + b"</p>")) and matcher.is_accepting()
 
 
 def joined(firsts: set[str], seconds: set[str]) -> set[str]:

@@ -1,7 +1,7 @@
 """A state of llguidance's, whether it is in this process or in a helper's.
 
-Most grammars give a mask before each draw. One that is written a character at a time would take the parser a
-step for every token of the vocabulary, so it is *reviewed*: llguidance is asked about the drawn token alone.
+Most grammars give a mask before each draw. One that reads words a character at a time would take the parser
+a step for every token of the vocabulary, so it is *reviewed*: llguidance is asked about the draw alone.
 """
 
 from abc import abstractmethod
@@ -41,7 +41,8 @@ class LarkState(GrammarState):
         return None if self.is_reviewed else self.allowed
 
     def after(self, tokens: Sequence[int]) -> "LarkState":
-        tried = self._tried.get(tokens[0]) if len(tokens) == 1 else None
+        # It is taken out, or a grammar's cached start would keep every state after it.
+        tried = self._tried.pop(tokens[0], None) if len(tokens) == 1 else None
         return tried or self._after(tokens)
 
     def allows(self, token: int) -> bool:

@@ -1,10 +1,8 @@
-"""Writes a grammar that was read from GBNF as Lark.
+"""Writes a grammar that was read from GBNF as Lark."""
 
-GBNF has no lexer, and llguidance's reads on for as long as it can, and never backs up. Only two ways round it
-are exact: the whole grammar is one lexeme, if it does not recur, or else each character is one.
-"""
-
-from relay.gateway.api.gbnf.syntax import Kind, Node, read
+from relay.gateway.api.gbnf.lexemes import Lexemes, body_of
+from relay.gateway.api.gbnf.loops import flatten_loops
+from relay.gateway.api.gbnf.syntax import Kind, Node, find_regular, read
 from relay.grammar.lark.states import REVIEWED
 
 MAX_DEPTH = 8  # Of brackets. llguidance refuses about 30, and converters spell a count as nested options.
@@ -13,38 +11,42 @@ MAX_DEPTH = 8  # Of brackets. llguidance refuses about 30, and converters spell 
 def to_lark(gbnf: str) -> str:
     """Raises ValueError, or RecursionError if it is nested too deeply."""
     root = read(gbnf)
-    writer = _Writer(is_one_lexeme=root.is_regular)
-    lines = ["%llguidance {}", f"start: {writer.written(root)}"]
+    flatten_loops(root)
+    find_regular(root, set())
+    writer = _Writer(Lexemes(root))
+    lines = ["%llguidance {}", f"start: {writer.written(root, in_lexeme=False)}"]
     while writer.unwritten:
-        node = writer.unwritten.pop()
-        lines.append(f"{writer.names[node]}: {writer.written(node)}")
+        node, is_lexeme = named = writer.unwritten.pop()
+        lines.append(f"{writer.names[named]}: {writer.written(node, in_lexeme=is_lexeme)}")
     return ("" if root.is_regular else REVIEWED) + "\n".join(lines) + "\n"
 
 
 class _Writer:
-    def __init__(self, *, is_one_lexeme: bool) -> None:
-        self._is_one_lexeme = is_one_lexeme
-        self.names: dict[Node, str] = {}
-        self.unwritten: list[Node] = []
+    def __init__(self, lexemes: Lexemes) -> None:
+        self._lexemes = lexemes
+        self.names: dict[tuple[Node, bool], str] = {}  # A rule's body may be both a lexeme and a rule.
+        self.unwritten: list[tuple[Node, bool]] = []
 
-    def written(self, node: Node, depth: int = 0) -> str:
+    def written(self, node: Node, *, in_lexeme: bool, depth: int = 0) -> str:
+        if not in_lexeme and node in self._lexemes:
+            return self._name(body_of(node), is_lexeme=True)
         if node.kind is Kind.USE:
-            return self._name(node.parts[0])
-        if regex := _plain_regex(node) if self._is_one_lexeme else node.regex:
+            return self._name(node.parts[0], is_lexeme=in_lexeme)
+        if in_lexeme and (regex := _plain_regex(node)):
             return f"/{regex}/"
         if depth == MAX_DEPTH:
-            return self._name(node)
-        parts = [self.written(part, depth + 1) for part in node.parts]
+            return self._name(node, is_lexeme=in_lexeme)
+        parts = [self.written(part, in_lexeme=in_lexeme, depth=depth + 1) for part in node.parts]
         if node.kind is Kind.REPEAT:
             least, most = node.times
             return f"({parts[0]}{{{least},{most or ''}}})"
         return f"({(' | ' if node.kind is Kind.CHOICE else ' ').join(parts)})" if parts else '""'
 
-    def _name(self, node: Node) -> str:
-        if node not in self.names:
-            self.names[node] = f"{'LEXEME' if self._is_one_lexeme else 'rule'}_{len(self.names)}"
-            self.unwritten.append(node)
-        return self.names[node]
+    def _name(self, node: Node, *, is_lexeme: bool) -> str:
+        if (named := (node, is_lexeme)) not in self.names:
+            self.names[named] = f"{'LEXEME' if is_lexeme else 'rule'}_{len(self.names)}"
+            self.unwritten.append(named)
+        return self.names[named]
 
 
 def _plain_regex(node: Node) -> str:

@@ -3,8 +3,11 @@
 import re
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from itertools import groupby
 
 from llguidance.gbnf_to_lark import is_lark_syntax
+
+BEYOND_ASCII = 128  # The bit that stands for all other characters, since many of those begin with one byte.
 
 _TOKEN = re.compile(
     r"""\s+|\#[^\r\n]*|(?P<token>[\w-]+(?:\s*::=)?|"(?:[^"\\]|\\.)*+"|\[(?:[^\]\\]|\\.)*+\]|\{[^}]*\}|.)""",
@@ -31,6 +34,7 @@ class Node:
     parts: list["Node"] = field(default_factory=list)
     times: tuple[int, int | None] = (1, 1)  # The least and the most, of a repeat.
     regex: str = ""  # Of a character.
+    bits: int = 0  # One for each ASCII character that it may be, and BEYOND_ASCII.
     is_regular: bool = False  # It leads to no rule that uses itself.
 
 
@@ -49,13 +53,12 @@ def read(text: str) -> Node:
         if name not in bodies:
             raise ValueError(f"it has no rule '{name}'")
         use.parts = [bodies[name]]
-    _find_regular(root, set())
     return root
 
 
 def _as_loop(name: str, body: Node, names: dict[Node, str]) -> Node:
     """`a ::= x a | y` is `x* y`, which need not recur, and so may be one lexeme."""
-    options = body.parts if body.kind is Kind.CHOICE else []
+    options = _options(body)
     looping = [
         each
         for each in options
@@ -64,17 +67,39 @@ def _as_loop(name: str, body: Node, names: dict[Node, str]) -> Node:
     if not 0 < len(looping) < len(options):
         return body
     again = _of(Kind.CHOICE, [_of(Kind.SERIES, each.parts[:-1]) for each in looping])
-    last = _of(Kind.CHOICE, [each for each in options if each not in looping])
-    return Node(Kind.SERIES, [Node(Kind.REPEAT, [again], (0, None)), last])
+    last = [each for each in options if each not in looping]
+    if [each.parts[:-1] for each in looping] == [
+        each.parts if each.kind is Kind.SERIES else [each] for each in last
+    ]:
+        return Node(Kind.REPEAT, [again], (1, None))
+    return Node(Kind.SERIES, [Node(Kind.REPEAT, [again], (0, None)), _of(Kind.CHOICE, last)])
 
 
-def _find_regular(node: Node, seen: set[Node]) -> None:
+def _options(node: Node) -> list[Node]:
+    """Those of a choice, where `x?` is `x | ""`, and `x y?` is `x y | x`."""
+    if node.kind is Kind.CHOICE:
+        return [option for part in node.parts for option in _options(part)]
+    *before, last = node.parts if node.kind is Kind.SERIES and node.parts else [node]
+    if last.kind is Kind.REPEAT and last.times == (0, 1):
+        return [_of(Kind.SERIES, [*before, *last.parts]), _of(Kind.SERIES, before)]
+    return [node]
+
+
+def find_regular(node: Node, seen: set[Node]) -> None:
+    """Regular neighbours become one part, which can then be one lexeme."""
     if node in seen:
         return
     seen.add(node)
     for part in node.parts:
-        _find_regular(part, seen)
+        find_regular(part, seen)
     node.is_regular = all(part.is_regular for part in node.parts)
+    if not node.is_regular and len(node.parts) > 1:
+        runs = [(is_regular, [*run]) for is_regular, run in groupby(node.parts, lambda part: part.is_regular)]
+        node.parts = [
+            part
+            for is_regular, run in runs
+            for part in ([Node(node.kind, run, is_regular=True)] if is_regular and run[1:] else run)
+        ]
 
 
 class _Reader:
@@ -161,14 +186,18 @@ def _code(written: str) -> int:
 
 
 def _character(ranges: list[tuple[int, int]], *, is_negated: bool = False) -> Node:
-    if any(last < first for first, last in ranges):
-        raise ValueError("a range of characters runs backwards")
+    bits = 0
+    for first, last in ranges:
+        if last < first:
+            raise ValueError("a range of characters runs backwards")
+        bits |= (2 << min(last, BEYOND_ASCII)) - (1 << min(first, BEYOND_ASCII))
     listed = "".join(_escaped(a) if a == b else f"{_escaped(a)}-{_escaped(b)}" for a, b in ranges)
     if is_negated:
-        return Node(Kind.CHARACTER, regex=f"[^{listed}]" if listed else "(?s:.)")
+        others = (~bits & ((1 << BEYOND_ASCII) - 1)) | 1 << BEYOND_ASCII
+        return Node(Kind.CHARACTER, regex=f"[^{listed}]" if listed else "(?s:.)", bits=others)
     is_one = len(ranges) == 1 and ranges[0][0] == ranges[0][1]
-    return Node(Kind.CHARACTER, regex=listed if is_one else f"[{listed}]")
+    return Node(Kind.CHARACTER, regex=listed if is_one else f"[{listed}]", bits=bits)
 
 
 def _escaped(code: int) -> str:
-    return chr(code) if code < 128 and chr(code).isalnum() else f"\\x{{{code:x}}}"
+    return chr(code) if code < BEYOND_ASCII and chr(code).isalnum() else f"\\x{{{code:x}}}"
