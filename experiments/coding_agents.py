@@ -83,6 +83,7 @@ AGENTS = {
             "ANTHROPIC_API_KEY": "unused",
             "ANTHROPIC_MODEL": "coder",
             **{f"ANTHROPIC_DEFAULT_{size}_MODEL": "coder" for size in ("HAIKU", "SONNET", "OPUS")},
+            "CLAUDE_CODE_MAX_CONTEXT_TOKENS": "65536",
             "CLAUDE_CODE_DISABLE_NONESSENTIAL_TRAFFIC": "1",
         },
         {},

@@ -331,6 +331,7 @@ def test_pictures_count_apart_from_a_bodys_text(http):
     assert (seven.status_code, seven.headers["x-relay-ignored"]) == (200, "messages.image_url")
     assert ask(*[picture] * 9).status_code == 413
     assert ask(picture, {"type": "text", "text": "a " * MIN_BODY_LIMIT_BYTES}).status_code == 413
+    assert http.post("/v1/responses", json={"input": "Hi.", "metadata": picture}).status_code == 413
 
 
 def test_a_request_for_no_tokens_fills_the_cache(http):

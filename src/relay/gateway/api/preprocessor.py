@@ -111,6 +111,7 @@ class Preprocessor:
         return answer
 
 
+_BESIDES_MEDIA = ", besides pictures and files"
 _TOO_COSTLY = (400, "too_costly", "This request takes too much time or memory to prepare. Simplify it.")
 
 
@@ -129,6 +130,19 @@ def _claimed_user(content: bytearray) -> bytes | None:
     return bytes(found[1]) if (found := _USER.search(content)) else None
 
 
+def _with_media(
+    prepare: Prepare, content: bytes, model: ServedModel, tenant: str | None
+) -> ParsedRequest | DirectReply:
+    """Holds a body to its limit, but for the base64 that is thrown away."""
+    if len(content) <= (limit_bytes := _limit_bytes(model)):
+        return prepare(content, model, tenant)
+    media_bytes = sum(found.end() - found.start() for found in _BASE64.finditer(content))
+    _check_size(len(content) - media_bytes, limit_bytes, _BESIDES_MEDIA)
+    if isinstance(answer := prepare(content, model, tenant), ParsedRequest):
+        _check_size(answer.kept_bytes, limit_bytes, _BESIDES_MEDIA)
+    return answer
+
+
 def _work(
     model: ServedModel, routes: Mapping[str, Prepare], with_media: Container[str], question: bytes
 ) -> bytes:
@@ -136,10 +150,8 @@ def _work(
     route, tenant, content = _decode_question(question)
     answer: ParsedRequest | DirectReply | _Refusal
     try:
-        if route in with_media and len(content) > _limit_bytes(model):
-            media_bytes = sum(found.end() - found.start() for found in _BASE64.finditer(content))
-            _check_size(len(content) - media_bytes, _limit_bytes(model), ", besides pictures and files")
-        answer = routes[route](content, model, tenant)
+        prepare = partial(_with_media, routes[route]) if route in with_media else routes[route]
+        answer = prepare(content, model, tenant)
     except ApiError as error:
         answer = _Refusal(error.status, error.code, str(error)[:2000], error.param and error.param[:256])
     except (MemoryError, RecursionError):

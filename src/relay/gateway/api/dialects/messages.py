@@ -45,8 +45,8 @@ from relay.gateway.errors import ApiError
 # Claude Code's first system block is for Anthropic's accounts. It varies, so no prompt would stay cached.
 _BILLING_NOTE = "x-anthropic-billing-header:"
 _SIGNATURE = "relay"  # Clients keep only thinking that has one. We never check it.
-# Its `user_id` names the session too: in a JSON object, or at the end. No session is a tenant.
-_SESSION = re.compile(r',?\s*"(?:parent_)?session_id"\s*:\s*"[^"]*"|_session_[0-9a-f-]{36}$')
+# Its `user_id` is a JSON object, or was a chain of names. Both name the session too, which is no tenant.
+_DEVICE = re.compile(r'\{.*?"device_id"\s*:\s*"([^"]+)"|(user_[0-9a-f]+)_account_.*?_session_')
 
 
 class AnyClientTool(ToolBody):
@@ -192,6 +192,11 @@ class CountTokensBody(ModelBody):
 class Metadata(LenientBody):
     user_id: str = ""
 
+    @property
+    def user(self) -> str:
+        device = _DEVICE.match(self.user_id)
+        return (device[1] or device[2] if device else self.user_id)[:MAX_NAME_CHARS]
+
 
 class MessagesBody(CountTokensBody, SamplingBody):
     max_tokens: Annotated[int, Field(ge=0)]  # With 0, it only fills the cache.
@@ -210,7 +215,7 @@ def parse_message(body: MessagesBody, model: ServedModel, tenant: str | None) ->
     form, choice = body.output_config.format or body.output_format, body.tool_choice
     named = {"type": "function", "function": {"name": choice.name}}
     fields = {
-        "user": body.user or _SESSION.sub("", body.metadata.user_id)[:MAX_NAME_CHARS],
+        "user": body.user or body.metadata.user,
         "stop": body.stop_sequences,
         "tool_choice": {"any": "required", "tool": named}.get(choice.type, choice.type),
         "parallel_tool_calls": not choice.disable_parallel_tool_use,
