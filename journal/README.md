@@ -171,6 +171,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 
 - [Five dialects, one request path](one-request-path.md). The Responses and Messages APIs are rewritten as chats, and
   one incremental parser reads tool calls.
+- [One table of fields](fields-and-histories.md). A request's settings are strict, and nothing in its history is refused.
+- [A conversation's wording is learned from its template](rewording-by-template.md), so a new message never rewords the earlier ones.
 - [Structured output in a pipelined ring](grammars.md). The last stage applies the grammar. The first follows it only to
   draft better.
 - [Tool calls](tool-calls.md). A grammar watches a call and never drives its name, and the parser takes what can be read in only
