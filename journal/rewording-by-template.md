@@ -50,3 +50,6 @@ and GLM's (386 against 285), which fitted at once before. Those are medians of t
 ## What is left
 
 A note straight after the assistant's final reply becomes the user's turn under these templates, since no turn is open. It costs what a user's message costs.
+
+How tools are shown is still chosen by the conversation, since it depends on their schemas. So a template that lists tools, but cannot show a past call, is reworded whole at the first call, once.
+Of llama.cpp's templates, only llm-jp 4.1's was seen to do that.

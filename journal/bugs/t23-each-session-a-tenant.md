@@ -14,6 +14,8 @@ Messages' `metadata.user_id` names the tenant where no key or `user` does, and C
 
 Of Claude Code's two forms of that field, only the device names the tenant. Any other value is taken as it is.
 
+With the real agent and the toy, a second session had 13,760 of its 17,061 tokens cached.
+
 ## Test
 
 `test_claude_codes_sessions_are_one_tenant_and_its_devices_are_not`, in `tests/gateway/test_valid_requests.py`.

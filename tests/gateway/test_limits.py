@@ -129,10 +129,16 @@ def test_an_output_that_fills_the_cache_ends_with_length_and_a_prompt_that_does_
                 "/v1/chat/completions", json=chat | {"truncate_prompt_tokens": slots - 7, "ignore_eos": True}
             )
             assert http.get("/v1/models").json()["data"][0]["max_model_len"] == slots
+            fitting = request(prompt=[5] * slots, max_tokens=3, truncate_prompt_tokens=-1, echo=True)
+            fitted = http.post("/v1/completions", json=fitting).json()
 
     assert (cut.json()["choices"][0]["finish_reason"], cut.json()["usage"]["completion_tokens"]) == (
         "length",
         7,
+    )
+    assert fitted["usage"]["total_tokens"] == slots
+    assert fitted["choices"][0]["text"] == TOKENIZER.decode(
+        [5] * (slots - 3) + fitted["choices"][0]["token_ids"]
     )
     for each in (too_much, refused):  # Only a completion's limit is not cut to fit.
         assert (each.status_code, each.json()["error"]["code"]) == (400, "context_length_exceeded")

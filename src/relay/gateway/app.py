@@ -84,7 +84,7 @@ def build_app(
             allow_origins=allowed_origins,
             allow_methods=["GET", "POST"],
             allow_headers=["*"],
-            expose_headers=["Retry-After", "X-Request-Id"],
+            expose_headers=["Retry-After", "X-Request-Id", "X-Relay-Ignored"],
             allow_private_network=True,
         )
     _document_bodies(app)
