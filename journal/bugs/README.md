@@ -74,6 +74,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W46](w46-greedy-model-sampled.md) | A model that asks for greedy output was sampled, and its limit on output was ignored | mended |  |
 | [W47](w47-hubs-cache-misjudged.md) | A Hub id was served without its chat template, or refused though its files were cached | mended |  |
 | [W48](w48-edited-files-misread.md) | Four kinds of edited file were misread in silence | mended |  |
+| [W50](w50-note-drops-thoughts.md) | A late system note dropped the turn's thoughts, and the cached prefix | mended |  |
 | [W55](w55-call-in-open-thought.md) | A call that ended an unclosed thought was an empty `stop` | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
@@ -128,6 +129,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H44](h44-naming-a-crowd.md) | A gateway that heard of a large roster answered nobody while it printed the names | mended |  |
 | [H45](h45-abandoned-fetch-goes-on.md) | A returning gateway's abandoned fetch went on beside the next | mended |  |
 | [H46](h46-serve-moves-to-loopback.md) | After a change to `--stages 1`, the other machines could not follow `serve` | mended | yes |
+| [H47](h47-picture-ends-a-session.md) | One picture in a history ended an agent's session | mended |  |
+| [H48](h48-valid-requests-refused.md) | Requests that the vendors' schemas allow were refused | mended |  |
 | [H53](h53-calls-in-one-tag.md) | Several whole calls inside one tag were a 500 | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
@@ -175,6 +178,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T20](t20-held-to-the-reserve.md) | Beside one tenant's flood of long answers, another gets only a few streams at once | **open** |  |
 | [T21](t21-tokens-wait-behind-refusals.md) | One tenant's flood of requests with many choices held back every stream's tokens | mended | yes |
 | [T22](t22-chats-wait-behind-a-large-prompt.md) | Where the KV cache is small, chats can wait over 15 s behind a large prompt | **open** |  |
+| [T23](t23-each-session-a-tenant.md) | Without keys, each Claude Code session computed its system prompt again | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
