@@ -39,11 +39,17 @@ All of this was on a shared machine, where the same test's time varies by a thir
 | Lanes: processes on 2, 8 and 32 cores | 1, 2 and 8 | 3, 9 and 33 |
 | Lanes alone: the old quick tests, which take 920 to 1,030 s in all, on 8 cores | About 8 minutes, by division | 2:16 |
 | Quick tests of over 3.5 s made `long`, on two cores | About 8 minutes, by division | 4:44 |
-| Then those of over 2.5 s, which are 120 s more | 4:44 | Not yet timed |
+| Then those of over 2.5 s, which are 120 s more | 4:44 | About 3:45, by subtraction |
 | Set-up on 8 cores: kernels compile while the tools install, and bytecode compiles on every core | 173 s | 85 s |
 | Relay's own bytecode is cached even under `PYTHONDONTWRITEBYTECODE`: processor time to import a gateway | 3.9 s | 3.2 s |
 | and a worker | 2.9 s | 2.5 s |
 | The linters, the wheel and Chromium's installation run beside the other steps, from 8 cores up | In turn | Not timed alone |
+
+From a fresh clone on 8 cores, `.ci/run` passed in 26:01: 1:52 of set-up, 2:01 of `make test` beside the linters and the wheel, and 22:06 of `make test-long`.
+It took 10,490 s of processor time, so its cores were 84% busy, and no test of real processes failed. The machine's load reached 90 meanwhile.
+
+These two are estimates from that run. On 32 cores it should take 9 to 11 minutes: 1.5 of set-up, 1 of quick tests, and 6 to 8 of long ones.
+The longest test may set that, since it took 434 s at the lowest priority. On two cores the processor time alone is 87 minutes, so expect 90 to 105.
 
 ## What did not help
 
@@ -59,5 +65,5 @@ Three tests had to fail on given seeds, for T10, T11 and F9, so a harmless chang
 
 ## A false failure
 
-The first run failed one test, which sends `relay up` a SIGHUP and waits for it to end. Run under `nohup`, a process and its children ignore that
-signal. A script's `&` does the same to SIGINT, so `.ci/run` keeps the tests in the foreground.
+The first run failed one test, which sends `relay up` a SIGHUP and waits for it to end. It fits a run under `nohup`, where a process and its children
+ignore that signal. A script's `&` does the same to SIGINT, so `.ci/run` keeps the tests in the foreground.
