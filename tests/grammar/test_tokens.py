@@ -62,6 +62,12 @@ def test_a_key_that_the_model_means_never_becomes_an_optional_one(order, other):
     assert answer(schema, f'{{"{other}": true, "path": "a"}}').startswith('{"path":')
 
 
+def test_a_model_is_not_driven_to_a_key_that_it_has_used():
+    schema = {"patternProperties": {"^[ab]$": WHOLE}, "additionalProperties": False, "minProperties": 2}
+
+    assert answer(schema, '{"a": 1, "a": 2}').startswith('{"a": 1, "b"')
+
+
 def test_a_number_that_is_out_of_bounds_is_not_rescued_by_an_exponent():
     text = answer(closed(share={"type": "number", "minimum": 0, "maximum": 1}), '{"share": 45}')
 

@@ -129,7 +129,7 @@ class ObjectShape(Shape):
         if has_room and not due:
             is_usual = len(seen) + len(left) < self._least or not (seen or self._declared)
             kinds = self._undeclared(self._context.shapes)
-            keys += [StringShape(starts=each, is_usual=is_usual) for each in kinds]
+            keys += [StringShape(starts=each, is_usual=is_usual, used=seen) for each in kinds]
         return tuple(each for each in keys if each.is_possible)
 
     def _barred(self) -> set[str]:

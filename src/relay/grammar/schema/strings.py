@@ -32,6 +32,7 @@ class StringShape(Shape):
     starts: _Places = ()
     listed: Sequence[str] | None = None  # Sorted. If given, nothing else counts.
     is_usual: bool = True
+    used: frozenset[str] = frozenset()  # Keys that have come already.
 
     def __post_init__(self) -> None:
         self.is_possible = self.has_room(self.starts, 0) if self.listed is None else bool(self.listed)
@@ -133,7 +134,8 @@ class Text:
         alive, needs_text = [], self.is_key
         for shape, places in self._alive:
             if shape.listed is None:
-                if (following := shape.after(places, length, code)) is not None:
+                following = shape.after(places, length, code)
+                if following is not None and (written not in shape.used or _may_grow(following)):
                     alive.append((shape, following))
             elif (shape.first_from(written) or "").startswith(written):
                 alive.append((shape, places))
@@ -193,3 +195,7 @@ class Text:
         if shape.listed is not None:
             return shape.first_from(self.written) == self.written
         return shape.may_close(places, self._length)
+
+
+def _may_grow(places: _Places) -> bool:
+    return all(each.lengths[1] for each in places)
