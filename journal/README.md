@@ -175,6 +175,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [A conversation's wording is learned from its template](rewording-by-template.md), so a new message never rewords the earlier ones.
 - [Structured output in a pipelined ring](grammars.md). The last stage applies the grammar. The first follows it only to
   draft better.
+- [A recognizer of JSON, in place of masks](recognizer.md). The model's own draw stands while its text can still become valid, so a
+  schema never turns a valid answer into another.
 - [Tool calls](tool-calls.md). A grammar watches a call and never drives its name, and the parser takes what can be read in only
   one way.
 - [One caller must not stop the others](hostile-callers.md). Helper processes parse every request, and every byte that

@@ -76,6 +76,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W48](w48-edited-files-misread.md) | Four kinds of edited file were misread in silence | mended |  |
 | [W50](w50-note-drops-thoughts.md) | A late system note dropped the turn's thoughts, and the cached prefix | mended |  |
 | [W55](w55-call-in-open-thought.md) | A call that ended an unclosed thought was an empty `stop` | mended |  |
+| [W60](w60-refused-comma.md) | A refused comma lengthened a finished value | mended |  |
+| [W61](w61-invented-optional-key.md) | An answer gained an optional key that the model never meant | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

@@ -55,5 +55,5 @@ that 128 plain tools then took too long to compile, and got a 400 that they had 
 ## The last fix
 
 The patches above are gone, with the compiler that they were part of. JSON is now read by a recognizer of our own, in which the model's own draw stands while its text can still become valid
-([tool calls](../tool-calls.md)). It unfolds a schema as far as the output goes into it, and leaves what it cannot follow to the check. So no keyword and no count of subschemas costs a tool its guidance.
+([the recognizer](../recognizer.md)). It unfolds a schema as far as the output goes into it, and leaves what it cannot follow to the check. So no keyword and no count of subschemas costs a tool its guidance.
 The tests are `test_of_many_forced_tools_that_are_not_strict_all_are_guided` and the two after it, in `tests/gateway/test_content_fidelity.py`.

@@ -39,5 +39,5 @@ A regex of our own for a string with a length was tried. It took 16% more of a h
 ## The last fix
 
 The patches above are gone, with the compiler that they were part of. JSON is now read by a recognizer of our own, in which the model's own draw stands while its text can still become valid
-([tool calls](../tool-calls.md)). It decodes a string before it matches a pattern, a length or a list, so no spelling is special.
+([the recognizer](../recognizer.md)). It decodes a string before it matches a pattern, a length or a list, so no spelling is special.
 The test is `test_a_string_may_have_any_escape_in_any_schema`, in `tests/grammar/test_schemas.py`.

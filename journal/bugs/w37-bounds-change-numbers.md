@@ -47,6 +47,6 @@ decodes into an integer type refuses those. So an integer, a whole `multipleOf` 
 ## The last fix
 
 The patches above are gone, with the compiler that they were part of. JSON is now read by a recognizer of our own, in which the model's own draw stands while its text can still become valid
-([tool calls](../tool-calls.md)). A number is judged when it ends. Digits that only an exponent could save are on trial until then, so 5e-05 stands under `maximum: 1`,
+([the recognizer](../recognizer.md)). A number is judged when it ends. Digits that only an exponent could save are on trial until then, so 5e-05 stands under `maximum: 1`,
 and 45 is taken back. The cost is that `12.0` reaches a client under `integer` if the model writes it, as JSON Schema allows.
 The tests are `test_a_number_may_have_an_exponent_that_alone_brings_it_within_its_bounds` and its neighbours, in `tests/gateway/test_round_trips.py`.

@@ -47,5 +47,5 @@ It also stays under the keywords that W37's way cannot pass, and in an object th
 ## The last fix
 
 The patches above are gone, with the compiler that they were part of. JSON is now read by a recognizer of our own, in which the model's own draw stands while its text can still become valid
-([tool calls](../tool-calls.md)). A key that was passed over is on trial until it is finished. If the model meant another, the comma is taken back, and the object closes.
+([the recognizer](../recognizer.md)). A key that was passed over is on trial until it is finished. If the model meant another, the comma is taken back, and the object closes.
 The tests are `test_a_key_may_come_late_in_any_schema`, in `tests/grammar/test_schemas.py`, and `test_no_model_is_driven_to_a_key_that_it_passed_over`, in `tests/gateway/test_round_trips.py`.
