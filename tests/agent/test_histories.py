@@ -20,7 +20,6 @@ def first_failure(seeds: Sequence[int], rules: Rules) -> str | None:
     return next(filter(None, (failure_of(seed, rules) for seed in seeds)), None)
 
 
-@pytest.mark.long
 @pytest.mark.untimed
 @pytest.mark.parametrize("first", SEEDS[::250])
 def test_no_confirmed_change_is_lost_or_undone(first: int) -> None:

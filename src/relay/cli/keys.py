@@ -84,7 +84,7 @@ def revoke(
         ids=[each for each in ids or () if each != "-"],
         sha256=_digests_from_input() if "-" in (ids or ()) else [],
         tenant=tenant,
-        not_in=list(read_lines(not_in)) if not_in else None,
+        not_in=[line.digest for line in read_lines(not_in).values()] if not_in else None,
         dry_run=not (ids or yes),
     )
     found = cluster.call("POST", "keys/revoke", list[KeyInfo], request)
@@ -102,10 +102,10 @@ def import_keys(
 ) -> None:
     """Make a file's keys the cluster's. It only adds, and adds nothing if any line is refused."""
     lines = read_lines(file)
-    request = ImportKeys([ImportedKey(digest, line.tenant, line.number) for digest, line in lines.items()])
+    request = ImportKeys([ImportedKey(line.digest, line.tenant, number) for number, line in lines.items()])
     counts = cluster.call("POST", "keys/import", Imported, request)
     typer.echo(f"Keys added: {counts.added:,}. Known already: {counts.known:,}.")
-    if short := [f"line {line.number}" for line in lines.values() if len(line.key) < GUESSABLE_BELOW_CHARS]:
+    if short := [f"line {number}" for number, line in lines.items() if len(line.key) < GUESSABLE_BELOW_CHARS]:
         typer.echo(
             f"Some are short enough to guess ({some_of(short)}); `relay keys create` makes safe ones.",
             err=True,

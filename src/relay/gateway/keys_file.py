@@ -6,8 +6,11 @@ It is named by its number and never quoted, since it may hold one.
 
 import asyncio
 import re
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
+
+from msgspec import Struct
 
 from relay.control.joining.key_commands import some_of
 from relay.control.joining.keyring import MAX_KEYS, digest_of, id_of, is_tenant
@@ -22,29 +25,41 @@ _KEY = re.compile(r"""(?!//|/\*|<!--)(?=.*[A-Za-z0-9])(?:(?![,;"'`=])[!-~])+(?<!
 _HEADINGS = ("key", "keys", "api", "apikey", "api_key", "api-key")
 
 
-class Line(NamedTuple):
-    number: int
-    key: str
-    tenant: str
+class Line(Struct, frozen=True, gc=False):
+    """What one line says. A blank one has no key, and nor has a flawed one."""
+
+    key: str = ""
+    digest: str = ""
+    tenant: str = ""
+    flaw: str | None = None
 
 
 class Listing(NamedTuple):
-    lines: dict[str, Line]  # By their keys' digests.
+    lines: list[Line]
+    numbers: dict[str, int]  # Of the line that gives each key, by the key's digest.
     flaws: list[str]
 
+    def items(self) -> Iterator[tuple[int, Line]]:
+        return ((number, self.lines[number - 1]) for number in self.numbers.values())
 
-def parse(text: str) -> Listing:
-    listing = Listing({}, [])
-    for number, line in enumerate(text.split("\n"), 1):
-        if not (words := _REMARK.sub("", line).split()):
-            continue
-        digest = digest_of(words[0])
-        tenant = words[1] if words[1:] else id_of(digest)
-        if flaw := _flaw_in(words):
-            listing.flaws.append(f"line {number} {flaw}")
-        elif (first := listing.lines.setdefault(digest, Line(number, words[0], tenant))).tenant != tenant:
-            listing.flaws.append(f"line {number} has the key of line {first.number}, with another tenant")
-    return listing
+
+def _listing_of(lines: list[Line]) -> Listing:
+    numbers, flaws = dict[str, int](), []
+    for number, line in enumerate(lines, 1):
+        if line.flaw:
+            flaws.append(f"line {number} {line.flaw}")
+        elif line.key and lines[(first := numbers.setdefault(line.digest, number)) - 1].tenant != line.tenant:
+            flaws.append(f"line {number} has the key of line {first}, with another tenant")
+    return Listing(lines, numbers, flaws)
+
+
+def _parse(text: str) -> Line:
+    if not (words := _REMARK.sub("", text).split()):
+        return Line()
+    if flaw := _flaw_in(words):
+        return Line(flaw=flaw)
+    digest = digest_of(words[0])
+    return Line(words[0], digest, words[1] if words[1:] else id_of(digest))
 
 
 def _flaw_in(words: list[str]) -> str | None:
@@ -57,21 +72,23 @@ def _flaw_in(words: list[str]) -> str | None:
     return None
 
 
-def read_lines(path: Path) -> dict[str, Line]:
-    """By their keys' digests. Raises UserError unless every line is plain."""
+def read_lines(path: Path) -> dict[int, Line]:
+    """Those that give a key, by their numbers. Raises UserError unless every line is plain."""
     try:
-        lines, flaws = parse(_text_of(path))
+        listing = _listing_of([_parse(each) for each in _text_of(path).split("\n")])
     except OSError as error:
         raise UserError(
-            f"Cannot read {path} ({error.strerror}), the file of --api-keys or to import."
+            f"Cannot read {path} ({error.strerror}). Check --api-keys, or the command's FILE."
         ) from None
-    if flaws:
-        raise UserError(f"{path}: {some_of(flaws)}. Write KEY TENANT on each line, and # before a remark.")
-    if not lines:
+    if listing.flaws:
+        raise UserError(
+            f"{path}: {some_of(listing.flaws)}. Write KEY TENANT on each line, and # before a remark."
+        )
+    if not listing.numbers:
         raise UserError(f"{path} holds no API key. Write one on each line, as KEY or KEY TENANT.")
-    if len(lines) > MAX_KEYS:
-        raise UserError(f"{path} has {len(lines):,} keys, and the limit is {MAX_KEYS:,}.")
-    return lines
+    if len(listing.numbers) > MAX_KEYS:
+        raise UserError(f"{path} has {len(listing.numbers):,} keys, and the limit is {MAX_KEYS:,}.")
+    return dict(listing.items())
 
 
 def read_keys(path: Path) -> dict[str, str]:
@@ -85,6 +102,7 @@ class KeysFile:
     def __init__(self, path: Path) -> None:
         self.path, self.tenants, self.problem = path, dict[str, str](), ""
         self._text: str | None = ""
+        self._parsed: dict[str, Line] = {}  # By their texts, so that an edit parses only what it changed.
         self._ends_its_lines = False  # Some tools never end the last, so only the first text can tell.
         self.look()
         self._ends_its_lines = (self._text or "\n").endswith("\n")
@@ -100,13 +118,16 @@ class KeysFile:
     def look(self) -> None:
         if (text := self._read()) == self._text:
             return
-        lines, flaws = parse(text or "")
-        tenants = {digest: line.tenant for digest, line in lines.items()}
-        if text and lines and self._ends_its_lines:
-            digest, last = next(reversed(lines.items()))
-            if last.number > text.count("\n") and self.tenants.get(digest) != last.tenant:
-                del tenants[digest]
-                flaws.append(f"line {last.number} has no line break yet, so it may be half written")
+        texts = (text or "").split("\n")
+        lines = [self._parsed.get(each) or _parse(each) for each in texts]
+        listing, last, self._parsed = _listing_of(lines), lines[-1], dict(zip(texts, lines, strict=True))
+        tenants, flaws = {line.digest: line.tenant for _, line in listing.items()}, listing.flaws
+        is_new = (
+            listing.numbers.get(last.digest) == len(lines) and self.tenants.get(last.digest) != last.tenant
+        )
+        if is_new and self._ends_its_lines:
+            del tenants[last.digest]
+            flaws.append(f"line {len(lines)} has no line break yet, so it may be half written")
         if text is None:
             self.problem = f"{self.path} is missing or cannot be read, so this gateway takes none of its keys"
         else:
