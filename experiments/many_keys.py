@@ -5,6 +5,7 @@
 Three gateways and a worker run on loopback. Each time is from the start of the command's process.
 """
 
+import signal
 import statistics
 import sys
 import tempfile
@@ -117,6 +118,10 @@ def main(count: int = 100_000, changes: int = 20) -> None:
         logs = "".join(log.read_text() for log in Path(folder).glob("*/logs/[gw]*.log"))
         print(f"leases that lapsed: {logs.count('lease lapsed')}")
 
+        gateways[2].process.send_signal(signal.SIGSTOP)
+        for _ in range(3):
+            began_s, _ = time.monotonic(), run(first, "create", "someone")
+            print(f"create, with one gateway's agent frozen: {time.monotonic() - began_s:.1f} s")
         gateways[2].power_off()
         for shard in gateways[2].folder.keys_folder.iterdir():
             shard.unlink()

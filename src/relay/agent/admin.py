@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from functools import reduce
 
@@ -19,6 +19,7 @@ from relay.options import TOKEN_HOURS
 from relay.transport.certificates import Authority
 
 MAX_ROUNDS = 2 * PATIENCE_ROUNDS  # Long enough for a gateway that has just started to have listened.
+STRAGGLERS_S = 0.5  # So that a change usually holds on every gateway by the time that it is confirmed.
 SAVING_A_SHARD_S = 0.1  # On a slow disk.
 
 
@@ -67,7 +68,7 @@ def record(folder: StateFolder, change: Roster, keys: Keyring | None = None) -> 
     with closing(Registrars(folder.gateway, TIMEOUT_S + len(shards) * SAVING_A_SHARD_S)) as registrars:
         for _ in range(MAX_ROUNDS):
             told = roster.current_gateways
-            replies, failures = _tell(registrars, folder.registrars(roster), message)
+            replies, failures = _tell(registrars, folder.registrars(roster), message, roster)
             roster = reduce(Roster.merge, (reply.roster for reply in replies), roster)
             if not replies or (_has_listened(replies) and told == roster.current_gateways):
                 break
@@ -78,7 +79,9 @@ def record(folder: StateFolder, change: Roster, keys: Keyring | None = None) -> 
         )
     saved, gateways = _holders(replies, roster), roster.current_gateways
     if 2 * len(saved) <= len(gateways):
-        failures += [gossip.OTHER_VERSION.format("one") for reply in replies if not reply.standing.name][:1]
+        failures += [
+            gossip.OTHER_VERSION.format("another gateway") for reply in replies if not reply.standing.name
+        ][:1]
         failures += [f"{reply.standing.name} cannot save it" for reply in replies if not reply.is_saved]
         raise UserError(
             f"done, but only {len(saved)} of {len(gateways)} gateways have it "
@@ -96,10 +99,17 @@ def _holders(replies: Sequence[Gossip], roster: Roster) -> set[str]:
     return {reply.standing.name for reply in replies if reply.is_saved} & roster.current_gateways.keys()
 
 
+def _is_settled(replies: Sequence[Gossip], roster: Roster) -> bool:
+    """Whether most gateways have it on disk, and are sure which gateways there are."""
+    roster = reduce(Roster.merge, (reply.roster for reply in replies), roster)
+    sure = _holders([reply for reply in replies if reply.standing.is_sure], roster)
+    return 2 * len(sure) > len(roster.current_gateways)
+
+
 def _tell(
-    registrars: Registrars, addresses: Sequence[str], message: Gossip
+    registrars: Registrars, addresses: Sequence[str], message: Gossip, roster: Roster
 ) -> tuple[list[Gossip], list[str]]:
-    """The replies, and why there are no more."""
+    """The replies, and why there are no more. A silent gateway holds up nothing that is settled."""
 
     def tell(address: str) -> Gossip | str:
         try:
@@ -107,6 +117,12 @@ def _tell(
         except NoAnswerError as error:
             return str(error)
 
-    with ThreadPoolExecutor() as threads:
-        results = list(threads.map(tell, addresses))
-    return [r for r in results if isinstance(r, Gossip)], [r for r in results if isinstance(r, str)]
+    threads = ThreadPoolExecutor()
+    calls = [threads.submit(tell, address) for address in addresses]
+    threads.shutdown(wait=False)
+    while True:
+        done, pending = wait(calls, STRAGGLERS_S)
+        results = [call.result() for call in calls if call in done]
+        replies = [each for each in results if isinstance(each, Gossip)]
+        if not pending or _is_settled(replies, roster):
+            return replies, [each for each in results if isinstance(each, str)]
