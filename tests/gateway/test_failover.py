@@ -34,7 +34,7 @@ TOKENS = 120  # Without speculation that many trips, so a fault ordered at the f
 @pytest.fixture(scope="module")
 def running(tmp_path_factory):
     keys = tmp_path_factory.mktemp("keys") / "keys"
-    keys.write_text(f"# Who may ask.\n{KEY} ali baba\nanother-key\n{OPERATORS_KEY} operator\n")
+    keys.write_text(f"# Who may ask.\n{KEY} ali-baba\nanother-key\n{OPERATORS_KEY} operator\n")
     with local_cluster(Options(profile="lan", gateways=2, api_keys=keys)) as started:
         yield started
 
@@ -113,7 +113,7 @@ def test_the_client_resumes_by_itself_when_its_gateway_dies(guarded):
     expected = reference(TOKENS, seed=chunks[0].seed, **HALF_CHARACTERS)
     assert [token for chunk in chunks for token in chunk.token_ids] == expected
     assert "".join(chunk.text for chunk in chunks) == TOKENIZER.decode(expected)
-    guarded.wait_until(lambda: '"tenant": "ali baba"' in guarded.log(guarded.gateway(1)).read_text())
+    guarded.wait_until(lambda: '"tenant": "ali-baba"' in guarded.log(guarded.gateway(1)).read_text())
 
 
 def test_sigterm_refuses_new_requests_and_finishes_the_open_ones(guarded, http):

@@ -63,25 +63,23 @@ def record(folder: StateFolder, change: Roster, keys: Keyring | None = None) -> 
 
     This disk may be an old copy, so which gateways there are is for those that answer to say.
     """
-    roster, shards = folder.roster.merge(change), keys.shards if keys else {}
-    message = Gossip(change, keys=Offer(shards=shards))
-    with closing(Registrars(folder.gateway, TIMEOUT_S + len(shards) * SAVING_A_SHARD_S)) as registrars:
-        for _ in range(MAX_ROUNDS):
-            told = roster.current_gateways
-            replies, failures = _tell(registrars, folder.registrars(roster), message, roster)
-            roster = reduce(Roster.merge, (reply.roster for reply in replies), roster)
-            if not replies or (_has_listened(replies) and told == roster.current_gateways):
-                break
-            time.sleep(gossip.EVERY_S)
+    roster = folder.roster.merge(change)
+    message = Gossip(change, keys=Offer(shards=keys.shards if keys else {}))
+    for _ in range(MAX_ROUNDS):
+        told = roster.current_gateways
+        replies, failures = _tell(folder, roster, message)
+        roster = reduce(Roster.merge, (reply.roster for reply in replies), roster)
+        if not replies or (_has_listened(replies) and told == roster.current_gateways):
+            break
+        time.sleep(gossip.EVERY_S)
     if not replies:
         raise UserError(
             f"no gateway answers ({'; '.join(failures)}), so nothing has changed; start one, and try again"
         )
     saved, gateways = _holders(replies, roster), roster.current_gateways
     if 2 * len(saved) <= len(gateways):
-        failures += [
-            gossip.OTHER_VERSION.format("another gateway") for reply in replies if not reply.standing.name
-        ][:1]
+        if not all(reply.standing.name for reply in replies):
+            failures.append(gossip.OTHER_VERSION.format("another gateway"))
         failures += [f"{reply.standing.name} cannot save it" for reply in replies if not reply.is_saved]
         raise UserError(
             f"done, but only {len(saved)} of {len(gateways)} gateways have it "
@@ -106,19 +104,19 @@ def _is_settled(replies: Sequence[Gossip], roster: Roster) -> bool:
     return 2 * len(sure) > len(roster.current_gateways)
 
 
-def _tell(
-    registrars: Registrars, addresses: Sequence[str], message: Gossip, roster: Roster
-) -> tuple[list[Gossip], list[str]]:
+def _tell(folder: StateFolder, roster: Roster, message: Gossip) -> tuple[list[Gossip], list[str]]:
     """The replies, and why there are no more. A silent gateway holds up nothing that is settled."""
+    timeout_s = TIMEOUT_S + len(message.keys.shards) * SAVING_A_SHARD_S
 
     def tell(address: str) -> Gossip | str:
         try:
-            return registrars.ask(address, "gossip", Gossip, message)
+            with closing(Registrars(folder.gateway, timeout_s)) as registrars:  # It may outlive the rest.
+                return registrars.ask(address, "gossip", Gossip, message)
         except NoAnswerError as error:
             return str(error)
 
     threads = ThreadPoolExecutor()
-    calls = [threads.submit(tell, address) for address in addresses]
+    calls = [threads.submit(tell, address) for address in folder.registrars(roster)]
     threads.shutdown(wait=False)
     while True:
         done, pending = wait(calls, STRAGGLERS_S)
