@@ -9,16 +9,15 @@ ever delays a token; it never changes one. Tenants may be many, so all together 
 
 import math
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 from weakref import WeakKeyDictionary
 
 import structlog
 
 from relay.grammar.engines import engines_of
-from relay.grammar.interface import GetScores, GrammarState
+from relay.grammar.interface import GetScores, GrammarState, TrialDropped
 from relay.grammar.lark.grammars import MAX_REPLAY_TOKENS, REPLAY_TOKENS, grammars_of, next_run
 from relay.grammar.lark.memory import FULL, OVERFULL
 from relay.grammar.lark.pool import GrammarPool, HelperDied, MustWait, StateLost
@@ -41,6 +40,8 @@ MAX_KEPT_S = 1.5
 
 _TOO_COSTLY = "following it takes too much time, memory or stack"
 
+T = TypeVar("T")
+
 log = structlog.get_logger()
 
 
@@ -55,7 +56,7 @@ class Place:
 
     state: GrammarState
     children: dict[int, "Place"] = field(default_factory=dict)
-    forced: tuple[int, ...] | None = None  # See `Constraint.forced_at`.
+    forced: tuple[int, ...] | None = None  # The state's, once they have been wanted for drafts.
 
 
 class Constraints:
@@ -207,16 +208,22 @@ class Constraint:
         """The place that it last followed the text to, and the length of the text there."""
         return self._place, self._length
 
-    def forced_at(self, place: Place) -> tuple[int, ...]:
-        """For drafts under a grammar that has no mask. It is work like any other, and may be left undone."""
+    def if_time_to_spare(self, work: Callable[[], T]) -> T | None:
+        """For drafts. None if the work was left undone, or has failed."""
+        done: list[T] = []
+        if self._follows_drafts and self.has_time_to_spare:
+            try:
+                self._constraints.reach(self, lambda: done.append(work()))
+            except StateLost as loss:
+                self._lose_drafts(loss)
+            except (GrammarError, TrialDropped):
+                return None
+        return done[0] if done else None
 
-        def work() -> None:
-            place.forced = place.state.forced
-
-        if place.forced is None and self.has_time_to_spare:
-            with suppress(GrammarError):
-                self._constraints.reach(self, work)
-        return place.forced or ()
+    def _lose_drafts(self, loss: StateLost) -> None:
+        """A draft may never be committed, so it must not end the stream."""
+        self._follows_drafts = not isinstance(loss, HelperDied)
+        self.forget()
 
     def forget(self) -> None:
         self._place, self.by_slot, self._run = None, {}, REPLAY_TOKENS
@@ -292,9 +299,8 @@ class Constraint:
             )
             if found:
                 place.children[token] = found
-        except StateLost as loss:  # A draft may never be committed, so it must not end the stream.
-            self._follows_drafts = not isinstance(loss, HelperDied)
-            self.forget()
+        except StateLost as loss:
+            self._lose_drafts(loss)
         return place.children.get(token)
 
     def review(self, place: Place, drawn: int, get_scores: GetScores, *, is_refused: bool) -> int | None:

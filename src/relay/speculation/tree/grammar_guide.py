@@ -18,7 +18,7 @@ import numpy as np
 
 from relay.backend.interface import Draw
 from relay.grammar.constraint import Constraint, Place
-from relay.grammar.interface import GetScores, GrammarState, TrialDropped
+from relay.grammar.interface import GetScores, GrammarState
 from relay.grammar.states import GrammarError
 from relay.speculation.interface import CANDIDATES
 from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Tree
@@ -44,14 +44,7 @@ class GrammarGuide:
         if not (place := self._places.get(slot)):
             return draw
         mask = place.state.mask
-        return draw._replace(allowed=mask, review=None if mask else partial(self._review, place))
-
-    def _review(self, place: Place, drawn: int, get_scores: GetScores) -> int:
-        with suppress(GrammarError, TrialDropped):
-            if self.constraint.has_time_to_spare:
-                token = self.constraint.review(place, drawn, get_scores, is_refused=False)
-                return drawn if token is None else token
-        return drawn
+        return draw._replace(allowed=mask, review=None if mask else _Forecast(self.constraint, place))
 
     def plant(self) -> None:
         """The tree has a new root."""
@@ -71,6 +64,9 @@ class GrammarGuide:
             if not (place := self._after(int(node["parent"]), int(node["token"]))):
                 self._state["stop"] = slot
                 break
+            forced = self._places[int(node["parent"])].forced
+            if forced and forced[0] == node["token"] and forced[1:]:
+                place.forced = forced[1:]
             self._places[slot] = place
             self.steer(slot)
         self._forget_before(root)
@@ -95,8 +91,8 @@ class GrammarGuide:
         if mask:
             candidates, forced = _within(place.state, mask, named), place.state.forced
         else:
-            forced = self.constraint.forced_at(place)
-            candidates = self._reviewed(slot, named, forced, is_drafters=bool(node["queried"]))
+            candidates = self._reviewed(place, named, is_drafters=bool(node["queried"]))
+            forced = place.forced or ()
         for token in place.state.end_tokens:
             candidates.pop(token, None)  # Nothing follows the end, so its row would be wasted.
         if [*candidates.items()] != [*named.items()]:
@@ -109,12 +105,15 @@ class GrammarGuide:
             node["forced"], node["forced_tokens"][: len(later)] = len(later), later
             node["forced_probability"] = 1 if mask else self._forced_hits.rate
 
-    def _reviewed(
-        self, slot: int, named: dict[int, float], forced: tuple[int, ...], *, is_drafters: bool
-    ) -> dict[int, float]:
-        """The candidates under a grammar that has no mask."""
-        allowed = {token: probability for token, probability in named.items() if self._after(slot, token)}
-        if forced:
+    def _reviewed(self, place: Place, named: dict[int, float], *, is_drafters: bool) -> dict[int, float]:
+        """The candidates under a grammar that has no mask. A drafter's have been reviewed already."""
+
+        def check() -> dict[int, float]:
+            place.forced = place.state.forced if place.forced is None else place.forced
+            return {token: probability for token, probability in named.items() if place.state.allows(token)}
+
+        allowed = dict(named) if is_drafters else self.constraint.if_time_to_spare(check) or {}
+        if forced := place.forced:
             others = sum(allowed.values()) - (own := allowed.pop(forced[0], 0))
             rate = self._forced_hits.rate
             probability = own + (1 - others - own) * rate if is_drafters else max(own, rate)
@@ -140,6 +139,25 @@ class GrammarGuide:
         with suppress(GrammarError):  # The last stage will meet it too, and end the sequence.
             return self.constraint.at(self._text)
         return None
+
+
+class _Forecast:
+    """Reviews the drafter's choices after one row. To save work, all that are refused get one replacement."""
+
+    def __init__(self, constraint: Constraint, place: Place) -> None:
+        self._constraint, self._state = constraint, place.state
+        self._replacement = place.forced[0] if place.forced else None
+
+    def __call__(self, drawn: int, get_scores: GetScores) -> int:
+        token = self._constraint.if_time_to_spare(partial(self._review, drawn, get_scores))
+        return drawn if token is None else token
+
+    def _review(self, drawn: int, get_scores: GetScores) -> int:
+        if self._state.allows(drawn):
+            return drawn
+        if self._replacement is None:
+            self._replacement = self._state.review(drawn, get_scores)
+        return self._replacement
 
 
 class _HitRate:
