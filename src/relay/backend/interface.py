@@ -87,6 +87,8 @@ class Draw(NamedTuple):
     allowed: bytes | None = None  # The grammar's mask: a bit for each token, the lowest first.
     # For a grammar with no mask. It is given the model's own draw, and returns the token that follows.
     review: Callable[[int, GetScores], int] | None = None
+    # Likewise for a drafter: from the probabilities of its draws to those of the tokens that would follow.
+    forecast: Callable[[dict[int, float], GetScores], dict[int, float]] | None = None
 
 
 class Rows(NamedTuple):

@@ -122,7 +122,7 @@ def settings(draws: Sequence[Draw]) -> gumbel.Settings:
     """The draws, as kernels take them."""
     rows = [
         (how.seed, position, how.temperature, how.top_p, min(how.top_k, 2**31) if how.top_k else 0, how.min_p)
-        for how, position, _, _, _, _ in draws
+        for how, position, *_ in draws
     ]
     return np.array(rows, gumbel.SETTINGS)
 

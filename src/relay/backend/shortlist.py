@@ -9,9 +9,7 @@ What must always hold: a token that one tenant brought is listed for that tenant
 could tell from its own drafts which rare tokens had been sent.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
-from functools import cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,7 +27,6 @@ from relay.model.checkpoint import Checkpoint
 MIN_ROUNDED_BYTES = 2**20  # A list of floats this large is kept in eight bits.
 BATCH_LOGITS = 2**21
 _UNLISTED = -100.0  # The score of a token that is not on the list, if a grammar looks for one.
-_WORTH_REVIEWING = 0.02
 
 
 class Shortlist:
@@ -118,35 +115,26 @@ class Shortlist:
             logits[rows, hinted_places[some][rows]] += boosts[some][rows]
             for row, (draw, tenant) in enumerate(zip(draws[some], numbers[some].tolist(), strict=True)):
                 self._adjust(logits[row, : self._count], draw, tenant)
-            reviewed = {row: logits[row].copy() for row, draw in enumerate(draws[some]) if draw.review}
+            reviewed = {row: logits[row].copy() for row, draw in enumerate(draws[some]) if draw.forecast}
             how = settings(draws[some])
             gumbel.rank(logits, self._count, self._ids, how, tokens[some], probabilities[some], threads())
             for row, kept in reviewed.items():
-                self._review(kept, draws[some][row], tokens[some][row], probabilities[some][row])
+                self._forecast(kept, draws[some][row], tokens[some][row], probabilities[some][row])
         return tokens, probabilities
 
-    def _review(self, logits: Floats, draw: Draw, tokens: Ints, probabilities: Floats) -> None:
-        """Put in each token's place the one that would follow if the model drew it."""
-        assert draw.review
+    def _forecast(self, logits: Floats, draw: Draw, tokens: Ints, probabilities: Floats) -> None:
+        """Turn what the model may draw into what its grammar would make of that."""
+        assert draw.forecast
 
-        @cache
         def get_scores() -> Floats:
             scaled = np.full(len(self._places), _UNLISTED, np.float32)
             listed = logits[: self._count]
             scaled[self._ids[: self._count]] = (listed - listed.max()) / (draw.sampling.temperature or 1)
             return replacement_scores(scaled, draw, None)
 
-        followers, replacements = defaultdict[int, float](float), defaultdict[int, float](float)
-        for token, probability in zip(tokens.tolist(), probabilities.tolist(), strict=True):
-            if probability > _WORTH_REVIEWING:
-                followers[follower := draw.review(token, get_scores)] += probability
-                replacements[follower] += probability * (follower != token)
-        ranked = sum(followers.values())
-        for token, probability in replacements.items():  # Tokens that were not ranked are replaced alike.
-            followers[token] += (1 - ranked) * probability / ranked
-        probabilities[1:] = 0
-        for rank, token in enumerate(sorted(followers, key=lambda each: -followers[each])):
-            tokens[rank], probabilities[rank] = token, followers[token]
+        followers = draw.forecast(dict(zip(tokens.tolist(), probabilities.tolist(), strict=True)), get_scores)
+        probabilities[:] = 0
+        tokens[: len(followers)], probabilities[: len(followers)] = [*followers], [*followers.values()]
 
     def _adjust(self, logits: Floats, draw: Draw, tenant: int) -> None:
         for token, bias in draw.sampling.logit_bias:

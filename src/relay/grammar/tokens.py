@@ -83,10 +83,11 @@ class Tokens:
     def ahead(self, state: State) -> list[int]:
         """The tokens that usual text likely goes on with, to be drafted."""
         text, tokens = bounded(UNITS_PER_TOKEN, usual_ahead, state)[0], []
+        last = text[-1:]
         while text and (place := next(self._beginnings_of(text), None)) is not None:
             tokens.append(int(self._order[place]))
             text = text[len(self._sorted[place]) :]
-        return tokens
+        return tokens[:-1] if _ENDS_INSIDE_A_WORD.match(last) else tokens
 
     def _text(self, token: int) -> bytes:
         return self._texts[token] if token < len(self._texts) else b""

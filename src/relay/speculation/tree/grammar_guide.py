@@ -14,17 +14,12 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
-import numpy as np
-
 from relay.backend.interface import Draw
 from relay.grammar.constraint import Constraint, Place
-from relay.grammar.interface import GetScores, GrammarState
+from relay.grammar.interface import GetScores
 from relay.grammar.states import GrammarError
-from relay.speculation.interface import CANDIDATES
-from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Tree
-
-_FEW_TOKENS = 12  # If the grammar allows no more tokens than this, all of them become candidates.
-_LEAST_UNKNOWN = 0.05  # The least probability that is left for tokens which are not candidates.
+from relay.speculation.tree.grammar_candidates import reviewed_draws, reviewed_hints, within_mask
+from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Node, Tree
 
 
 class GrammarGuide:
@@ -44,7 +39,11 @@ class GrammarGuide:
         if not (place := self._places.get(slot)):
             return draw
         mask = place.state.mask
-        return draw._replace(allowed=mask, review=None if mask else _Forecast(self.constraint, place))
+        return draw._replace(allowed=mask, forecast=None if mask else partial(self._forecast, place))
+
+    def _forecast(self, place: Place, draws: dict[int, float], get_scores: GetScores) -> dict[int, float]:
+        work = partial(reviewed_draws, place, draws, get_scores, self._forced_hits.rate)
+        return self.constraint.if_time_to_spare(work) or {}
 
     def plant(self) -> None:
         """The tree has a new root."""
@@ -84,42 +83,31 @@ class GrammarGuide:
         if not place:
             node["candidates"] = node["claim"] = node["forced"] = 0
             return
-        count, mask = int(node["candidates"]), place.state.mask
+        if not (mask := place.state.mask) and node["queried"]:
+            self._chain(node, place.forced or (), self._forced_hits.rate)  # The forecast has done the rest.
+            return
+        count = int(node["candidates"])
         named = dict(
             zip(node["tokens"][:count].tolist(), node["probabilities"][:count].tolist(), strict=True)
         )
         if mask:
-            candidates, forced = _within(place.state, mask, named), place.state.forced
+            rate, forced, candidates = 1.0, place.state.forced, within_mask(place.state, mask, named)
         else:
-            candidates = self._reviewed(place, named, is_drafters=bool(node["queried"]))
+            rate = self._forced_hits.rate
+            candidates = self.constraint.if_time_to_spare(partial(reviewed_hints, place, named, rate)) or {}
             forced = place.forced or ()
-        for token in place.state.end_tokens:
-            candidates.pop(token, None)  # Nothing follows the end, so its row would be wasted.
-        if [*candidates.items()] != [*named.items()]:
-            if mask or [*candidates][:1] != [*named][:1]:
-                node["claim"] = 0  # Its verdict would say nothing of the drafter.
-            node["candidates"], node["forced"] = len(candidates), 0
+        if candidates != named:
+            node["candidates"], node["claim"], node["forced"] = len(candidates), 0, 0
             node["tokens"][: len(candidates)] = list(candidates)
             node["probabilities"][: len(candidates)] = list(candidates.values())
-        if forced[:1] == tuple(candidates)[:1] and (later := forced[1 : 1 + MAX_FORCED]):
+        self._chain(node, forced, rate)
+
+    @staticmethod
+    def _chain(node: Node, forced: tuple[int, ...], probability: float) -> None:
+        """Let the forced tokens after the node's first candidate leave in the same step."""
+        if (later := forced[1 : 1 + MAX_FORCED]) and node["candidates"] and node["tokens"][0] == forced[0]:
             node["forced"], node["forced_tokens"][: len(later)] = len(later), later
-            node["forced_probability"] = 1 if mask else self._forced_hits.rate
-
-    def _reviewed(self, place: Place, named: dict[int, float], *, is_drafters: bool) -> dict[int, float]:
-        """The candidates under a grammar that has no mask. A drafter's have been reviewed already."""
-
-        def check() -> dict[int, float]:
-            place.forced = place.state.forced if place.forced is None else place.forced
-            return {token: probability for token, probability in named.items() if place.state.allows(token)}
-
-        allowed = dict(named) if is_drafters else self.constraint.if_time_to_spare(check) or {}
-        if forced := place.forced:
-            others = sum(allowed.values()) - (own := allowed.pop(forced[0], 0))
-            rate = self._forced_hits.rate
-            probability = own + (1 - others - own) * rate if is_drafters else max(own, rate)
-            scale = min((1 - probability) / others, 1) if others > 0 else 0
-            allowed = {token: each * scale for token, each in allowed.items()} | {forced[0]: probability}
-        return {token: allowed[token] for token in sorted(allowed, key=lambda t: -allowed[t])[:CANDIDATES]}
+            node["forced_probability"] = probability
 
     def _forget_before(self, root: int) -> None:
         """Drop the states above the root. Without this, a long run of accepted drafts would keep them all."""
@@ -141,25 +129,6 @@ class GrammarGuide:
         return None
 
 
-class _Forecast:
-    """Reviews the drafter's choices after one row. To save work, all that are refused get one replacement."""
-
-    def __init__(self, constraint: Constraint, place: Place) -> None:
-        self._constraint, self._state = constraint, place.state
-        self._replacement = place.forced[0] if place.forced else None
-
-    def __call__(self, drawn: int, get_scores: GetScores) -> int:
-        token = self._constraint.if_time_to_spare(partial(self._review, drawn, get_scores))
-        return drawn if token is None else token
-
-    def _review(self, drawn: int, get_scores: GetScores) -> int:
-        if self._state.allows(drawn):
-            return drawn
-        if self._replacement is None:
-            self._replacement = self._state.review(drawn, get_scores)
-        return self._replacement
-
-
 class _HitRate:
     def __init__(self) -> None:
         self._hits, self._tries = 3, 4  # The prior.
@@ -170,30 +139,3 @@ class _HitRate:
 
     def observe(self, is_hit: bool) -> None:
         self._hits, self._tries = self._hits + is_hit, self._tries + 1
-
-
-def _within(state: GrammarState, mask: bytes, named: dict[int, float]) -> dict[int, float]:
-    """The probabilities of the `named` tokens, given that the next token is one that the grammar allows."""
-    if state.forced:
-        return {state.forced[0]: 1.0}
-    allowed = {token: probability for token, probability in named.items() if state.allows(token)}
-    unknown = max(1 - sum(named.values()), _LEAST_UNKNOWN)
-    if few := _few(state, mask):
-        others = [token for token in few if token not in allowed]
-        allowed |= dict.fromkeys(others, unknown / max(len(others), 1))
-        unknown = 0
-    elif len(allowed) == len(named):
-        return dict(named)
-    whole = sum(allowed.values()) + unknown or 1
-    best = sorted(allowed, key=lambda token: -allowed[token])[:CANDIDATES]
-    return {token: allowed[token] / whole for token in best}
-
-
-def _few(state: GrammarState, mask: bytes) -> list[int]:
-    """All the tokens that it allows, if they are few."""
-    octets = np.frombuffer(mask, np.uint8)
-    if np.count_nonzero(octets) > _FEW_TOKENS:
-        return []
-    tokens = [8 * at + bit for at in np.flatnonzero(octets).tolist() for bit in range(8)]
-    allowed = list(filter(state.allows, tokens))
-    return allowed if len(allowed) <= _FEW_TOKENS else []
