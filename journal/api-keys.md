@@ -61,6 +61,9 @@ A line is refused unless it is plain ([S12](bugs/s12-remark-taken-for-a-key.md))
 
 `revoke` takes an id of exactly 16 digits, and never a whole digest. A key from `openssl rand -hex 32` looks just like one, and would have been stored in the clear and left working.
 
+A review found two more ways to go wrong. `revoke -` took piped ids, or the `Bearer` before a key, for keys, and exited 0 while the real ones lived on: it now takes ids, and refuses what is not plain.
+And a joiner beyond loopback made the first keys, as in 0.4, which would now have locked every other gateway for good. Only `serve` and `up` make them.
+
 ## The migration
 
 It is a pure function of what 0.3 or 0.4 stored, applied to a roster, to each `keys-taken-*.json` and to a worker's sealed copy, whenever one turns up. It keeps those versions' own order, so there is no leader and no "once".
@@ -82,7 +85,8 @@ the worker knew. A 0.4 cluster with 100,000 keys answered 9 s after its last gat
 
 ## What was checked
 
-`tools/histories.py` draws commands, files, kills, partitions, full disks, broken conversations, and old, damaged or empty disks. Two in five histories begin with older folders. Seeds 1,000 to 10,999 pass since the fix above, with 3,000 pasts, of which 1,292 have a key that came back.
+`tools/histories.py` draws commands, files, kills, partitions, full disks, broken conversations, and old, damaged or empty disks. Two in five histories begin with older folders. By hand they ran with 3,000 pasts, of which 1,292 have a key that came back.
+The first 10,000 found the bug above. The next 10,000 found one more: whether a cluster had had a key was read from the keys now known, and a merge of 0.4's records could make it false again. A third 10,000, from seed 40,000, found none.
 CI runs 1,000, and catches eight planted bugs. Its disks and calls are a model: the agent's own loops are tested on real processes, in `tests/agent/test_keys.py` and `tests/agent/test_old_disks.py`.
 
 ## What it cost

@@ -65,6 +65,21 @@ def test_only_an_admin_key_changes_the_cluster(machines: Machines) -> None:
     }
     assert status_for(first, bobs) == 401
 
+    # What is piped in ends the key that was meant, or is refused.
+    for given in f"Bearer {operator}", f'"{operator}"', f"{operator},operator", f"// {operator} operator":
+        assert "(line 1)" in first.operate("keys", "revoke", "-", given=given).stderr
+    assert first.operate("keys", "revoke", "-", given=id_of(digest_of(operator))).returncode == 0
+    machines.wait_until(lambda: status_for(first, operator) == 401)
+
+
+def test_a_joiner_beyond_loopback_lets_nobody_in_and_locks_no_other_gateway(machines: Machines) -> None:
+    first = machines.serve("toy", "--no-worker")
+    second = machines.join("second", first.token("--gateway"), "--gateway", "--no-worker", "--host=0.0.0.0")
+
+    machines.wait_until(lambda: second.has_said("relay keys create TENANT") and status_for(second, "none"))
+
+    assert [status_for(each, "none") for each in (first, second)] == [200, 401]
+
 
 def test_a_gateway_on_loopback_demands_a_key_once_another_has_a_file(
     machines: Machines, tmp_path: Path

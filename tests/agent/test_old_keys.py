@@ -154,6 +154,12 @@ def test_remarks_and_lines_that_were_switched_off_are_neither_keys_nor_tenants()
         assert "former" not in repr(keys)
 
 
+def test_a_cluster_has_had_a_key_though_only_a_joiners_file_brought_it_back() -> None:
+    deleted, returned = (StoredKeys(records={digest_of("a"): StoredKey(each)}).converted() for each in (2, 3))
+
+    assert deleted.has_had_any and deleted.merge(returned.shards).has_had_any
+
+
 def closed(keys: Keyring, at_ms: int) -> Keyring:
     return keys.merge(keys.closing(at_ms).shards)
 

@@ -83,7 +83,7 @@ def test_a_key_alone_is_a_tenant_of_its_own(key: str, tmp_path: Path) -> None:
             "hidden\0\0",
             "KEY TENANT",
         ),
-        "first hidden",
+        *("first hidden", "Bearer hidden", "export TOKEN=hidden"),
     ],
 )
 def test_a_line_that_is_not_plain_is_refused_by_its_number_and_not_quoted(line: str, tmp_path: Path) -> None:

@@ -80,6 +80,7 @@ def serve(
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)
         own_api = _own_api(api, layout.port, folder, terminal)
+        make_first_keys(folder, api, terminal.say)  # No joiner does, or it would lock every gateway.
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         folder.save_port(node.node_port, worker_port)
         expects_others = wanted > 0 or len(folder.worker.gateways()) > 1
@@ -179,7 +180,6 @@ def _own_api(api: ApiOptions, port: int, folder: StateFolder, terminal: Terminal
         terminal.say(
             f"A file of API keys is damaged, and is now {path}. Any other machine can restore its keys."
         )
-    make_first_keys(folder, api, terminal.say)
     return HttpApi(api, port)
 
 

@@ -21,9 +21,9 @@ from relay.control.joining.key_commands import (
     RevokeKeys,
     some_of,
 )
-from relay.control.joining.keyring import digest_of
+from relay.control.joining.keyring import ID_DIGITS, digest_of, id_of
 from relay.errors import UserError
-from relay.gateway.keys_file import read_lines
+from relay.gateway.keys_file import Line, parse_line, read_lines
 
 GUESSABLE_BELOW_CHARS = 16
 
@@ -67,7 +67,7 @@ def list_keys(
 def revoke(
     cluster: Cluster,
     ids: Annotated[
-        list[str] | None, Argument(help="From `relay keys list`, or `-` to read keys from standard input.")
+        list[str] | None, Argument(help="From `relay keys list`, or `-` for keys or ids on standard input.")
     ] = None,
     tenant: Annotated[str | None, Option(help="Every key of this tenant.")] = None,
     not_in: Annotated[Path | None, Option(help="Every key that this file lacks, but for admin keys.")] = None,
@@ -80,9 +80,10 @@ def revoke(
         raise UserError("say which keys, by one of: their ids, `-`, --tenant NAME or --not-in FILE")
     if not all(each.isprintable() for each in (*(ids or ()), tenant or "")):
         raise UserError("an id or a tenant is printable text")
+    piped_ids, digests = _read_input(cluster) if "-" in (ids or ()) else ([], [])
     request = RevokeKeys(
-        ids=[each for each in ids or () if each != "-"],
-        sha256=_digests_from_input() if "-" in (ids or ()) else [],
+        ids=[*piped_ids, *(each for each in ids or () if each != "-")],
+        sha256=digests,
         tenant=tenant,
         not_in=[line.digest for line in read_lines(not_in).values()] if not_in else None,
         dry_run=not (ids or yes),
@@ -112,15 +113,25 @@ def import_keys(
         )
 
 
-def _digests_from_input() -> list[str]:
-    """Any line's first word will do, since older versions took keys that no file may list now."""
-    lines = map(str.split, sys.stdin.buffer.read().decode("utf-8-sig", errors="replace").splitlines())
-    given = [words[0] for words in lines if words and not words[0].startswith("#")]
+def _read_input(cluster: Cluster) -> tuple[list[str], list[str]]:
+    """The ids, and the digests of the keys, that begin its lines.
+
+    A word that is neither would be revoked as a key, while the key that was meant lived on. So it must be
+    one that a file could list, unless the cluster has it: older versions took any word.
+    """
+    lines = sys.stdin.buffer.read().decode("utf-8-sig", errors="replace").splitlines()
+    given = {number: line for number, line in enumerate(lines, 1) if parse_line(line) != Line()}
     if not given:
         raise UserError("standard input held no key")
-    if any("\0" in key or "\ufffd" in key for key in given):
-        raise UserError("standard input is not UTF-8 text")
-    return list(map(digest_of, given))
+    words = {number: line.split()[0] for number, line in given.items()}
+    flawed = [number for number, line in given.items() if parse_line(line).flaw]
+    is_in_doubt = flawed or any(len(word) == ID_DIGITS for word in words.values())
+    known = {each.id for each in cluster.call("GET", "keys", list[KeyInfo])} if is_in_doubt else set()
+    if unclear := [f"line {n}" for n in flawed if not known & {words[n], id_of(digest_of(words[n]))}]:
+        raise UserError(f"nothing was revoked: each line must be one key or id alone ({some_of(unclear)})")
+    return sorted(known & {*words.values()}), [
+        digest_of(word) for word in words.values() if word not in known
+    ]
 
 
 def _table(found: Sequence[KeyInfo]) -> str:

@@ -22,7 +22,8 @@ SETTLE_S = 0.1  # For a writer that empties the file before it fills it.
 _REMARK = re.compile(r"(?:^|\s)#.*")
 # What a header can carry, less what would make it a comment, a cell of a table or a setting of some language.
 _KEY = re.compile(r"""(?!//|/\*|<!--)(?=.*[A-Za-z0-9])(?:(?![,;"'`=])[!-~])+(?<!:)=*""")
-_HEADINGS = ("key", "keys", "api", "apikey", "api_key", "api-key")
+# A heading, a header or a script begins with these, which anyone could guess.
+_NO_KEYS = ("key", "keys", "api", "apikey", "api_key", "api-key", "id", "bearer", "export", "set", "rem")
 
 
 class Line(Struct, frozen=True, gc=False):
@@ -53,7 +54,7 @@ def _listing_of(lines: list[Line]) -> Listing:
     return Listing(lines, numbers, flaws)
 
 
-def _parse(text: str) -> Line:
+def parse_line(text: str) -> Line:
     if not (words := _REMARK.sub("", text).split()):
         return Line()
     if flaw := _flaw_in(words):
@@ -65,8 +66,8 @@ def _parse(text: str) -> Line:
 def _flaw_in(words: list[str]) -> str | None:
     if any("\ufffd" in word or "\0" in word for word in words):
         return "is not UTF-8 text"
-    if words[0].lower() in _HEADINGS:
-        return "is a heading"
+    if words[0].lower() in _NO_KEYS:
+        return "begins with a word that is no key"
     if len(words) > 2 or not _KEY.fullmatch(words[0]) or not all(map(is_tenant, words[1:])):
         return "is not KEY or KEY TENANT"
     return None
@@ -75,7 +76,7 @@ def _flaw_in(words: list[str]) -> str | None:
 def read_lines(path: Path) -> dict[int, Line]:
     """Those that give a key, by their numbers. Raises UserError unless every line is plain."""
     try:
-        listing = _listing_of([_parse(each) for each in _text_of(path).split("\n")])
+        listing = _listing_of([parse_line(each) for each in _text_of(path).split("\n")])
     except OSError as error:
         raise UserError(
             f"Cannot read {path} ({error.strerror}). Check --api-keys, or the command's FILE."
@@ -119,7 +120,7 @@ class KeysFile:
         if (text := self._read()) == self._text:
             return
         texts = (text or "").split("\n")
-        lines = [self._parsed.get(each) or _parse(each) for each in texts]
+        lines = [self._parsed.get(each) or parse_line(each) for each in texts]
         listing, last, self._parsed = _listing_of(lines), lines[-1], dict(zip(texts, lines, strict=True))
         tenants, flaws = {line.digest: line.tenant for _, line in listing.items()}, listing.flaws
         is_new = (

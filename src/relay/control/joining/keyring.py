@@ -124,7 +124,11 @@ class Keyring(Struct, frozen=True, dict=True):
 
     @cached_property
     def has_had_any(self) -> bool:
-        return any(shard.known or shard.refused for shard in self.shards.values())
+        """No merge makes this false again."""
+        return any(
+            each.issued or each.revoked or each.old.records or any(text.keys for text in each.old.texts)
+            for each in self.shards.values()
+        )
 
     @cached_property
     def hashes(self) -> dict[str, bytes]:
