@@ -7,15 +7,21 @@ python -m experiments.tool_loops --url http://127.0.0.1:8000
 import argparse
 import json
 from collections.abc import Callable
+from itertools import product
 from typing import Any
 
 import anthropic
 import openai
 
-MAX_TURNS, MAX_TOKENS = 6, 150
+MAX_TURNS, MAX_TOKENS = 4, 150
 SCHEMA = {"type": "object", "properties": {"city": {"type": "string"}}, "required": ["city"]}
 TOOL: dict[str, Any] = {"name": "get_weather", "description": "Get the current weather in a city."}
-QUESTIONS = ["What is the weather in Hobart and in Darwin?", "And what is the weather in Perth?"]
+CONVERSATIONS = [
+    ["What is the weather in Hobart and in Darwin?", "And what is the weather in Perth?"],
+    ["What is the weather in Perth?", "What is the weather in Hobart?", "What is the weather in Darwin?"],
+    ["Get the weather for Perth, Hobart and Darwin."],
+    ["Compare the weather in Darwin and Perth.", "Now get the weather in Hobart."],
+]
 WEATHER = {"Hobart": "9 C, rain", "Darwin": "33 C, storms", "Perth": "24 C, sunny"}
 
 Run = Callable[[dict[str, Any]], str]
@@ -84,10 +90,10 @@ def main() -> None:
     parser.add_argument("--url", default="http://127.0.0.1:8000")
     url = parser.parse_args().url
     model = openai.OpenAI(base_url=f"{url}/v1", api_key="none").models.list().data[0].id
-    for dialect in (chat, responses, messages):
-        print(dialect.__name__)
+    for questions, dialect in product(CONVERSATIONS, (chat, responses, messages)):
+        print(dialect.__name__, questions)
         turn, history = dialect(url, model), list[Any]()
-        for question in QUESTIONS:
+        for question in questions:
             history.append({"role": "user", "content": question})
             answers = (turn(history, run) for _ in range(MAX_TURNS))
             print("  answer:", next((repr(each) for each in answers if each is not None), "none came"))

@@ -1,6 +1,7 @@
 """Calls whose name follows their opening mark, with their arguments in JSON."""
 
 import re
+from functools import cached_property
 
 from relay.gateway.api.tools.parts import require
 from relay.gateway.api.tools.readers.reader import MarkedReader
@@ -15,13 +16,14 @@ class NamedReader(MarkedReader):
     def _calls(self) -> Step[str | None]:
         if (unused := (yield from self._call())) is not None:
             return unused
-        while (yield from self._has_neighbour(*self._neighbours())):
+        while (yield from self._has_neighbour(*self._neighbours)):
             self._parts.slip()
             self._parts.close_call()
             require((yield from self._call()) is None)
         yield from self._close()
         return None
 
+    @cached_property
     def _neighbours(self) -> list[str]:
         """How a call begins that shares its opening mark with the one before. It names a known tool."""
         marks = self._marks

@@ -34,7 +34,7 @@ class TagsReader(NamedReader):
         yield from scanner.spaces()
         if not (mark := (yield from scanner.accept(*lines_of(marks.end_call)))):
             self._parts.slip()
-            mark = yield from scanner.accept(*lines_of(marks.end, marks.call), *self._neighbours())
+            mark = yield from scanner.accept(*lines_of(marks.end, marks.call), *self._neighbours)
             require(mark or (is_enough and not (yield from scanner.peek())))
         scanner.put_back(mark or "")
 
