@@ -120,7 +120,7 @@ def test_a_template_that_knows_no_tools_is_told_of_them_in_plain_words():
     assert text.startswith("# system:\n") and json.dumps(TOOLS[0]) in text
     assert text.endswith(
         '# assistant:\n<tool_call>\n{"name": "open", "arguments": {}}\n</tool_call>\n'
-        "# user:\n<tool_response>\nA\n</tool_response>\n# assistant:\n"
+        "# user:\nThe tool returned: A\n# assistant:\n"
     )
 
 

@@ -268,3 +268,12 @@ def has_prose(form: CallFormat, choice: str, text: str) -> bool:
     return choice == "auto" and not text.rstrip().endswith(
         (MARKS[form].end_call + MARKS[form].end).strip() or "}"
     )
+
+
+@pytest.mark.parametrize("meant", ["\n\n7", " <b>", "<thing>", "\n<think>Hm.</think>\n\n7"])
+def test_no_model_is_driven_into_a_thought(gateway_for, meant):
+    model = gateway_for(TAGGED).model
+    request = parse(model, tools=TOOLS, guided_regex="[0-9]", chat_template_kwargs={"enable_thinking": True})
+
+    assert request.syntax.reasoning == "possible"
+    assert driven(model, request.prompts[0].job.sampling.grammar, meant).isdigit()

@@ -92,7 +92,7 @@ def test_any_block_may_come_from_the_user_or_from_a_tool(route, part, said, igno
         ({"type": "computer_call", "call_id": "c", "action": {"type": "wait"}}, '"name": "computer"'),
         (
             {"type": "computer_call_output", "call_id": "c", "output": {"type": "computer_screenshot"}},
-            "<tool_response>\n[A picture was here",
+            "The tool returned: [A picture was here",
         ),
     ],
 )
@@ -107,8 +107,8 @@ def test_an_item_of_a_tool_that_relay_lacks_is_told_of(item, said):
     [
         ({"role": "assistant", "content": None, "refusal": "I cannot."}, "I cannot."),
         ({"role": "assistant", "function_call": {"name": "f", "arguments": '{"a": 1}'}}, '{"a": 1}'),
-        ({"role": "function", "name": "f", "content": "Done."}, "<tool_response>\nDone."),
-        ({"role": "tool", "tool_call_id": "a", "content": None}, "<tool_response>"),
+        ({"role": "function", "name": "f", "content": "Done."}, "The tool returned: Done."),
+        ({"role": "tool", "tool_call_id": "a", "content": None}, "The tool returned: "),
         ({"role": "assistant", "audio": {"id": "a"}}, "A recording was here"),
         ({"role": "user", "content": "Look.", "images": [DATA]}, "Look.\n[A picture was here"),
         (

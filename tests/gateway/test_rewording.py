@@ -70,4 +70,4 @@ def test_a_model_whose_template_has_no_tools_is_told_to_answer_once_it_has_a_res
     """Otherwise SmolLM2 repeats its call without end."""
     text = prompt(ServedModel(CHECKPOINT), tools=[{"function": {"name": "f"}}])
 
-    assert "do not repeat the call" in text.partition("</tool_call>")[2]
+    assert "answer in plain words" in text.partition("</tool_call>")[2]

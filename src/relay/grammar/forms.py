@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from relay.grammar.calls.formats import MESSAGE, THOUGHTS, CallFormat, Reasoning, around_thought
 from relay.grammar.calls.heads import Heads, Tool
-from relay.grammar.calls.pieces import NOTHING, Decided, Gap, either, marked, rare
+from relay.grammar.calls.pieces import NOTHING, Decided, Gap, Rare, either, marked, rare
 from relay.grammar.calls.prose import Thought
 from relay.grammar.calls.replies import CallsForAnswer, ForcedCalls, OptionalCalls
 from relay.grammar.schema import Schema
@@ -77,7 +77,13 @@ def start(encoded: bytes) -> State:
         return reply
     before, after = around_thought(marks, form.format)
     thought = Thought(marks.end.encode(), marked(after, reply), calls)
-    return either(Gap(marked(marks.begin, thought), before.encode()), reply) if marks.begin else thought
+    if not marks.begin:
+        return thought
+    # No model is driven into a thought, or one that began with a space would have to think.
+    if form.answer or (form.calls and form.calls.kind == "forced"):
+        return either(rare(marks.begin, thought), reply)
+    # The answer is llguidance's, which could follow no thought that opened in another way.
+    return either(Rare(literal((before + marks.begin).encode(), thought), len(marks.begin)), reply)
 
 
 def _answer(answer: Answer) -> State:

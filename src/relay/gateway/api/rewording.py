@@ -28,9 +28,8 @@ _MARK = "Relay{}Mark"  # Letters and digits, which no template escapes or trims.
 _BEFORE_TOOLS = "You can call these tools:\n<tools>\n"
 _AFTER_TOOLS = "\n</tools>\n\nTo call one, reply with:\n"
 # Without this, a small model answers each result with the same call again.
-_AFTER_EXAMPLE = (
-    "\n\nThe user then sends you its result. Use that to answer in plain words, and do not repeat the call."
-)
+_AFTER_EXAMPLE = "\n\nOnce you have the results that you need, answer in plain words."
+_BEFORE_RESULT = "The tool returned: "  # A model that knows no tools would copy a tag, and invent a result.
 
 ToolStyle = Literal["as given", "filled in", "described", "in plain words"]  # The last: past calls too.
 _TOOL_STYLES: tuple[ToolStyle, ...] = ("as given", "filled in", "described", "in plain words")
@@ -367,7 +366,8 @@ def _calls_in_turns_of_text(turns: list[Turn]) -> list[Turn]:
     plain: list[Turn] = []
     for is_result, run in groupby(turns, lambda turn: turn["role"] == "tool"):
         if is_result:
-            plain.append(_from_the_user(run))
+            results = (joined([own(_BEFORE_RESULT), turn["content"]]) for turn in run)
+            plain.append({"role": "user", "content": joined(results, "\n")})
         else:
             plain += map(_calls_in_plain_words, run)
     return plain
