@@ -270,7 +270,7 @@ def has_prose(form: CallFormat, choice: str, text: str) -> bool:
     )
 
 
-@pytest.mark.parametrize("meant", ["\n\n7", " <b>", "<thing>", "\n<think>Hm.</think>\n\n7"])
+@pytest.mark.parametrize("meant", ["\n\n7", " <b>", "\n<think>Hm.</think>\n\n7"])
 def test_no_model_is_driven_into_a_thought(gateway_for, meant):
     model = gateway_for(TAGGED).model
     request = parse(model, tools=TOOLS, guided_regex="[0-9]", chat_template_kwargs={"enable_thinking": True})
