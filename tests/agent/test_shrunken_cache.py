@@ -1,4 +1,4 @@
-"""An answer that is resumed after the cache has shrunk is not called finished, whatever etcd forgot."""
+"""An answer that is resumed under a cache of another size is the same answer, whatever etcd forgot."""
 
 import json
 import shutil
@@ -22,10 +22,15 @@ def context_of(machine: Machine) -> int:
     return int(httpx.get(f"{machine.url}/health", timeout=None, trust_env=False).json()["max_model_len"])
 
 
-def test_a_new_setting_does_not_make_a_cut_answer_look_finished(machines: Machines, tmp_path: Path) -> None:
+@pytest.fixture
+def model(tmp_path: Path) -> Path:
     model = shutil.copytree(TOY, tmp_path / "long", ignore=shutil.ignore_patterns("sibling", "drafter*"))
     config = json.loads((model / "config.json").read_text()) | {"max_position_embeddings": CONTEXT}
     (model / "config.json").write_text(json.dumps(config))
+    return model
+
+
+def test_a_new_setting_does_not_make_a_cut_answer_look_finished(machines: Machines, model: Path) -> None:
     large = machines.serve(str(model), "--speculation=off", "--memory-gb=1")
     machines.wait_until(lambda: large.has_said(f"Context: {CONTEXT:,}"))
     power_off(machines, large)
@@ -43,3 +48,32 @@ def test_a_new_setting_does_not_make_a_cut_answer_look_finished(machines: Machin
     ).json()
 
     assert reply["error"]["code"] == "cache_too_small"
+
+
+def test_a_cut_prompt_is_resumed_by_its_tokens_alone_under_a_larger_cache(
+    machines: Machines, model: Path
+) -> None:
+    def ask(machine: Machine, **fields: object) -> httpx.Response:
+        return httpx.post(f"{machine.url}/v1/completions", json=body | fields, timeout=None, trust_env=False)
+
+    small = machines.serve(str(model), "--speculation=off", f"--memory-gb={SMALL_GB}")
+    machines.wait_until(small.is_serving)
+    body = {
+        "prompt": list(range(100, 199)),
+        "truncate_prompt_tokens": -1,
+        "max_tokens": context_of(small) - 50,
+    }
+    body |= {"seed": 1, "return_token_ids": True, "stop": " "}
+    (whole,) = ask(small, min_tokens=8).json()["choices"]
+    resume = {"min_tokens": 8, "resume": {"token_ids": whole["token_ids"][:2]}}
+    assert ask(small, **resume).json()["choices"][0]["token_ids"] == whole["token_ids"][2:]
+    power_off(machines, small)
+    large = machines.serve(str(model), "--speculation=off", "--memory-gb=0.48", "--max-queue-s=200")
+    machines.wait_until(large.is_serving)
+    assert body["max_tokens"] + 99 < context_of(large) < CONTEXT
+
+    (rest,) = ask(large, **resume).json()["choices"]
+    ask(large).raise_for_status()  # Now the same request has had two prompts.
+
+    assert (rest["prompt_token_ids"], rest["token_ids"]) == (body["prompt"][-50:], whole["token_ids"][2:])
+    assert ask(large, **resume).json()["error"]["param"] == "resume"

@@ -55,12 +55,12 @@ async def _check_schema(question: bytes) -> str | None:
 class ScriptedGateway:
     """The model writes `tokens`, whatever the prompt or the grammar."""
 
-    def __init__(self, model: ServedModel) -> None:
+    def __init__(self, model: ServedModel, history=None) -> None:
         self.model, self.tokens = model, list[int]()
         self.view, self.cache_slots = SimpleNamespace(plans={}), ()
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
         self.check_schema = _check_schema
-        self._admissions = AdmissionControl(self, model.context)
+        self._admissions = AdmissionControl(self, model.context, history)
         self._metrics = RequestMetrics(CollectorRegistry(), model.name)
         self._parsed = cache(lambda path, body: ROUTES[path].prepare(body, model, None))
         self.http = httpx2.Client(base_url="http://relay", transport=httpx2.MockTransport(self._respond))
@@ -83,9 +83,9 @@ class ScriptedGateway:
                 has_ended.set()
 
         try:
-            request = self._parsed(path, body)
+            request = await self._admissions.truncated(self._parsed(path, body))
             self._admissions.check_share(request)
-            request = self._admissions.check_room(request)
+            self._admissions.check_room(request)
             choices = make_choices(request, self.model)
             reply = ROUTES[path].reply(request, choices, self.model)
             handler = RequestHandler(

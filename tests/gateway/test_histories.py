@@ -142,13 +142,23 @@ def test_the_names_of_a_clients_notes_cannot_break_the_header():
 
 
 @pytest.mark.parametrize("route", [CHAT, RESPONSES, MESSAGES])
-@pytest.mark.parametrize("half", [rb"\ud83d", rb"\uDE00", "\N{GRINNING FACE}".encode()[:1]])
+@pytest.mark.parametrize("half", [rb"\ud83d", rb"\uDE00"])
 def test_half_a_character_is_read_as_the_replacement_character(route, half):
     body = json.dumps(body_of(route, [{"role": "user", "content": "\N{GRINNING FACE} \\ud83d HALF."}]))
 
     text, names = read(route, body.encode().replace(b"HALF", half))
 
     assert "\N{GRINNING FACE} \\ud83d \N{REPLACEMENT CHARACTER}." in text and names == ("invalid_unicode",)
+
+
+@pytest.mark.parametrize("encoding", ["latin-1", "cp1252", "utf-16", "shift-jis"])
+def test_a_body_in_another_encoding_is_refused_by_its_cause(encoding):
+    body = json.dumps({"messages": [{"role": "user", "content": "25\N{DEGREE SIGN}C"}]}, ensure_ascii=False)
+
+    with pytest.raises(ApiError, match="not UTF-8") as refusal:
+        ROUTES[CHAT].prepare(body.encode(encoding), model_of(GPT_OSS), None)
+
+    assert refusal.value.status == 400
 
 
 def test_a_body_may_have_a_byte_order_mark():

@@ -3,7 +3,8 @@
 import pytest
 
 from relay.gateway.api.served_model import ServedModel
-from tests.gateway.conversations import CHECKPOINT, check_room_in_a_cache_of_64
+from relay.gateway.api.truncation import LocalHistory
+from tests.gateway.conversations import CHECKPOINT
 from tests.gateway.scripted import ScriptedGateway
 
 PROMPT = list(range(100, 199))
@@ -18,8 +19,6 @@ def gateway():
 
 
 def test_a_prompt_is_truncated_to_fit_a_cache_that_is_smaller_than_the_models_context(gateway):
-    check_room_in_a_cache_of_64(gateway, "/v1/completions", prompt=[5] * 99, truncate_prompt_tokens=-1)
-
     (choice,) = gateway.http.post("/v1/completions", json=BODY).json()["choices"]
 
     assert (choice["prompt_token_ids"], choice["token_ids"]) == (PROMPT[-60:], gateway.tokens)
@@ -37,7 +36,39 @@ def test_a_stream_resumes_from_the_prompt_that_it_began_with(gateway, began_unde
     assert reply["system_fingerprint"] == committed["system_fingerprint"]
 
 
-def test_a_resume_that_does_not_say_how_its_prompt_was_cut_is_refused(gateway):
+class OnlyWhatWasRecorded(LocalHistory):
+    """As the roster of a cluster whose cache has never held the model's context."""
+
+    async def past_contexts(self, full_context: int):
+        return await super().past_contexts(full_context) - {full_context}
+
+
+@pytest.mark.parametrize(
+    ("served_under", "resumed_under", "kept"),
+    [
+        ([64], 64, 60),
+        ([64], 128, 60),  # The cache has grown, and would hold it all.
+        ([128, 256], 200, 99),
+        ([], 128, 99),  # It began on another cluster.
+        ([], 64, None),
+        ([64, 128], 128, None),
+        ([64, 80], 80, None),
+        ([64], CHECKPOINT.config.context, None),
+    ],
+)
+def test_a_resume_by_its_tokens_alone_is_refused_only_if_its_prompt_is_in_doubt(
+    served_under, resumed_under, kept
+):
+    gateway = ScriptedGateway(ServedModel(CHECKPOINT), OnlyWhatWasRecorded())
+    gateway.tokens = [7, 8, 9, 10]
+    for slots in served_under:
+        gateway.cache_slots = [slots]
+        gateway.http.post("/v1/completions", json=BODY).raise_for_status()
+    gateway.cache_slots = [resumed_under]
+
     reply = gateway.http.post("/v1/completions", json=BODY | {"resume": {"token_ids": [7]}})
 
-    assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]
+    if kept:
+        assert reply.json()["choices"][0]["prompt_token_ids"] == PROMPT[-kept:]
+    else:
+        assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]

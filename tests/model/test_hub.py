@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from huggingface_hub import constants, hf_api, hf_hub_download, snapshot_download
+from huggingface_hub.errors import EntryNotFoundError
 
 from relay.model.checkpoint import TOY
 from relay.model.errors import CheckpointError
@@ -156,6 +157,27 @@ def test_without_the_hub_a_missing_file_is_named(hub: Hub, missing: str, with_li
 
     with pytest.raises(CheckpointError, match=f"has no {missing}"):
         open_from_hub(MODEL)
+
+
+@pytest.mark.parametrize("record", ["listing", "no_exist", None])
+def test_without_the_hub_a_file_that_the_model_may_have_is_named(hub: Hub, record: str | None) -> None:
+    leave_in_cache([*with_template("")], with_listing=record == "listing")
+    for name in ("generation_config.json", "chat_template.jinja") if record == "no_exist" else ():
+        with pytest.raises(EntryNotFoundError):
+            hf_hub_download(REPOSITORY, name)
+    hub.is_down, told = True, list[str]()
+
+    open_from_hub(MODEL, told.append)
+
+    assert ("generation_config.json" in str(told), "chat_template.jinja" in str(told)) == (not record,) * 2
+
+
+def test_a_model_that_is_known_to_have_no_tokenizer_settings_needs_no_hub(hub: Hub) -> None:
+    hub.publish(WEIGHTS)
+    online = open_from_hub(MODEL).path
+    hub.is_down = True
+
+    assert open_from_hub(MODEL).path == online
 
 
 def test_a_revision_stays_while_the_main_branch_moves(hub: Hub) -> None:

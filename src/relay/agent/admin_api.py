@@ -20,6 +20,7 @@ from relay.agent.state_folder import StateFolder
 from relay.control.joining import key_commands
 from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
+from relay.control.joining.messages import PastContexts
 from relay.control.joining.roster import Roster
 from relay.errors import UserError
 from relay.gateway.admin import MAX_ADMIN_BYTES
@@ -47,8 +48,22 @@ class AdminApi:
             ("*", "{rest:.*}", _no_such_route),
         ]
         return [
-            web.route(verb, f"/admin/{path}", _handler(route, check_caller)) for verb, path, route in table
+            *(
+                web.route(verb, f"/admin/{path}", _handler(route, check_caller))
+                for verb, path, route in table
+            ),
+            web.post("/contexts", _handler(self._contexts, check_caller)),
         ]
+
+    async def _contexts(self, request: web.Request) -> object:
+        """For a gateway's own use. It records a new one, or else learns of all that are confirmed."""
+        if new := await request.json():
+            await self._record(Roster(fitted_contexts=frozenset({int(new)})))
+        else:
+            await self._sync()
+            if 2 * len(self._gossiper.silent) > len(self._gossiper.roster.current_gateways):
+                raise ApiError(503, "catching_up", "most of the gateways do not answer")
+        return PastContexts(self._gossiper.roster.fitted_contexts, self._gossiper.roster.longest_context)
 
     async def _list_keys(self, _: web.Request) -> object:
         await self._sync()

@@ -1,10 +1,10 @@
 """What `relay up` and `relay serve` check before they start anything, so that a mistake costs one line."""
 
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import fields
 from pathlib import Path
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn
 
 from relay.errors import UserError
 from relay.gateway.api.chat_template import ChatTemplate
@@ -20,6 +20,9 @@ from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters.distilled.file import read_drafter
 from relay.terminal import Terminal
 
+if TYPE_CHECKING:
+    from relay.model.hub import HubId
+
 _WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculation."
 # Which drafter a ring does use is told once it serves.
 _IF_IT_FITS = (
@@ -27,8 +30,8 @@ _IF_IT_FITS = (
 )
 
 
-def find_model(model: str, terminal: Terminal) -> tuple[Checkpoint, str | None]:
-    """And its Hub id without a revision, if that is how it was named."""
+def find_model(model: str, terminal: Terminal, served: Collection[str] = ()) -> tuple[Checkpoint, str | None]:
+    """And its Hub id without a revision, if that is how it was named. `served` has the last start's paths."""
     if model == "toy":
         return open_checkpoint(), None
     if not (path := Path(model).expanduser()).exists() and path.suffix != ".gguf":
@@ -36,13 +39,17 @@ def find_model(model: str, terminal: Terminal) -> tuple[Checkpoint, str | None]:
 
         if found := HubId.parse(model):
             terminal.wait(f"Fetching what the cache lacks of {model} from the Hub")
-            checkpoint = open_from_hub(found)
+            checkpoint = open_from_hub(_as_last_served(found, served, terminal), terminal.say)
             terminal.say(f"Model: {checkpoint.path}")
+            if (last := found.commit_among(served)) not in (None, found.commit_among([str(checkpoint.path)])):
+                terminal.say(
+                    f"The last start served the commit {last}. Its streams must not be resumed here."
+                )
             return checkpoint, found.name
     return open_checkpoint(path), None
 
 
-def find_draft_model(path: Path | None, terminal: Terminal) -> Path | None:
+def find_draft_model(path: Path | None, terminal: Terminal, served: Collection[str] = ()) -> Path | None:
     """The path itself, unless it is a Hub id."""
     if path is None or path.expanduser().exists() or path.suffix == ".gguf":
         return path
@@ -51,7 +58,17 @@ def find_draft_model(path: Path | None, terminal: Terminal) -> Path | None:
     if not (found := HubId.parse(str(path))):
         return path
     terminal.wait(f"Fetching what the cache lacks of {path} from the Hub")
-    return fetch_from_hub(found)
+    return fetch_from_hub(_as_last_served(found, served, terminal))
+
+
+def _as_last_served(model: "HubId", served: Collection[str], terminal: Terminal) -> "HubId":
+    """Or a mere reboot could end the other gateways' streams, and resume them with other weights."""
+    if model.revision or not (commit := model.commit_among(served)):
+        return model
+    terminal.say(
+        f"{model.name} stays at the commit that it had. For the latest, serve {model.name}@main once."
+    )
+    return model._replace(revision=commit)
 
 
 def check_serving(

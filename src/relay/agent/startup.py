@@ -22,7 +22,7 @@ from relay.agent.first_keys import make_first_keys, migrate
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_to_start, last_replica
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
-from relay.agent.state_folder import Identity, StateFolder, claimed_folder
+from relay.agent.state_folder import Identity, StateFolder, claimed_folder, first_folder
 from relay.agent.witness import Witness
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import ClusterSpec, Layout
@@ -38,6 +38,16 @@ from relay.terminal import Terminal
 from relay.transport.certificates import time_left
 from relay.transport.tcp import is_loopback, join_address, listen_on, split_address
 from relay.transport.tls import Credentials
+
+
+def last_served(layout: Layout, node: NodeOptions) -> list[str]:
+    """The paths of the files that this `serve` had at its last start."""
+    last = last_replica(first_folder(node.state_dir, _kind_of_serve(layout)))
+    return [*last.paths.values()] if last else []
+
+
+def _kind_of_serve(layout: Layout) -> str:
+    return f"serve-{layout.port}"
 
 
 @contextmanager
@@ -58,7 +68,7 @@ def serve(
         wanted = layout.stages * (layout.rings or 1) * (2 if serving.standby else 1) - (1 if compute else 0)
         listeners = Listeners(node.advertise or (own_host() if wanted else LOOPBACK), stack)
         hold_api_port(listeners, api.host, layout.port)
-        folder = stack.enter_context(claimed_folder(node.state_dir, f"serve-{layout.port}"))
+        folder = stack.enter_context(claimed_folder(node.state_dir, _kind_of_serve(layout)))
         identity = folder.identity
         if identity and not identity.is_gateway:
             raise UserError(f"{folder.path} is a worker's, from `relay join`; choose another --state-dir")

@@ -122,6 +122,11 @@ def _read_shard(path: Path) -> Shard | None:
         return None
 
 
+def first_folder(state_dir: Path | None, kind: str) -> StateFolder:
+    """The first that `claimed_folder` will try. It is neither made nor locked."""
+    return StateFolder(state_dir or state_home() / f"{kind}-1")
+
+
 @contextmanager
 def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[StateFolder]:
     """Lock a state folder: by default the first free one of this kind, so that agents can share a host."""

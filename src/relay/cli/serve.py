@@ -52,9 +52,10 @@ def serve(
         named = tuple(site.strip() for site in sites.split(",") if site and options.check_site(site.strip()))
         layout = Layout(stages or len(named) or 1, rings, named, port, tuple(filter(None, etcd.split(","))))
         check_api(api)
-        checkpoint, hub_id = find_model(model, terminal)
+        last_paths = startup.last_served(layout, node)
+        checkpoint, hub_id = find_model(model, terminal, last_paths)
         serving = replace(serving, served_model_name=serving.served_model_name or hub_id)
-        serving = replace(serving, draft_model=find_draft_model(serving.draft_model, terminal))
+        serving = replace(serving, draft_model=find_draft_model(serving.draft_model, terminal, last_paths))
         check_serving(checkpoint, serving, layout.stages, terminal.say)
         credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
         work = None if no_worker else compute

@@ -4,7 +4,7 @@ It comes from the agent's memory, by way of the registrar, and so does not depen
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 import httpx
 import msgspec
@@ -12,18 +12,20 @@ from msgspec.structs import replace
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from relay.control.joining.keyring import Keyring, Offer
-from relay.control.joining.messages import ACCESS_HELD_S, Access
+from relay.control.joining.messages import ACCESS_HELD_S, Access, PastContexts
 from relay.gateway.errors import NOT_SERVING, ApiError
 from relay.placement.record import Reason
 from relay.transport.tls import Credentials
 
 RETRY_S = 0.1
+CONTEXTS_TIMEOUT_S = 30.0
 
 
 class AgentsWord:
     def __init__(self, registrar: str, credentials: Credentials) -> None:
         self.access, self.keys = Access("the gateway is starting"), Keyring()
         self.has_opened = asyncio.Event()
+        self._recorded_contexts, self._asking = set[int](), asyncio.Lock()
         self.http = httpx.AsyncClient(
             base_url=f"https://{registrar}",
             verify=credentials.registrar_context(),
@@ -42,6 +44,31 @@ class AgentsWord:
                     await asyncio.sleep(RETRY_S)
                 else:
                     on_longest_context(self.access.longest_context)
+
+    async def record_context(self, context: int) -> None:
+        if context not in self._recorded_contexts:
+            await self._ask_about_contexts(context)
+
+    async def past_contexts(self, full_context: int) -> Set[int]:
+        past = msgspec.json.decode(await self._ask_about_contexts(None), type=PastContexts)
+        return past.fitted | ({full_context} if past.longest >= full_context else set())
+
+    async def _ask_about_contexts(self, new: int | None) -> bytes:
+        """One at a time, so that clients cannot take all of the agent's connections."""
+        try:
+            async with asyncio.timeout(CONTEXTS_TIMEOUT_S), self._asking:
+                if new in self._recorded_contexts:
+                    return b""
+                reply = await self.http.post("/contexts", json=new or 0, timeout=None)
+                reply.raise_for_status()
+                self._recorded_contexts |= {new} if new else set()
+                return reply.content
+        except (httpx.HTTPError, OSError):
+            problem = (
+                "too few gateways answer to agree on where truncate_prompt_tokens: -1 cuts. Give it a number"
+            )
+            advice = "." if new else ", or resume with the stream's system_fingerprint."
+            raise ApiError(503, Reason.UNAVAILABLE.value, f"{NOT_SERVING}{problem}{advice}") from None
 
     def _take(self, access: Access) -> None:
         """Many keys come in several replies. A gateway that is closed opens only after the last."""

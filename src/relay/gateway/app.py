@@ -62,7 +62,7 @@ def build_app(
     app = FastAPI(
         title="Relay", version=version("relay-wan"), lifespan=lifespan, docs_url=None, redoc_url=None
     )
-    admissions = AdmissionControl(cluster, model.context)
+    admissions = AdmissionControl(cluster, model.context, word)
     app.include_router(Api(model, preprocessor, admissions, RequestMetrics(registry, model.name)).router())
     app.include_router(
         monitoring_router(

@@ -6,26 +6,34 @@ Files are asked for by name, and only those that Relay will read. So the cache n
 import glob
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import NamedTuple
 
-from huggingface_hub import constants, model_info, snapshot_download
+from huggingface_hub import (
+    constants,
+    get_cached_repo_tree,
+    model_info,
+    snapshot_download,
+    try_to_load_from_cache,
+)
 from huggingface_hub.errors import (
+    CachedRepoTreeNotFoundError,
     GatedRepoError,
     IncompleteSnapshotError,
     LocalEntryNotFoundError,
     RepositoryNotFoundError,
     RevisionNotFoundError,
 )
+from huggingface_hub.file_download import repo_folder_name
 from huggingface_hub.utils.tqdm import disable_progress_bars
 
 from relay.model.checkpoint import Checkpoint, open_checkpoint, reading
 from relay.model.errors import CONVERT_A_HEAD, CheckpointError
 from relay.model.folder_tokenizer import SETTINGS, fallbacks_wanted
 from relay.model.gguf_file import model_name
-from relay.model.hugging_face import SMALL_FILES, shards_of
+from relay.model.hugging_face import INDEX, SMALL_FILES, shards_of
 
 ANSWER_S = 10.0  # The library would wait for ever for a Hub that is silent.
 HEAD_PREFIXES = ("mtp-", "eagle3-", "dflash-", "dspark-")  # As llama.cpp's converter names drafting heads.
@@ -55,16 +63,28 @@ class HubId(NamedTuple):
     def name(self) -> str:
         return ":".join(filter(None, (self.repository, self.quantization)))
 
+    def commit_among(self, paths: Iterable[str]) -> str | None:
+        """That of the first which lies in one of this repository's snapshots."""
+        snapshots = re.escape(repo_folder_name(repo_id=self.repository, repo_type="model")) + "/snapshots"
+        return next((found[1] for each in paths if (found := re.search(rf"/{snapshots}/(\w+)", each))), None)
 
-def open_from_hub(model: HubId) -> Checkpoint:
+
+def open_from_hub(model: HubId, tell: Callable[[str], None] = lambda _: None) -> Checkpoint:
     """Raises CheckpointError."""
     snapshot = _Snapshot(model)
     if model.quantization:
         return open_checkpoint(_fetch_gguf(snapshot, model.quantization, wants_head=False))
     folder = _fetch_folder(snapshot)
-    if snapshot.silence and SETTINGS not in snapshot.names:  # Another program's cache may have no listing.
+    unknown = snapshot.unknown({*SMALL_FILES, *fallbacks_wanted(folder)} - {INDEX})
+    if SETTINGS in unknown:  # Nearly every model has one.
         raise snapshot.lacks(SETTINGS)
-    return open_checkpoint(folder)
+    checkpoint = open_checkpoint(folder)
+    if unknown:
+        tell(
+            f"The cache cannot say whether {model.repository} has {', '.join(unknown)}, and the Hub does not "
+            "answer. It is served without them. Start it once with the Hub in reach to be sure."
+        )
+    return checkpoint
 
 
 def fetch_from_hub(model: HubId) -> Path:
@@ -100,6 +120,19 @@ class _Snapshot:
                 local_files_only=self.silence is not None,
             )
         return Path(folder)
+
+    def unknown(self, names: Iterable[str]) -> list[str]:
+        """Those that the cache neither holds nor knows to be absent, as one filled file by file may not."""
+        if self.silence is None:
+            return []
+        repository, revision = self.model.repository, self.model.revision
+        try:
+            get_cached_repo_tree(repository, revision=revision)  # `fetch` has held the cache to it.
+        except CachedRepoTreeNotFoundError:
+            return sorted(
+                each for each in names if try_to_load_from_cache(repository, each, revision=revision) is None
+            )
+        return []
 
     def lacks(self, what: str) -> CheckpointError:
         if self.silence is None:

@@ -43,6 +43,7 @@ class Roster(Struct, frozen=True):
     successors: dict[str, Gateway] = {}
     etcd_choice: EtcdChoice = EtcdChoice()
     longest_context: int = 0  # That any gateway has shown. An answer that is resumed may have begun with it.
+    fitted_contexts: frozenset[int] = frozenset()  # KV caches' sizes, under which a prompt may have been cut.
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -56,6 +57,7 @@ class Roster(Struct, frozen=True):
             successors=_greatest(self.successors, other.successors),
             etcd_choice=max(self.etcd_choice, other.etcd_choice),
             longest_context=max(self.longest_context, other.longest_context),
+            fitted_contexts=self.fitted_contexts | other.fitted_contexts,
         )
 
     def digest(self) -> bytes:

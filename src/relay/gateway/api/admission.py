@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import room_for_output
-from relay.gateway.api.truncation import fitted
+from relay.gateway.api.truncation import ContextHistory, LocalHistory, fitted
 from relay.gateway.errors import ApiError
 from relay.gateway.rings import Rings
 
@@ -19,8 +19,8 @@ FREE_KEPT_BYTES = 16 * 2**10  # A request that keeps no more is bounded by the o
 
 
 class AdmissionControl:
-    def __init__(self, cluster: Rings, most_context: int) -> None:
-        self._most_context = most_context
+    def __init__(self, cluster: Rings, most_context: int, history: ContextHistory | None = None) -> None:
+        self._most_context, self._history = most_context, history or LocalHistory()
         self.unsent_bytes = Ledger()
         self.cluster = cluster
         self._choices, self._prompt_tokens, self._kept_bytes = Ledger(), Ledger(), Ledger()
@@ -42,16 +42,17 @@ class AdmissionControl:
         ):
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
 
-    def check_room(self, request: ParsedRequest) -> ParsedRequest:
-        """Refuse one whose choices could never all fit, each with its whole prompt. Returns it, truncated."""
-        request = fitted(request, self.context)
+    async def truncated(self, request: ParsedRequest) -> ParsedRequest:
+        return await fitted(request, self.context, self._most_context, self._history)
+
+    def check_room(self, request: ParsedRequest) -> None:
+        """Refuse one whose choices could never all fit, each with its whole prompt."""
         longest = max(len(prompt.job.prompt) for prompt in request.prompts)
         must_fit = request.prompts[0].stop_criteria.max_tokens if request.must_fit else None
         room_for_output("prompt", longest, must_fit, self.context)
         slots = sum(self.cluster.cache_slots)
         if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")
-        return request
 
     @contextmanager
     def counting(self, request: ParsedRequest) -> Iterator[None]:

@@ -217,8 +217,15 @@ def _read_json(content: bytes) -> tuple[object, bool]:
     try:
         return pydantic_core.from_json(content), False
     except ValueError as error:
+        try:
+            written = content.decode("utf-8-sig")
+        except UnicodeDecodeError as flaw:
+            problem = (
+                f"The body is not UTF-8, at byte {flaw.start}. Send it as UTF-8, or with JSON's \\u escapes."
+            )
+            raise ApiError(400, "invalid_json", problem) from None
         with suppress(ValueError, RecursionError):
-            text = json.dumps(json.loads(content.decode("utf-8-sig", "surrogateescape")), ensure_ascii=False)
+            text = json.dumps(json.loads(written), ensure_ascii=False)
             whole = text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
             return pydantic_core.from_json(whole), whole != text
         raise ApiError(400, "invalid_json", f"The body is not JSON: {error}") from None

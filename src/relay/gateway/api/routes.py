@@ -142,8 +142,12 @@ class Api:
                 whole.headers.update(ignored_header(parsed.ignored))
                 return whole
             assert route.reply is not None
+            if parsed.truncation:
+                self._admissions.check_share(parsed)
+                with self._admissions.counting(parsed):  # It may wait for the other gateways.
+                    parsed = await self._with_echoes_cut(await self._admissions.truncated(parsed))
             self._admissions.check_share(parsed)
-            parsed = await self._with_echoes_cut(self._admissions.check_room(parsed))
+            self._admissions.check_room(parsed)
             choices = make_choices(parsed, self._model)
             reply = route.reply(parsed, choices, self._model)
             check = partial(self._check_schema, parsed.tenant)
