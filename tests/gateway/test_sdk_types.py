@@ -26,6 +26,7 @@ from tests.gateway.conversations import CHECKPOINT, HELLO
 VALUES = {"model": "toy", "name": "f", "n": 1, "max_tokens": 2, "suffix": "", "logit_bias": {"5": 1}}
 VALUES |= {name: {"type": "object"} for name in ("schema", "parameters", "input_schema")}
 VALUES |= {"allowed_tools": {"mode": "required", "tools": [{"type": "function", "function": {"name": "f"}}]}}
+VALUES |= {"compact_threshold": 1000, "value": 1000}
 PLAIN = {str: "f", int: 1, float: 0.5, bool: True}
 CHAT = {"messages": HELLO, "logprobs": True, "tools": [{"function": {"name": "f"}}]}
 RESPONSES = {"input": HELLO, "tools": [{"type": "function", "name": "f"}]}

@@ -45,7 +45,7 @@ def calling(name: str, arguments: dict) -> ScriptedGateway:
         ),
         (RESPONSES, {"text": {"verbosity": "low"}, "truncation": "auto"}, "text.verbosity truncation"),
         (RESPONSES, {"reasoning": {"context": "all_turns"}}, "reasoning.context"),
-        (RESPONSES, {"top_logprobs": 2}, "top_logprobs"),
+        (RESPONSES, {"context_management": [{"type": "compaction"}]}, "context_management"),
         (
             RESPONSES,
             {"tools": [{"type": "function", "name": "ls", "output_schema": {"type": "object"}}]},
@@ -65,7 +65,17 @@ def test_what_is_asked_for_and_not_done_is_named(route, fields, ignored):
     assert parse(route, **fields).options.ignored == tuple(ignored.split())
 
 
-@pytest.mark.parametrize("fields", [{"temprature": 1}, {"past.id": 1}, {"mode": "a"}, {"cache_salt": "a"}])
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"temprature": 1},
+        {"past.id": 1},
+        {"mode": "a"},
+        {"cache_salt": "a"},
+        {"reasoning_format": "none"},
+        {"separate_reasoning": False},
+    ],
+)
 def test_a_field_that_may_change_the_answer_is_still_refused(fields):
     with pytest.raises(ApiError) as refusal:
         parse(CHAT, **fields)
@@ -81,6 +91,9 @@ def test_a_field_that_may_change_the_answer_is_still_refused(fields):
         ({"thinking": {"type": "enabled", "budget_tokens": 99}}, "True,"),
         ({"thinking": {"type": "disabled"}}, "False,"),
         ({"think": True}, "True,"),
+        ({"thinking_budget": 0}, "False,"),
+        ({"reasoning_budget": -1}, ","),
+        ({"reasoning": {"max_tokens": 99}}, "True,"),
         ({"think": "low"}, "True,low"),
         ({"reasoning": {"effort": "none"}}, "False,none"),
         ({"reasoning": {"enabled": True}}, "True,"),
@@ -91,6 +104,59 @@ def test_every_servers_switch_for_thinking_reaches_the_template(served, fields, 
     model = served("{{ messages[0].content }}{{ enable_thinking }},{{ reasoning_effort }}")
 
     assert prompt(model, **fields) == "hi" + expected
+
+
+def test_glms_switch_for_past_thoughts_reaches_the_template(served):
+    model = served("{{ messages[0].content }}{{ clear_thinking }}")
+
+    assert prompt(model, thinking={"type": "enabled", "clear_thinking": False}) == "hiFalse"
+
+
+@pytest.mark.parametrize(("keep", "shown"), [(None, "CD"), (2, "BCD"), ("all", "ABCD")])
+def test_old_thoughts_are_cleared_on_request(served, keep, shown):
+    def reply(thought: str, *more: dict) -> dict:
+        return {"role": "assistant", "content": [{"type": "thinking", "thinking": thought}, *more]}
+
+    said, call = {"type": "text", "text": "so"}, {"type": "tool_use", "id": "a", "name": "ls", "input": {}}
+    result = {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "a", "content": "x"}]}
+    history = [
+        *HELLO,
+        reply("A", said),
+        *HELLO,
+        reply("B", said),
+        *HELLO,
+        reply("C", call),
+        result,
+        reply("D", call),
+        result,
+    ]
+    edit = {
+        "type": "clear_thinking_20251015",
+        "keep": {"type": "thinking_turns", "value": 2} if keep == 2 else keep,
+    }
+    model = served("{% for m in messages %}{{ m.content }}{{ m.reasoning_content }}{% endfor %}")
+    body = BASES[MESSAGES] | {"messages": history, "context_management": {"edits": [edit]}}
+
+    request = ROUTES[MESSAGES].prepare(json.dumps(body).encode(), model, None)
+
+    assert "".join(filter(str.isupper, model.decode(request.prompts[0].job.prompt))) == shown
+
+
+@pytest.mark.parametrize(
+    ("route", "edits"),
+    [
+        (RESPONSES, [{"type": "compaction", "compact_threshold": 2}]),
+        (
+            MESSAGES,
+            {"edits": [{"type": "compact_20260112", "trigger": {"type": "input_tokens", "value": 2}}]},
+        ),
+    ],
+)
+def test_a_history_that_an_edit_should_have_shortened_is_refused(route, edits):
+    with pytest.raises(ApiError) as refusal:
+        parse(route, context_management=edits)
+
+    assert (refusal.value.code, refusal.value.param) == ("context_length_exceeded", "context_management")
 
 
 def test_a_chat_may_call_a_custom_tool():

@@ -10,7 +10,7 @@ from typing import Annotated, Any, Literal, Self
 from pydantic import BeforeValidator, Field, model_validator
 
 from relay.gateway.api.content import Content, MessageContent, cannot_see, flatten, thought_in
-from relay.gateway.api.fields import Body, LenientBody, PastBody
+from relay.gateway.api.fields import THINKING_BUDGETS, Body, LenientBody, PastBody
 from relay.ring.checks import MAX_LOGPROBS
 
 MAX_CHOICES = 64  # For one request, over all its prompts.
@@ -170,6 +170,7 @@ class Thinking(Body):
     place = "thinking"
     type: Literal["enabled", "adaptive", "between_tools", "disabled"]
     budget_tokens: int | None = None
+    clear_thinking: bool | None = None  # For GLM's template.
 
 
 class ReasoningOptions(Body):
@@ -180,6 +181,7 @@ class ReasoningOptions(Body):
     summary: Name | None = None  # The reasoning is returned in full.
     enabled: bool | None = None
     exclude: bool = False
+    max_tokens: int | None = None
 
 
 class ModelBody(Body):
@@ -189,6 +191,7 @@ class ModelBody(Body):
 class Conversation(ModelBody):
     """All that decides a chat's prompt."""
 
+    place = "chat"
     messages: Messages
     tools: Annotated[list[Tool], Field(max_length=MAX_TOOLS, fail_fast=True)] = []
     add_generation_prompt: bool | None = None  # By default, unless the final message is to be continued.
@@ -201,6 +204,10 @@ class Conversation(ModelBody):
     enable_thinking: bool | None = None  # Qwen's.
     thinking: Thinking | bool | None = None
     think: bool | Name | None = None  # Ollama's, which may be an effort.
+    thinking_budget: int | None = None
+    thinking_budget_tokens: int | None = None
+    thinking_token_budget: int | None = None
+    reasoning_budget: int | None = None
 
     @property
     def offered(self) -> list[Function]:
@@ -219,7 +226,16 @@ class Conversation(ModelBody):
         """None leaves it to the template. A switch that is off outweighs an effort, and any that is on."""
         thinking = self.thinking.type != "disabled" if isinstance(self.thinking, Thinking) else self.thinking
         by_effort = self.effort and self.effort != "none"
-        switches = (self.enable_thinking, thinking, self.think, self.reasoning.enabled, by_effort)
+        budgets = (self.reasoning.max_tokens, *(getattr(self, name) for name in THINKING_BUDGETS))
+        by_budgets = (each != 0 for each in budgets if each not in (None, -1))
+        switches = (
+            self.enable_thinking,
+            thinking,
+            self.think,
+            self.reasoning.enabled,
+            by_effort,
+            *by_budgets,
+        )
         return min((each for each in switches if isinstance(each, bool)), default=None)
 
 

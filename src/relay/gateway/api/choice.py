@@ -8,7 +8,7 @@ its JSON, is whole and passed its checks, or if a limit that the request set cut
 import codecs
 import hashlib
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import islice, product, takewhile
+from itertools import islice, product, takewhile, zip_longest
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.detokenizer import Detokenizer, FinishReason
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.text_tokens import TextTokens
 from relay.gateway.api.tools.checks import SchemaCheck, flaw_in_form, schema_question
 from relay.gateway.api.tools.parser import OutputParser
 from relay.gateway.api.tools.parts import Delta, Parts, joined
@@ -67,6 +68,7 @@ class Choice:
         self._is_call_cut = False  # By a stop string.
         self._syntax = request.syntax or Syntax()
         self._parser = OutputParser(request.syntax) if request.syntax else None
+        self.text_tokens = TextTokens() if request.options.scores_text else None
         self._call_salt = request.call_salt
         self._echo = prompt.echo
         # The echoed prompt, or the start of a tool call that a resumed stream was in. It waits for a token,
@@ -150,6 +152,8 @@ class Choice:
         if not resumed.tokens:
             return
         piece = self._read(resumed)
+        if self.text_tokens:
+            self.text_tokens.forget_found()
         if self._unchecked:  # No call is committed as finished before it has passed its check.
             ready = _before_any_end(piece.deltas)
             piece, self._replayed = piece._replace(deltas=ready), piece.deltas[len(ready) :]
@@ -159,13 +163,13 @@ class Choice:
     def _read(self, progress: Progress) -> Piece:
         offsets: list[int] = []
         deltas: list[Delta] = []
-        for token in progress.tokens:
+        for token, logprobs in zip_longest(progress.tokens, progress.logprobs):
             if self.has_ended:
                 break
             offsets.append(len(self._echo) + self.output.decoded_chars)
-            deltas += self._parse(self.output.take_one(token))
+            deltas += self._parse_token(token, logprobs, self.output.take_one(token))
         if progress.is_out_of_room and not self.has_ended:
-            deltas += self._parse(self.output.cut_short())
+            deltas += self._parse_token(0, None, self.output.cut_short())
         taken = len(offsets)
         return Piece(progress.tokens[:taken], deltas, offsets, progress.logprobs[:taken], progress.trace)
 
@@ -176,6 +180,12 @@ class Choice:
         if piece.tokens or self.finish_reason:
             lead, self.lead = self.lead, []
         return piece._replace(deltas=joined([*lead, *piece.deltas]))
+
+    def _parse_token(self, token: int, logprobs: Logprobs | None, text: str) -> list[Delta]:
+        deltas = self._parse(text)
+        if self.text_tokens:
+            self.text_tokens.add(token, logprobs, text, deltas)
+        return deltas
 
     def _parse(self, text: str) -> list[Delta]:
         if self._parser is None:

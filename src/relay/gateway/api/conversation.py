@@ -9,7 +9,7 @@ from typing import NamedTuple
 import pydantic_core
 
 from relay.gateway.api.authorship import joined
-from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall
+from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, Thinking, ToolCall
 from relay.gateway.api.chat_template import Turn
 from relay.gateway.api.rewording import fit, in_own_style
 from relay.gateway.api.served_model import ServedModel
@@ -65,6 +65,7 @@ def _variables(chat: Conversation) -> JsonObject:
         raise bad_field("continue_final_message", "cannot go with add_generation_prompt")
     prompts = chat.add_generation_prompt is not False and not chat.continue_final_message
     asked = {"reasoning_effort": chat.effort or None, "enable_thinking": chat.thinks}
+    asked["clear_thinking"] = chat.thinking.clear_thinking if isinstance(chat.thinking, Thinking) else None
     thinking = {name: value for name, value in asked.items() if value is not None}
     variables: JsonObject = {"add_generation_prompt": prompts, **thinking, **chat.chat_template_kwargs}
     if "enable_thinking" in variables:

@@ -15,6 +15,8 @@ from pydantic import BaseModel, ConfigDict, ModelWrapValidatorHandler, Validatio
 from relay.gateway.errors import ApiError, bad_field
 
 STORES_NOTHING = "Relay stores no responses; set store to false, and send the whole conversation as input"
+THINKING_BUDGETS = ("thinking_budget", "thinking_budget_tokens", "thinking_token_budget", "reasoning_budget")
+_THOUGHTS_APART = "a thought is always returned apart, as reasoning; include_reasoning: false leaves it out"
 
 
 class Rule(NamedTuple):
@@ -56,7 +58,7 @@ RULES: dict[str, Rule] = {
     # Services that Relay lacks, and without which the answer is the same.
     **_ignored("store timings_per_token return_progress", False),
     **_ignored("service_tier speed", "auto", "default", "standard", "standard_only"),
-    **_ignored("priority responses.top_logprobs", 0),
+    **_ignored("priority", 0),
     **_ignored("inference_geo", "global"),
     **_ignored("resumption", {"type": "disabled"}),
     **_ignored("diagnostics server_timeout_minutes keep_alive cache.comparison_response_id"),
@@ -72,13 +74,12 @@ RULES: dict[str, Rule] = {
     # A thought is returned apart and whole, and only the limit on all output bounds it.
     **_harmless("reasoning.generate_summary"),
     **_ignored("thinking.display", "summarized"),
-    **_ignored("reasoning_format", "auto", "parsed", "deepseek"),
-    **_ignored("separate_reasoning stream_reasoning reasoning_split", True),
-    **_ignored("thinking_budget thinking_budget_tokens thinking_token_budget reasoning_budget", -1),
-    **_ignored("reasoning.max_tokens thinking.clear_thinking"),
-    # A history is shown whole. One that is too long is refused, in the words that make clients shorten it.
+    **_ignored("stream_reasoning", True),
+    **_ignored(" ".join(f"chat.{name}" for name in THINKING_BUDGETS), -1, 0),  # With 0 there is no thought.
+    **_ignored("reasoning.max_tokens", -1, 0),
+    # A history that these would shorten is refused, in the words that make clients shorten it themselves.
     **_ignored("responses.truncation", "disabled"),
-    **_ignored("context_management", [], {}),
+    **_ignored("responses.context_management", []),
     # Every tool is shown from the start, and the model calls it itself, and waits for its result.
     **_harmless("tool.defer_loading tool.eager_input_streaming"),
     **_ignored("tool.allowed_callers", ["direct"]),
@@ -96,6 +97,8 @@ RULES: dict[str, Rule] = {
     **_refused("cache_salt", "tenants never share a cache, so use an API key, or else `user`"),
     **_refused("mcp_servers web_search_options", "Relay runs no tools; offer them as functions", []),
     **_refused("modalities audio", "the model writes only text", ["text"]),
+    **_refused("reasoning_format", _THOUGHTS_APART, "auto", "parsed", "deepseek"),
+    **_refused("separate_reasoning reasoning_split", _THOUGHTS_APART, True),
     **_refused("moderation", "Relay has no moderation model"),
     **_refused("past.prefix past.partial", "set continue_final_message instead", False),
     **_refused("best_of", "ask for n choices with logprobs, and pick one", 1),
@@ -234,6 +237,11 @@ def _read_json(content: bytes) -> tuple[object, bool]:
 def unsupported(field: str, what: str, advice: str = "") -> ApiError:
     problem = f"Relay does not support {what}"
     return bad_field(field, f"{problem}: {advice}" if advice else problem, "unsupported_parameter")
+
+
+def edit_is_due(kind: str) -> ApiError:
+    problem = f"The prompt is too long for {kind[:64]}, which Relay does not do. Shorten the conversation."
+    return bad_field("context_management", problem, "context_length_exceeded")
 
 
 def _refusal(error: ValidationError) -> ApiError:

@@ -37,6 +37,7 @@ class ReplyOptions(Struct, frozen=True):
     prompt_logprobs: int | None = None
     echoes_prompt: bool = False
     echoes_logprobs: bool = False
+    scores_text: bool = False  # Its log-probabilities are of the text alone, as in Responses.
     skip_special_tokens: bool = True
     include_reasoning: bool = True
     echoed_fields: bytes = b"{}"  # A JSON object of what the reply repeats from the request.

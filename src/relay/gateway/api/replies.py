@@ -50,6 +50,10 @@ class Reply(ABC):
     def events(self, choice: Choice, piece: Piece) -> bytes:
         """An empty piece needs an event too: it keeps a stalled stream alive."""
 
+    def bytes_kept_for(self, piece: Piece) -> int:
+        """What a stream keeps of a piece for its last events, besides the text."""
+        return 0
+
     @abstractmethod
     def last_events(self) -> bytes: ...
 

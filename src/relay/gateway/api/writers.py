@@ -44,6 +44,7 @@ class EventWriter:
     def put(self, choice: Choice, piece: Piece) -> None:
         choice.streamed_scores += len(piece.tokens) if piece.is_prompt else 0
         events = self._reply.events(choice, piece)
+        self._buffer.hold(self._reply.bytes_kept_for(piece))
         if not events and not self.wait_s:
             events = self._reply.events(choice, Piece((), (), (), (), ()))
         if events:

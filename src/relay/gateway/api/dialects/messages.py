@@ -35,6 +35,7 @@ from relay.gateway.api.conversation import render
 from relay.gateway.api.dialects.block_events import BlockReply
 from relay.gateway.api.dialects.built_in_tools import ANTHROPICS, HostedTool, check_hosted, others_as_hosted
 from relay.gateway.api.dialects.chat import ChatBody, parse_chat
+from relay.gateway.api.dialects.context_edits import ContextEdits
 from relay.gateway.api.fields import Body, LenientBody, PastBody
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
 from relay.gateway.api.replies import Json, encode
@@ -162,21 +163,6 @@ class OutputConfig(Body):
     format: OutputSchema | None = None
 
 
-class ContextEdit(LenientBody):
-    """None is made. Claude Code's own, to keep every thought, asks for nothing."""
-
-    type: str
-    keep: object = None
-
-    @model_validator(mode="after")
-    def _note(self) -> Self:
-        return self if self.keep in ("all", {"type": "all"}) else self.ignoring(self.type)
-
-
-class ContextEdits(Body):
-    edits: list[ContextEdit] = []
-
-
 class CountTokensBody(ModelBody):
     messages: Annotated[list[MessageParam], Field(min_length=1, fail_fast=True)]
     system: Content = ""
@@ -222,7 +208,11 @@ def parse_message(body: MessagesBody, model: ServedModel, tenant: str | None) ->
         "response_format": form and {"type": "json_schema", "json_schema": {"schema": form.definition}},
     }
     chat = ChatBody.of(body.given(SamplingBody) | _conversation(body) | fields)
-    return parse_chat(chat.model_copy(update={"max_tokens": body.max_tokens}), model, tenant)
+    request = parse_chat(chat.model_copy(update={"max_tokens": body.max_tokens}), model, tenant)
+    body.context_management.check_none_is_due(
+        request.prompt_tokens, sum(len(each.calls) for each in chat.messages)
+    )
+    return request
 
 
 def _without_billing_note(part: TextPart) -> TextPart | None:
@@ -244,7 +234,7 @@ def _conversation(body: CountTokensBody) -> JsonObject:
     effort = next(filter(None, efforts), body.output_config.effort)
     thinking = {"enable_thinking": body.thinking.type != "disabled"}
     return {
-        "messages": turns,
+        "messages": body.context_management.applied(turns),
         "tools": [_tool(tool) for tool in _offered(body)],
         "continue_final_message": any(
             last["role"] == "assistant" and not last["tool_calls"] for last in turns[-1:]

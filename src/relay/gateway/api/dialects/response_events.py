@@ -1,13 +1,14 @@
 """The reply of OpenAI's `/v1/responses`: a list of items, and the events that build it."""
 
 import time
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import count
+from itertools import count, starmap
 
 import msgspec
 
 from relay.gateway.api.blocks import Block
-from relay.gateway.api.choice import Choice
+from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.dialects.block_events import BlockReply
 from relay.gateway.api.dialects.built_in_tools import OPENAIS
 from relay.gateway.api.dialects.chat import custom_input
@@ -18,6 +19,7 @@ from relay.gateway.errors import ApiError
 
 _ID_PREFIXES = {"reasoning": "rs", "text": "msg", "call": "fc"}
 _PART_TYPES = {"reasoning": "reasoning_text", "text": "output_text"}
+BYTES_FOR_A_LOGPROB = 512  # It is kept, and then each of the four last events repeats it.
 
 
 class ResponseReply(BlockReply):
@@ -27,6 +29,18 @@ class ResponseReply(BlockReply):
         super().__init__(request, choices, model)
         self._echoed = msgspec.json.decode(request.options.echoed_fields, type=dict[str, msgspec.Raw])
         self._numbers = count()
+        self._logprobs: dict[int, list[bytes]] = defaultdict(
+            list
+        )  # By block. As objects they would be larger.
+
+    def bytes_kept_for(self, piece: Piece) -> int:
+        return BYTES_FOR_A_LOGPROB * sum(1 + len(each.likeliest) for each in piece.logprobs if each)
+
+    def keep(self, choice: Choice, piece: Piece) -> int:
+        if not choice.text_tokens:
+            return super().keep(choice, piece)
+        deque(self._changes(piece), maxlen=0)  # Making the events keeps each block's log-probabilities.
+        return sum(len(delta.text) for delta in piece.deltas) + self.bytes_kept_for(piece)
 
     def first_events(self) -> bytes:
         return self._encode([{**self._keep_alive(), "type": "response.created"}, self._keep_alive()])
@@ -58,21 +72,47 @@ class ResponseReply(BlockReply):
         item: Json = self._item(block, "in_progress") | ({} if block.kind == "call" else {"content": []})
         yield {"type": "response.output_item.added", "output_index": block.index, "item": item}
         if block.kind != "call":
-            yield self._event(block, "content_part.added", part=_part(block))
+            yield self._event(block, "content_part.added", part=self._part(block))
 
     def _grown(self, block: Block, text: str) -> Iterator[Json]:
-        if block.kind != "call":
-            yield self._event(block, f"{_PART_TYPES[block.kind]}.delta", delta=text, **_no_logprobs(block))
+        if block.kind == "text":
+            self._logprobs[block.index] += (entries := self._next_logprobs(len(text)))
+            yield self._event(block, "output_text.delta", delta=text, logprobs=_list_of(entries))
+        elif block.kind == "reasoning":
+            yield self._event(block, "reasoning_text.delta", delta=text)
         elif self._alias(block).type == "function":
             yield self._event(block, "function_call_arguments.delta", delta=text)
+
+    def _next_logprobs(self, chars: int) -> list[bytes]:
+        found = self._choice.text_tokens.take(chars) if self._choice.text_tokens else ()
+        return [
+            encode(self._entry(token, each.drawn) | {"top_logprobs": [*starmap(self._entry, each.likeliest)]})
+            for token, each in found
+        ]
+
+    def _entry(self, token: int, logprob: float) -> Json:
+        spelled = self._model.token_bytes[token]
+        return {
+            "token": spelled.decode(errors="backslashreplace"),
+            "logprob": logprob,
+            "bytes": list(spelled),
+        }
+
+    def _scores(self, block: Block) -> Json:
+        return {"logprobs": _list_of(self._logprobs[block.index])} if block.kind == "text" else {}
+
+    def _part(self, block: Block, *, is_scored: bool = True) -> Json:
+        notes: Json = {"annotations": [], "logprobs": []} if block.kind == "text" else {}
+        part = {"type": _PART_TYPES[block.kind], "text": block.content, **notes}
+        return part | (self._scores(block) if is_scored else {})
 
     def _closed(self, block: Block) -> Iterator[Json]:
         item = self._item(block, self._status)
         if block.kind != "call":
             yield self._event(
-                block, f"{_PART_TYPES[block.kind]}.done", text=block.content, **_no_logprobs(block)
+                block, f"{_PART_TYPES[block.kind]}.done", text=block.content, **self._scores(block)
             )
-            yield self._event(block, "content_part.done", part=_part(block))
+            yield self._event(block, "content_part.done", part=self._part(block))
         elif block.is_finished and self._alias(block).type == "custom":  # Its input is known only now.
             yield self._event(block, "custom_tool_call_input.delta", delta=item["input"])
             yield self._event(block, "custom_tool_call_input.done", input=item["input"])
@@ -97,12 +137,15 @@ class ResponseReply(BlockReply):
     def _alias(self, block: Block) -> ToolAlias:
         return self._request.options.tool_aliases.get(block.name) or ToolAlias(block.name)
 
-    def _item(self, block: Block, unfinished_status: str) -> Json:
-        item = {"id": self._item_id(block), "status": "completed" if block.is_finished else unfinished_status}
+    def _item(self, block: Block, status: str) -> Json:
+        """`status` is the response's."""
+        own = "completed" if block.is_finished else status.replace("failed", "incomplete")
+        item = {"id": self._item_id(block), "status": own}
         if block.kind == "text":
-            return item | {"type": "message", "role": "assistant", "content": [_part(block)]}
+            part = self._part(block, is_scored=status not in ("in_progress", "failed"))
+            return item | {"type": "message", "role": "assistant", "content": [part]}
         if block.kind == "reasoning":
-            return item | {"type": "reasoning", "summary": [], "content": [_part(block)]}
+            return item | {"type": "reasoning", "summary": [], "content": [self._part(block)]}
         alias = self._alias(block)
         item["call_id"] = f"call_{self._choice.call_id(block.call)}"
         if built_in := OPENAIS.get(alias.type):
@@ -124,9 +167,7 @@ class ResponseReply(BlockReply):
             "error": None,
             "access_programs": None,
             "incomplete_details": {"reason": "max_output_tokens"} if status == "incomplete" else None,
-            "output": [
-                self._item(block, status.replace("failed", "incomplete")) for block in self.blocks.all
-            ],
+            "output": [self._item(block, status) for block in self.blocks.all],
             "usage": None if status == "in_progress" else self._usage(),
             "seed": self._choice.seed,
             "system_fingerprint": self._fingerprint,
@@ -143,10 +184,5 @@ class ResponseReply(BlockReply):
         }
 
 
-def _part(block: Block) -> Json:
-    annotations: Json = {"annotations": []} if block.kind == "text" else {}
-    return {"type": _PART_TYPES[block.kind], "text": block.content, **annotations, **_no_logprobs(block)}
-
-
-def _no_logprobs(block: Block) -> Json:
-    return {"logprobs": []} if block.kind == "text" else {}
+def _list_of(entries: Iterable[bytes]) -> msgspec.Raw:
+    return msgspec.Raw(b"[%b]" % b",".join(entries))

@@ -11,6 +11,7 @@ from relay.gateway.api.bodies import (
     Conversation,
     Function,
     JsonObject,
+    LogprobCount,
     ModelBody,
     ReasoningOptions,
     SamplingBody,
@@ -37,13 +38,13 @@ from relay.gateway.api.dialects.response_items import (
     ToolReference,
     ToolsItem,
 )
-from relay.gateway.api.fields import Body
+from relay.gateway.api.fields import Body, edit_is_due
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest, ToolAlias
 from relay.gateway.api.replies import encode
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import bad_field
 
-_LOGPROBS = "message.output_text.logprobs"  # Only completions and chat have them.
+_LOGPROBS = "message.output_text.logprobs"
 
 
 class ChosenTools(Body):
@@ -55,6 +56,11 @@ class ChosenTools(Body):
 class CacheOptions(Body):
     place = "cache"
     prewarm: bool = False
+
+
+class Compaction(Body):
+    type: str
+    compact_threshold: int | None = None
 
 
 class InputTokensBody(ModelBody):
@@ -86,6 +92,8 @@ class InputTokensBody(ModelBody):
 class ResponsesBody(InputTokensBody, SamplingBody):
     max_output_tokens: TokenLimit | None = None
     include: list[str] = []
+    top_logprobs: LogprobCount = 0
+    context_management: list[Compaction] = []
     metadata: JsonObject = {}
     stream_options: StreamOptions = StreamOptions()
     prompt_cache_options: CacheOptions = CacheOptions()
@@ -115,8 +123,10 @@ def count_input_tokens(body: InputTokensBody, model: ServedModel, _tenant: str |
 def parse_response(body: ResponsesBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
     form = next((update.text for update in body.updates if update.text), body.text).format
     schema = {"schema": form.definition, "strict": form.strict} if form.type == "json_schema" else None
-    tools = _offered(body)
+    tools, is_scored = _offered(body), _LOGPROBS in body.include or body.top_logprobs > 0
     fields = {
+        "logprobs": is_scored,
+        "top_logprobs": body.top_logprobs,
         "tool_choice": _tool_choice(body.tool_choice, tools),
         "parallel_tool_calls": body.parallel_tool_calls,
         "response_format": {"type": form.type, "json_schema": schema},
@@ -124,7 +134,12 @@ def parse_response(body: ResponsesBody, model: ServedModel, tenant: str | None) 
     chat = ChatBody.of(body.given(SamplingBody) | _conversation(body, tools) | fields)
     limit = 0 if body.prompt_cache_options.prewarm else body.max_output_tokens
     request = parse_chat(chat.model_copy(update={"max_tokens": limit}), model, tenant)
-    request = request.ignoring(*[f"include.{_LOGPROBS}"] * (_LOGPROBS in body.include))
+    request = request.with_options(scores_text=is_scored).ignoring(
+        *["reasoning.exclude"] * body.reasoning.exclude
+    )
+    for edit in body.context_management:
+        if request.prompt_tokens > (edit.compact_threshold or model.context):
+            raise edit_is_due(edit.type)
     built_in = {each.name: _schema(each.tool) for each in tools if isinstance(each.tool, BuiltInTool)}
     aliases = {each.name: ToolAlias(each.tool.name, each.namespace, each.tool.type) for each in tools}
     return with_checks(request, built_in).with_options(echoed_fields=_echoed(body), tool_aliases=aliases)
@@ -255,7 +270,7 @@ def _tool_choice(choice: str | ToolReference | ChosenTools, tools: list[_Offered
 
 def _echoed(body: ResponsesBody) -> bytes:
     plain = {"instructions", "max_output_tokens", "metadata", "parallel_tool_calls", "truncation"}
-    plain |= {"temperature", "top_p", "presence_penalty", "frequency_penalty"}
+    plain |= {"top_logprobs", "temperature", "top_p", "presence_penalty", "frequency_penalty"}
     offered = (tool for tool in body.tools if not isinstance(tool, HostedTool))
     return encode(
         {
@@ -268,7 +283,6 @@ def _echoed(body: ResponsesBody) -> bytes:
             "store": False,
             "background": False,
             "service_tier": "default",
-            "top_logprobs": 0,
             **dict.fromkeys(
                 ["max_tool_calls", "previous_response_id", "prompt_cache_key", "safety_identifier"]
             ),
