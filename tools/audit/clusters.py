@@ -232,6 +232,7 @@ class Machines(Cluster):
     def __init__(self, *arguments: object) -> None:
         super().__init__(*arguments)
         self.wan, self._stack, self.node_flags = Wan(f"audit{os.getpid()}"), contextlib.ExitStack(), []
+        self.relay = [RELAY]  # The words that run the version which is installed on the machines.
 
     async def start(self, *flags: object, joiners: list[str], gateways=(), node_flags=(), has_keys=False) -> None:
         """`joiners` and `gateways` name the other machines' cities."""
@@ -243,7 +244,7 @@ class Machines(Cluster):
         self.size = 2 + len(joiners) + 2 * len(gateways) - ("--no-worker" in flags)
 
         async def admits() -> bool:
-            return (await command(RELAY, "token", f"--state-dir={first.folder}"))[0] == 0
+            return (await command(*self.on(first, "token")))[0] == 0
 
         await eventually(admits, START_S)
         for city in gateways:
@@ -261,15 +262,18 @@ class Machines(Cluster):
         url = f"http://{self.wan.address(city)}:{port}" if {"serve", "--gateway"} & {*words} else None
         own = [f"--site={city}", f"--advertise={self.wan.address(city)}", f"--node-port={port + 1}", "--threads=1"]
         own += [f"--port={port}", *self._access] if url else []
-        line = self.wan.inside(city, RELAY, *words, *own, *self.node_flags)
+        line = self.wan.inside(city, *self.relay, *words, *own, *self.node_flags)
         self.machines.append(Machine(self.folder / f"{city}-{len(self.machines)}", line, url))
         self.urls += [url] if url else []
         return self.machines[-1]
 
-    async def admin(self, gateway: Machine, *words: str) -> str:
-        """`relay token` or `relay remove`, on that machine."""
+    def on(self, gateway: Machine, *words: object) -> list:
+        """The line that runs `relay token`, `relay remove` or `relay keys` on that machine."""
         city = gateway.folder.name.partition("-")[0]
-        return (await must(*self.wan.inside(city, RELAY, *words, f"--state-dir={gateway.folder}"))).strip()
+        return self.wan.inside(city, *self.relay, *words, f"--state-dir={gateway.folder}")
+
+    async def admin(self, gateway: Machine, *words: object) -> str:
+        return (await must(*self.on(gateway, *words))).strip()
 
     async def nodes_of(self, *machines: Machine) -> list[dict]:
         pids = {process.pid for machine in machines for process in machine.processes()}

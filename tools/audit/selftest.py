@@ -2,8 +2,8 @@
 
     python selftest.py RECORD...
 
-Each lie goes into the first record that has a place for it, and that keeps the promise without it. Those of `no-spare`
-and `stages` have a place for all. Exits 1 if a lie goes unnoticed, and else 2 if one had no place.
+Each lie goes into the first record that has a place for it, and that keeps the promise without it. Those of `no-spare`,
+`stages`, `keys` and `from-04` have a place for all. Exits 1 if a lie goes unnoticed, and else 2 if one had no place.
 """
 
 import copy
@@ -131,6 +131,14 @@ def first(lines: list[dict], kind: str, **having: object) -> dict:
     return next(each for each in lines if each["kind"] == kind and having.items() <= each.items())
 
 
+def fact(promise: str, beginning: str, saw: object):
+    def plant(lines: list[dict]) -> None:
+        facts = (each for each in lines if each["kind"] == "fact" and each["promise"] == promise)
+        next(each for each in facts if each["what"].startswith(beginning)).update(saw=saw)
+
+    return plant
+
+
 def swap(old: str, new: str, end: str = "complete", where=is_plain):
     return lambda lines: replace(find(lines, end, where), old, new)
 
@@ -169,6 +177,13 @@ LIES = {
     "another seed": ("P15", lambda lines: edit(find(lines), '"seed"', lambda event: event.update(seed=0))),
     "pages that were never freed": ("P34", lambda lines: first(lines, "fact", promise="P34").update(saw=False)),
     "a cluster that never healed": ("P6", lambda lines: first(lines, "fault").update(is_whole=False)),
+    "a confirmed key that was lost": ("P8", fact("P8", "wrong answers", ["perth-1 gave 401 to t0"])),
+    "a revoked key that was taken once": ("P80", fact("P80", "answers to revoked", [200, 401])),
+    "a revoked key that was never tried": ("P80", fact("P80", "answers to revoked", [])),
+    "a revocation that holds late": ("P80", fact("P80", "a revocation with a gateway away holds", 2.1)),
+    "a command that succeeds in a minority": ("P80", fact("P80", "`create` fails", False)),
+    "an operator's key that uses /admin": ("P82", fact("P82", "answers under /admin to operator", [200, 403])),
+    "a deleted key that an upgrade revives": ("P115", fact("P115", "answers to deleted", [200, 401])),
     "a node that crashed unharmed": ("P10", lambda lines: first(lines, "fault", bound="stage").update(victims=[])),
 }
 

@@ -1,6 +1,6 @@
 """Each scenario is a function of a `Run`. It starts a cluster, loads it and harms it, and notes what it saw."""
 
-from scenarios import api, faults, loads, machines, neighbours, state
+from scenarios import api, faults, keys, loads, machines, neighbours, state, upgrades
 
 SCENARIOS = {
     each.__name__.replace("_", "-"): each
@@ -23,7 +23,10 @@ SCENARIOS = {
         machines.restart_smollm2,
         machines.disks,
         machines.unequal,
-        state.key_files,
+        keys.keys,
+        keys.key_files,
+        upgrades.from_03,
+        upgrades.from_04,
         state.old_etcd,
         neighbours.large_request,
         neighbours.grammars,

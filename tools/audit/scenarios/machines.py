@@ -1,7 +1,6 @@
 """Machines that `relay serve` and `relay join` start, in cities with real packets between them. These need root."""
 
 import asyncio
-import contextlib
 import os
 import shutil
 import signal
@@ -9,6 +8,7 @@ import time
 from pathlib import Path
 
 from clusters import CITIES, RELAY, Machine, Machines, Unequal, command, eventually
+from keyholder import Keyholder
 from replies import readings
 from run import Run, Skipped
 from workload import TENANTS, excerpt, mixed, plain
@@ -250,34 +250,7 @@ async def disks(run: Run) -> None:
     options = {"gateways": ["melbourne", "brisbane"], "joiners": ["perth"] * 3 + ["sydney"], "has_keys": True}
     async with run.cluster(Machines, node_flags=COST, **options) as cluster:
         sydney, melbourne, brisbane, *workers = cluster.machines
-
-        async def answer(tenant: str, gateway: Machine) -> int | None:
-            return (await cluster.call("/v1/models", tenant=tenant, url=gateway.url, limit_s=0.5))[0]
-
-        async def edit_keys(what: str, tenant: str, status: int) -> None:
-            file = sydney.folder / "api-keys"
-            file.write_text(
-                "".join(f"{key} {name}\n" for name, key in cluster.keys.items() if status == 200 or name != tenant)
-            )
-            await asyncio.sleep(1.2)
-            run.saw("P80", f"{what}, after a second", await answer(tenant, sydney), status)
-
-            async def has_spread() -> bool:
-                return [await answer(tenant, each) for each in (melbourne, brisbane)] == [status] * 2
-
-            run.saw("P80", f"{what} reaches the other gateways", await eventually(has_spread, 15))
-
-        @contextlib.asynccontextmanager
-        async def trying_the_deleted_key(what: str, *gateways: Machine):
-            async def try_it() -> None:
-                while not await asyncio.sleep(0.05):
-                    answers.update([await answer("deleted", each) for each in gateways])
-
-            answers, trying = set(), asyncio.create_task(try_it())
-            yield
-            trying.cancel()
-            for promise in "P7", "P8", "P80":
-                run.saw(promise, f"answers to a deleted key, {what}", sorted(answers - {None}), [401])
+        keys = Keyholder(run, cluster)
 
         def copy(machine: Machine, source: str, target: str) -> None:
             shutil.rmtree(f"{machine.folder}{target}", ignore_errors=True)
@@ -297,9 +270,10 @@ async def disks(run: Run) -> None:
             cluster.urls.remove(gateway.url)
             cluster.size -= 2
 
-        run.saw("P82", "a gateway beyond loopback, with no key", await answer("nobody", melbourne), 401)
-        cluster.keys |= {tenant: f"key-{run.rng.getrandbits(96):x}" for tenant in (*TENANTS, "deleted")}
-        await edit_keys("a new key", "deleted", 200)
+        run.saw("P82", "a gateway beyond loopback, with no key", await keys.answer("nobody", melbourne), 401)
+        await keys.import_new(sydney, *TENANTS)
+        await keys.create(sydney, "revoked")
+        await keys.changed("a new key", "revoked")
         token = await cluster.admin(sydney, "token")
         status, _ = await command(
             RELAY, "join", token, "--gateway", f"--state-dir={cluster.folder / 'upstart'}", limit_s=20
@@ -319,7 +293,8 @@ async def disks(run: Run) -> None:
             await power_cut(
                 run, cluster, None, "power cut of a gateway", melbourne, meanwhile=lambda: copy(melbourne, "", ".old")
             )
-            await edit_keys("a deleted key", "deleted", 401)
+            await keys.revoke(sydney, "revoked")
+            await keys.changed("a revocation", "revoked")
             await cluster.admin(sydney, "token", f"--revoke={token}")
             removed = cluster.machine_of(node := await cluster.stage(2))
             async with run.fault(cluster, None, "`relay remove` of stage 2", [node]):
@@ -327,7 +302,7 @@ async def disks(run: Run) -> None:
                 cluster.size -= 1
             run.saw("P79", "another machine has the stage", (await cluster.stage(2))["name"] != node["name"])
             cluster.power_off(removed)
-            async with trying_the_deleted_key("on an old disk", melbourne):
+            async with keys.trying("on an old disk", ["revoked", "nobody"], melbourne):
                 await power_cut(
                     run,
                     cluster,
@@ -348,7 +323,7 @@ async def disks(run: Run) -> None:
                 fresh = cluster.add("sydney", "join", await cluster.admin(melbourne, "token", "--gateway"), "--gateway")
                 cluster.size += 2
                 lost.append({"name": "the new gateway", "url": fresh.url})  # Clients try it before it is up.
-                async with trying_the_deleted_key("on an empty disk", fresh):
+                async with keys.trying("on an empty disk", ["revoked", "nobody"], fresh):
                     run.saw("P81", "the other two admit a gateway", await eventually(cluster.is_whole, 60))
 
             alive = [each for each in cluster.machines if each.processes()]
@@ -358,11 +333,12 @@ async def disks(run: Run) -> None:
                 copy(melbourne, ".old", "")
                 damage(run, [file for each in workers if each in alive for file in files_in(each.folder / "files")])
 
-            async with trying_the_deleted_key("after a power cut of all", melbourne, brisbane, fresh):
+            async with keys.trying("after a power cut of all", ["revoked", "nobody"], melbourne, brisbane, fresh):
                 what = "power cut of every machine, with an old disk and damaged model files"
                 await power_cut(run, cluster, None, what, *alive, meanwhile=spoil)
             for promise in "P78", "P92":
                 run.saw(promise, "the nodes after that", sorted(node["name"] for node in await cluster.nodes()), names)
+            await keys.unchanged("a power cut of all")
             await stay_out("after a power cut of all")
 
             leaving = cluster.machine_of(await cluster.stage(2))
