@@ -139,7 +139,7 @@ def test_old_thoughts_are_cleared_on_request(served, keep, shown):
 
     request = ROUTES[MESSAGES].prepare(json.dumps(body).encode(), model, None)
 
-    assert "".join(filter(str.isupper, model.decode(request.prompts[0].job.prompt))) == shown
+    assert "".join(char for char in model.decode(request.prompts[0].job.prompt) if char in "ABCD") == shown
 
 
 @pytest.mark.parametrize(
@@ -247,3 +247,17 @@ def test_claude_codes_sessions_are_one_tenant_and_its_devices_are_not(user_id):
 
     assert tenant("a", "1") == tenant("a", "2") != tenant("b", "1")
     assert tenant("a", "1", user="ann") == parse(MESSAGES, metadata={"user_id": "ann"}).tenant == "ann"
+
+
+@pytest.mark.parametrize(
+    "user_id",
+    [
+        '{"device_id": "kiosk", "customer": "WHO"}',
+        '{"device_id": "kiosk", "account_uuid": "WHO", "session_id": "1"}',
+        "user_ab_account_WHO_session_1",
+    ],
+)
+def test_two_people_at_one_device_are_two_tenants(user_id):
+    first, second = (parse(MESSAGES, metadata={"user_id": user_id.replace("WHO", who)}) for who in "12")
+
+    assert first.tenant != second.tenant

@@ -23,7 +23,7 @@ _MEDIA = {
     **dict.fromkeys(("video", "video_url", "input_video", "input_video_reference"), "A video"),
     **dict.fromkeys(("document", "file", "input_file", "container_upload"), "A file"),
 }
-_ENCODED = re.compile(r"data:[^,]{0,256};base64,|[A-Za-z0-9+/=]{1024}")
+_ENCODED = re.compile(r"data:[^,]{0,256};base64,[A-Za-z0-9+/=]*+|[A-Za-z0-9+/=]{1024,}+")
 _ENCODED_TEXT = re.compile(r"data:(?:text/[^,]*|application/(?:json|xml|yaml)[^,]*);base64,")
 _FOR_SERVERS = re.compile(r"type|id|call_id|tool_use_id|cache_control|signature|encrypted_.*")
 
@@ -146,8 +146,8 @@ def _readable(value: object, unseen: list[str]) -> object:
             }
         case list():
             return [_readable(each, unseen) for each in value]
-        case str() if _ENCODED.match(value):
+        case str() if encoded := _ENCODED.match(value):
             unseen.append("base64")
-            return cannot_see("Encoded data")
+            return cannot_see("Encoded data") + value[encoded.end() :]
         case _:
             return value

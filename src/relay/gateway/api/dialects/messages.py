@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import groupby
 from typing import Annotated, Literal, Self
 
@@ -39,7 +40,7 @@ from relay.gateway.api.dialects.context_edits import ContextEdits
 from relay.gateway.api.fields import Body, LenientBody, PastBody
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
 from relay.gateway.api.replies import Json, encode
-from relay.gateway.api.rewording import REMINDER
+from relay.gateway.api.rewording import END_REMINDER, REMINDER
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 
@@ -47,7 +48,7 @@ from relay.gateway.errors import ApiError
 _BILLING_NOTE = "x-anthropic-billing-header:"
 _SIGNATURE = "relay"  # Clients keep only thinking that has one. We never check it.
 # Its `user_id` is a JSON object, or was a chain of names. Both name the session too, which is no tenant.
-_DEVICE = re.compile(r'\{.*?"device_id"\s*:\s*"([^"]+)"|(user_[0-9a-f]+)_account_.*?_session_')
+_BEFORE_SESSION = re.compile(r"user_[0-9a-f]+_account_[0-9a-f-]*(?=_session_)")
 
 
 class AnyClientTool(ToolBody):
@@ -175,13 +176,21 @@ class CountTokensBody(ModelBody):
     chat_template_kwargs: JsonObject = {}
 
 
+class _ClaudeCodesUser(msgspec.Struct):
+    device_id: str
+    account_uuid: str
+    session_id: str
+
+
 class Metadata(LenientBody):
     user_id: str = ""
 
     @property
     def user(self) -> str:
-        device = _DEVICE.match(self.user_id)
-        return (device[1] or device[2] if device else self.user_id)[:MAX_NAME_CHARS]
+        with suppress(msgspec.DecodeError):
+            named = msgspec.json.decode(self.user_id, type=_ClaudeCodesUser)
+            return f"user_{named.device_id}_account_{named.account_uuid}"[:MAX_NAME_CHARS]
+        return (found[0] if (found := _BEFORE_SESSION.match(self.user_id)) else self.user_id)[:MAX_NAME_CHARS]
 
 
 class MessagesBody(CountTokensBody, SamplingBody):
@@ -254,17 +263,24 @@ def _shown(messages: list[MessageParam]) -> Iterator[MessageParam]:
             yield message
 
 
+def _is_reminder(part: Part) -> bool:
+    text = flatten([part]).strip()
+    return text.startswith(REMINDER) and text.endswith(END_REMINDER)
+
+
 def _turns(role: str, parts: list[Part]) -> Iterator[JsonObject]:
     results = [part for part in parts if isinstance(part, ToolResultPart)]
+    others = [part for part in parts if not isinstance(part, ToolResultPart)]
+    # Claude Code puts its notes beside results. As a user's turn, one would end the assistant's. Nor may it
+    # be the system's, since any user can type its tags.
+    notes = flatten(others) if results and all(map(_is_reminder, others)) else ""
     for result in results:
         said = "Error: " * result.is_error + flatten(result.content)
+        said += f"\n\n{notes}" if notes and result is results[-1] else ""
         yield {"role": "tool", "tool_call_id": result.tool_use_id, "content": said}
-    others = [part for part in parts if not isinstance(part, ToolResultPart)]
-    # Claude Code puts its notes beside results. As a user's turn, one would end the assistant's.
-    is_note = results and all(flatten([part]).lstrip().startswith(REMINDER) for part in others)
-    if others or not results:
+    if not results or (others and not notes):
         yield {
-            "role": "system" if is_note else role,
+            "role": role,
             "content": flatten(others),
             "reasoning_content": thought_in(others),
             "tool_calls": [

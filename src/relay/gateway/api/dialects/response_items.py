@@ -145,7 +145,8 @@ def _as_known(item: object) -> object:
     call_id = item.get("call_id") or (item.get("id") if kind == "local_shell_call_output" else None)
     rest = {field: value for field, value in item.items() if field not in _NOT_ARGUMENTS}
     if not isinstance(call_id, str):
-        role: Literal["assistant", "system"] = "assistant" if kind.endswith("_call") else "system"
+        # Never the system's: it may hold a stranger's words, such as a remote server's list of tools.
+        role: Literal["assistant", "user"] = "assistant" if kind.endswith("_call") else "user"
         return MessageItem(type="message", role=role, content=[as_text(item)])
     if kind.endswith("_output"):
         output = as_text(rest.get("output") or rest or item.get("status") or "")
