@@ -390,15 +390,16 @@ class History:
         self._tenants[digest := digest_of(f"key-{self._now}-{len(self._tenants)}")] = {tenant}
         return digest
 
-    def _issue(self, gateway: Machine, change: Keyring) -> None:
+    def _issue(self, gateway: Machine, asked: list[str], change: Keyring) -> None:
         issued = [Change("issued", digest) for shard in change.shards.values() for digest in shard.issued]
+        if {each.subject for each in issued} != {*asked} or any(s.revoked for s in change.shards.values()):
+            raise BrokenPromiseError(f"{gateway.name} makes another change than to issue {asked}")
         self._record(gateway, [*issued, Change("demanded", "")], Roster(demands_keys=True), change)
 
     def _create_key(self, gateway: Machine) -> None:
         if gateway.is_level:
-            self._issue(
-                gateway, key_commands.create(gateway.keys, CreateKey("a"), self._new_key("a"), self._now)
-            )
+            key = self._new_key("a")
+            self._issue(gateway, [key], key_commands.create(gateway.keys, CreateKey("a"), key, self._now))
 
     def _revoke_key(self, gateway: Machine) -> None:
         """By its id, by the key itself, or with all that the gateway's file lacks."""
@@ -407,7 +408,11 @@ class History:
             requests = [RevokeKeys(ids=[id_of(digest)]), RevokeKeys(sha256=[digest])] * 3
             requests += [RevokeKeys(not_in=list(gateway.file))] if gateway.file and gateway.is_level else []
             with suppress(UserError):
-                digests = sorted(key_commands.select(gateway.keys, self._draws.choice(requests)))
+                request = self._draws.choice(requests)
+                digests = sorted(key_commands.select(gateway.keys, request))
+                is_as_asked = {*digests}.isdisjoint(request.not_in) if request.not_in else digests == [digest]
+                if not is_as_asked:
+                    raise BrokenPromiseError(f"{gateway.name} revokes {digests}, which nobody asked for")
                 self._unwanted.update(digests)
                 ended = [Change("ended", each) for each in digests]
                 self._record(gateway, ended, Roster(), Keyring.of(revoked=digests))
@@ -427,7 +432,7 @@ class History:
         if gateway.is_level and (file := gateway.file or self._some_file()):
             with suppress(UserError):
                 listed = [ImportedKey(*line) for line in file.items()]
-                self._issue(gateway, key_commands.import_keys(gateway.keys, listed, self._now)[0])
+                self._issue(gateway, [*file], key_commands.import_keys(gateway.keys, listed, self._now)[0])
 
     def _make_token(self, gateway: Machine) -> None:
         if gateway.is_gateway:

@@ -24,7 +24,7 @@ from relay.control import keys, wire
 from relay.control.etcd.bodies import put
 from relay.model.checkpoint import TOY
 from relay.transport.frames import header
-from relay.transport.tcp import split_address
+from relay.transport.tcp import allow_many_connections, split_address
 from relay.transport.tls import Credentials
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference
 from tools.machines import Machine, Machines
@@ -198,6 +198,25 @@ def test_a_gateway_that_cannot_write_its_roster_serves_and_saves_it_later(pair: 
     pair.machines.wait_until(lambda: pair.first.folder.roster.revoked > revoked, WAIT_S)
     pair.assert_serves()
     assert not list(pair.first.folder.path.glob("*.partial"))
+
+
+@pytest.mark.parametrize("port", ["worker", "registrar", "etcd"])
+def test_strangers_cannot_use_up_a_nodes_descriptors(port: str, pair: Cluster) -> None:
+    gateway, node = pair.first.folder.roster.gateways[pair.first.name], pair.first.nodes()[pair.second.name]
+    address = {"worker": node.address, "registrar": gateway.address, "etcd": gateway.peer_url[8:]}[port]
+    victim = psutil.Process(node.pid if port == "worker" else pair.first.process.pid)
+    allow_many_connections()
+    before, most = victim.num_fds(), 0
+
+    with ExitStack() as held:
+        for number in range(2000):
+            held.enter_context(socket.create_connection(split_address(address), TIMEOUT_S))
+            most = max(most, victim.num_fds()) if number % 20 == 0 else most
+        pair.assert_serves()
+        most = max(most, victim.num_fds())
+
+    assert most - before < 1100
+    assert pair.pid(pair.second) == node.pid
 
 
 def peak_bytes(pid: int) -> int:

@@ -165,8 +165,6 @@ def drawn(rng: random.Random, depth: int):
 
 @pytest.mark.long
 @pytest.mark.untimed
-@pytest.mark.long
-@pytest.mark.untimed
 @pytest.mark.parametrize("seeds", [range(at, at + 50) for at in range(0, 150, 50)], ids=str)
 def test_random_grammars_allow_their_short_texts_and_no_others(seeds):
     texts = ["".join(each) for length in range(LONGEST + 1) for each in product(LETTERS, repeat=length)]

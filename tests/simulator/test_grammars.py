@@ -26,6 +26,7 @@ from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.traffic.schemas import draw_schema
 from relay.worker.watchdog import MIN_HANG_S
+from tests.grammar.hostile import HOSTILE
 from tests.ring.grammars import in_lark
 from tests.support.toy import lark_json
 from tools.simulator import Simulation
@@ -207,6 +208,18 @@ def test_a_grammar_that_passes_a_limit_midway_ends_its_stream_alone():
     costly.cancel()
     assert costly.tokens and costly.failures[0][1] == Reason.GRAMMAR_TOO_COSTLY
     assert outputs(sim, [job := job_for(choice_grammar(["a"]), max_tokens=3)]) == [sim.unsplit(job)]
+
+
+def test_so_does_a_schema_that_takes_too_much_work_midway():
+    sim, job = Simulation(checkpoint=TOY), job_for(under(HOSTILE["nested unions"][0]))
+    lured = replace(job.sampling, logit_bias=((TOKENIZER.token_to_id("["), 100.0),))
+    costly = sim.submit_job(replace(job, sampling=lured), retries=False)
+    other = sim.submit_job(job_for(under(draw_schema(1)), max_tokens=30, tenant="b"))
+
+    sim.finish()
+
+    assert costly.tokens and [reason for _, reason in costly.failures] == [Reason.GRAMMAR_TOO_COSTLY]
+    assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
 
 
 @pytest.mark.parametrize(

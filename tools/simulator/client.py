@@ -1,6 +1,7 @@
 """A client's stream. Refused, failed or cut off from its gateway, it resumes from its own copy elsewhere."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import closing
 
@@ -19,14 +20,20 @@ NO_ROOM = Reason.TOO_LARGE, Reason.CACHE_TOO_SMALL  # Each is checked as it come
 
 class Stream:
     def __init__(
-        self, job: Job, clock: Clock, pick_gateway: Callable[[], Gateway | None], at_s: float, retries: bool
+        self,
+        job: Job,
+        clock: Clock,
+        pick_gateway: Callable[[], Gateway | None],
+        at_s: float,
+        retries: bool,
+        context: float = math.inf,  # The model's, which a trial cannot pass either.
     ) -> None:
         self.job, self.sent_s = job, at_s
         self.tokens: list[int] = []
         self.arrivals_s: list[float] = []  # Of each token.
         self.failures: list[tuple[float, Reason]] = []
         self.resumes, self.retry_after_s = 0, 0.0
-        self._retries = retries
+        self._retries, self._context = retries, context
         self.cancelled = False
         self.stop_after = job.max_tokens  # Any fewer, and its gateway finds a stop string there.
         self.is_out_of_room = False  # It ended with `length`, short of `max_tokens`.
@@ -87,9 +94,7 @@ class Stream:
             self.is_too_large = error.reason is Reason.TOO_LARGE
             if error.reason in NO_ROOM and self._reach < _most_slots(gateway):
                 raise SimulationError(f"a stream that a ring could hold failed as {error.reason}") from None
-        room_slots = min(
-            max(self.promised_slots, _most_slots(gateway)), len(self.job.prompt) + self.job.max_tokens
-        )
+        room_slots = min(max(self.promised_slots, _most_slots(gateway)), self._context)
         if self.is_out_of_room and self._reach < room_slots:
             raise SimulationError(f"an answer was cut at {self.length} tokens, and called finished")
 

@@ -137,7 +137,8 @@ class Simulation:
         return self.submit_job(Job("tenant", tuple(prompt), max_tokens, Sampling(self.rng.getrandbits(64))))
 
     def submit_job(self, job: Job, after_s: float = 0, *, retries: bool = True) -> Stream:
-        self.streams.append(Stream(job, self.clock, self._pick_gateway, self.clock.now_s + after_s, retries))
+        at_s, context = self.clock.now_s + after_s, self.checkpoint.config.context
+        self.streams.append(Stream(job, self.clock, self._pick_gateway, at_s, retries, context))
         return self.streams[-1]
 
     def unsplit(self, job: Job) -> list[int]:
