@@ -16,7 +16,7 @@ from pathlib import Path
 
 import jsonschema_rs
 
-from replies import WITH_IDS, Choice, Reading, readings
+from replies import WITH_IDS, Choice, Reading, opening, readings
 
 PROMISES = dict(re.findall(r"^\| (P\d+) \| (.*?) \|", Path(__file__).with_name("PROMISES.md").read_text(), re.M))
 CITIES = "sydney", "melbourne", "perth", "brisbane"
@@ -42,6 +42,7 @@ REPLACE_NOTHING = "flap", "outage", "attack"
 KEEP_ALIVE_S = 6.5  # One comes every 5 s. This is how long the clients of docs/scale.md wait for it.
 STALL_SLACK_S = 2  # A client sees neither the gateway's last token nor its deadline exactly.
 FIRST_TOKEN_S, OVERLOAD_GAP_S, REFUSAL_S, BACK_TO_NORMAL_S = 15, 3, 1, 20  # docs/overload.md
+IN_AN_EXPONENT = re.compile(r'(?:[^"]|"(?:[^"\\]|\\.)*")*[0-9][eE][-+0-9]*')  # Such JSON ends with a token on trial.
 
 
 class Verdicts:
@@ -160,6 +161,8 @@ class Judge:
             self.ending(name, request, reading)
             if reading.end == "error":
                 self.error(name, request, reading, true)
+            if "schema" in request:
+                self.trials(name, request, reading)
             if reading.choices and true:
                 self.contents(name, request, reading, true)
             elif reading.end == "complete":
@@ -178,7 +181,7 @@ class Judge:
             reading.choices[0] = Choice(line["token_ids"], line["text"], finish="length")
             reading.output_tokens = len(line["token_ids"])
             return reading
-        reading = Reading(request, line["attempt"], {})
+        reading = Reading(request, line["attempt"], opening(request))
         is_whole = self.check(
             "P3", reading.end == "complete", f"an idle server did not finish request {request['id']}: {reading.error}"
         )
@@ -327,10 +330,26 @@ class Judge:
             return
         if "pattern" in request:
             self.check("P14", re.fullmatch(request["pattern"], held.text), f"{name} breaks its grammar: {held.text!r}")
-        elif "schema" in request:
+        elif "schema" in request and not body.get("stop"):
             documents = [call["arguments"] for call in held.calls.values()] if "tools" in body else [held.text]
             is_valid = documents and all(fits(request["schema"], each) for each in documents)
             self.check("P14", is_valid, f"{name} breaks its schema: {documents}")
+
+    def trials(self, name: str, request: dict, reading: Reading) -> None:
+        """No other server's word is needed for this either. `free` is the model's answer without the schema."""
+        body = request["body"]
+        if not (held := reading.choices.get(0)) or "tools" in body or body.get("n", 1) > 1:
+            return
+        if free := request.get("free"):
+            if not fits(request["schema"], free):
+                return self.untested(f"{name}'s free answer is not valid: {free}")
+            whole, text = free.split(body["stop"][0])[0] if "stop" in body else free, held.text
+            is_same = text.rstrip() == whole.rstrip() or (reading.end != "complete" and whole.startswith(text))
+            self.check("P109", is_same, f"{name} has {text!r}, where the free answer was {free!r}")
+        if "stop" not in body:  # Or text lags behind its tokens.
+            steps = reading.steps[: -1 if held.finish else None]  # A limit may cut a trial that has passed.
+            early = [held.text[:length] for length in steps if IN_AN_EXPONENT.fullmatch(held.text[:length])]
+            self.check("P109", not early, f"{name} was sent a token on trial: {early[:1]}")
 
     # Each fault.
 

@@ -3,7 +3,8 @@
     python selftest.py RECORD...
 
 Each lie goes into the first record that has a place for it, and that keeps the promise without it. Those of `no-spare`,
-`stages`, `keys` and `from-04` have a place for all. Exits 1 if a lie goes unnoticed, and else 2 if one had no place.
+`stages`, `trials`, `keys` and `from-04` have a place for all. Exits 1 if a lie goes unnoticed, and else 2 if one had
+no place.
 """
 
 import copy
@@ -14,7 +15,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 from judge import Judge, Verdicts  # noqa: E402
-from replies import CHAT, COMPLETIONS, LLAMA, MESSAGES, readings  # noqa: E402
+from replies import CHAT, COMPLETIONS, LLAMA, MESSAGES, parsed, readings  # noqa: E402
 
 
 def is_plain(request: dict, _attempt: dict) -> bool:
@@ -127,6 +128,34 @@ def stall_early(lines: list[dict]) -> None:
     next(each for each in lines if "stall_s" in each)["stall_s"] += 5
 
 
+def respell(lines: list[dict]) -> None:
+    """The idle server agrees with the ring, and only the free answer was spelled otherwise."""
+    requests = (each for each in lines if each.get("free", "").startswith("[") and "stop" not in each["body"])
+    request = next(each for each in requests if [*readings(each)][-1].end == "complete")
+    request["free"] = "[ " + request["free"][1:]
+
+
+def send_a_trial_early(lines: list[dict]) -> None:
+    """Splits a chunk after an exponent's `e`. The trial passes, so the whole answer is still right."""
+    for request in lines:
+        if request.get("free", "").startswith("[") and {"stop", "logprobs", "messages"}.isdisjoint(request["body"]):
+            data = request["attempts"][0]["data"] if request["body"]["stream"] else []
+            for index, (at, piece) in enumerate(data):
+                part, *_ = (event := parsed(piece) or {}).get("choices") or [{"text": ""}]
+                if (cut := part["text"].find("e") + 1) and len(part["text"]) == len(part["token_ids"]):
+                    head = part | {"text": part["text"][:cut], "token_ids": part["token_ids"][:cut]}
+                    tail = part | {"text": part["text"][cut:], "token_ids": part["token_ids"][cut:]}
+                    halves = head | {"finish_reason": None}, tail
+                    data[index : index + 1] = [[at, json.dumps(event | {"choices": [half]})] for half in halves]
+                    return
+    raise StopIteration
+
+
+def send_a_dropped_trial(lines: list[dict]) -> None:
+    attempt = find(lines, where=lambda request, _: "schema" in request and request.get("given"))
+    edit(attempt, '"token_ids":[', lambda event: event["choices"][0]["token_ids"].append(69))
+
+
 def first(lines: list[dict], kind: str, **having: object) -> dict:
     return next(each for each in lines if each["kind"] == kind and having.items() <= each.items())
 
@@ -174,6 +203,9 @@ LIES = {
     "a wrong token from /completion": ("P1", swap('"tokens":[', '"tokens":[7,', where=of(LLAMA))),
     "a wrong log-probability": ("P13", swap('_logprobs":[-', '_logprobs":[', where=of(COMPLETIONS, "logprobs"))),
     "another id for a tool call": ("P14", swap('"call_', '"call_x', where=of(CHAT, "tools"))),
+    "a valid answer in another spelling": ("P109", respell),
+    "a token sent while on trial": ("P109", send_a_trial_early),
+    "a token of a dropped trial": ("P109", send_a_dropped_trial),
     "another seed": ("P15", lambda lines: edit(find(lines), '"seed"', lambda event: event.update(seed=0))),
     "pages that were never freed": ("P34", lambda lines: first(lines, "fact", promise="P34").update(saw=False)),
     "a cluster that never healed": ("P6", lambda lines: first(lines, "fault").update(is_whole=False)),

@@ -1,6 +1,6 @@
 """Each scenario is a function of a `Run`. It starts a cluster, loads it and harms it, and notes what it saw."""
 
-from scenarios import api, faults, keys, loads, machines, neighbours, state, upgrades
+from scenarios import api, faults, keys, loads, machines, neighbours, state, trials, upgrades
 
 SCENARIOS = {
     each.__name__.replace("_", "-"): each
@@ -16,6 +16,7 @@ SCENARIOS = {
         faults.random,
         faults.hybrid,
         faults.windowed,
+        trials.trials,
         machines.cities,
         machines.cities_single,
         machines.preempt,

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import itertools
 import resource
 
@@ -78,6 +79,16 @@ def costly(dashes: int, number: int) -> dict[str, dict]:
     }
 
 
+def costly_schemas(bracket: int, number: int) -> dict[str, dict]:
+    """A stage follows these in its own process, so no helper's limit guards it."""
+    nested = [{"type": "array", "items": {"$ref": "#"}, "maxItems": most + number} for most in range(1, 500)]
+    patterns = [{"type": "string", "pattern": f"a.{{{count + number}}}z"} for count in range(700, 1200)]
+    return {
+        "nested": {"guided_json": {"anyOf": nested}, "logit_bias": {bracket: 100}},
+        "patterned": {"guided_json": {"anyOf": patterns}},
+    }
+
+
 @contextlib.contextmanager
 def unlimited_stack():
     """Threads then get only 2 MB, so a stage's stack overflows before its gateway's does."""
@@ -90,7 +101,15 @@ def unlimited_stack():
 
 
 async def grammars(run: Run) -> None:
-    """One tenant sends costly grammars. The others' requests, with a schema or without, must not notice."""
+    """One tenant sends costly grammars, and then schemas. Others' requests, with one or without, must not notice."""
+    with unlimited_stack():
+        async with run.cluster(Up) as up:
+            for what, make, lure in ("grammars", costly, "-" * 32), ("schemas", costly_schemas, "["):
+                (token,) = (await up.call("/tokenize", {"prompt": lure}))[1]["tokens"]
+                await attacked(run, up, what, functools.partial(make, token))
+
+
+async def attacked(run: Run, up: Up, what: str, make) -> None:
     endings = collections.defaultdict(set)
 
     def ordinary(rng) -> dict:
@@ -104,31 +123,23 @@ async def grammars(run: Run) -> None:
 
     async def attack(kind: str) -> None:
         for number in itertools.count():
-            body = {"prompt": "#", "max_tokens": 300, "user": "attacker", **costly(dashes, number)[kind]}
+            body = {"prompt": "#", "max_tokens": 300, "user": "attacker", **make(number)[kind]}
             status, answer, _ = await up.call(COMPLETIONS, body, limit_s=2 * ATTACK_S)
             code = answer.get("error", {}).get("code")
             endings[kind].add(str(status) if status in (200, 400, 429) else code or str(status))
             await asyncio.sleep(0.5)
 
-    with unlimited_stack():
-        async with run.cluster(Up) as up:
-            (dashes,) = (await up.call("/tokenize", {"prompt": "-" * 32}))[1]["tokens"]
-            async with (
-                run.load(up, 4, with_schema),
-                waits_of(run, up, 8, ordinary) as waits_s,
-                run.fault(up, "attack", "costly grammars", []),
-            ):
-                attacks = [asyncio.create_task(attack(kind)) for kind in costly(dashes, 0)]
-                await asyncio.sleep(ATTACK_S)
-                for each in attacks:
-                    each.cancel()
-            run.saw("P96", "another tenant's longest first token, s", max(waits_s), at_most=ATTACKED_FIRST_TOKEN_S)
-            print(f"  they ended so: {dict(endings)}", flush=True)
-            run.saw("", "grammars that were found too costly", any(each - {"200", "429"} for each in endings.values()))
-            for kind, found in endings.items():
-                run.saw(
-                    "P97",
-                    f"other ends of {kind} grammars",
-                    sorted(found - {"200", "400", "429", "grammar_too_costly"}),
-                    [],
-                )
+    async with (
+        run.load(up, 4, with_schema),
+        waits_of(run, up, 8, ordinary) as waits_s,
+        run.fault(up, "attack", f"costly {what}", []),
+    ):
+        attacks = [asyncio.create_task(attack(kind)) for kind in make(0)]
+        await asyncio.sleep(ATTACK_S)
+        for each in attacks:
+            each.cancel()
+    run.saw("P96", f"costly {what}: another's longest first token, s", max(waits_s), at_most=ATTACKED_FIRST_TOKEN_S)
+    print(f"  they ended so: {dict(endings)}", flush=True)
+    run.saw("", f"{what} that were found too costly", any(each - {"200", "429"} for each in endings.values()))
+    for kind, found in endings.items():
+        run.saw("P97", f"other ends of {kind} {what}", sorted(found - {"200", "400", "429", "grammar_too_costly"}), [])
