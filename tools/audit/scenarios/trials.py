@@ -28,7 +28,7 @@ OPENINGS = {  # Each has the tokens that may follow it. One that is listed twice
     '{"': [*"ae/\\12}},", '":', '":', ' "'],
     '"': [*'\\\\//un3"', "00", "00"],
 }
-FREE_ANSWERS, FREE_TOKENS, ENOUGH = 1500, 32, 30
+FREE_ANSWERS, FREE_TOKENS, ENOUGH = 1500, 32, 20
 STOPS = "e1", "e2", "e3", ".5", "e-"  # They come in trials that pass, and in trials that are dropped.
 INTEGERS = {"type": "array", "items": {"type": "integer", "minimum": 10, "maximum": 10**6}, "minItems": 12}
 RECORD = {
@@ -106,7 +106,7 @@ class Requests:
 
     def again(self, rng: random.Random) -> dict:
         """A free answer that is valid, under its schema. Some are resumed from within it, so within trials too."""
-        request = dict(rng.choice(self.valid))
+        (request,) = rng.choices(self.valid, [len(each["free"]) for each in self.valid])
         opened = len(request["given"]["token_ids"]) if request["given"] else 0
         cut = rng.randrange(opened, len(request["tokens"]))
         if rng.random() < 0.3 and len(self._tokenizer.decode(request["tokens"][:cut])) < len(request["free"]):
