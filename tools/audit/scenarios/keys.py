@@ -43,9 +43,12 @@ async def keys(run: Run) -> None:
         gateways, workers, keys = cluster.machines[:3], cluster.machines[3:], Keyholder(run, cluster)
 
         def harm(how: str, gateway: Machine) -> None:
-            files = list((gateway.folder / "keys").glob("*.json"))
-            run.saw("", f"there are files of keys to be {how}", bool(files))
-            for file in files:
+            run.saw("", f"there are files of keys to be {how}", any((gateway.folder / "keys").glob("*.json")))
+            harm_again(how, gateway)
+
+        def harm_again(how: str, gateway: Machine) -> None:
+            """A running gateway may have written its files anew."""
+            for file in list((gateway.folder / "keys").glob("*.json")):
                 HARMS[how](file)
 
         await keys.import_new(gateways[0], *TENANTS, "revoked", "missed", "last", "unconfirmed")
@@ -61,7 +64,7 @@ async def keys(run: Run) -> None:
                 await keys.unchanged(f"a running gateway's keys were {how}")
                 what = f"power cut of a gateway, whose keys are {how}"
                 async with keys.trying(what, ["revoked", "nobody"], gateway):
-                    await power_cut(run, cluster, None, what, gateway)
+                    await power_cut(run, cluster, None, what, gateway, meanwhile=lambda: harm_again(how, gateway))
                 await keys.unchanged(what)
 
             def restore_a_backup() -> None:
