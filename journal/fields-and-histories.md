@@ -18,8 +18,8 @@ allow were refused too. What was ignored was decided in four places, and some of
 | What is named | Whatever asks for something that is not done. | Labels too, such as `id` and `cache_control`: every agent's request has them, so the header would say nothing. |
 | How names are gathered | Each body keeps its own, and one walk collects them. | A collector in a context variable: it would also hear from the members of a union that failed. |
 | Tools that are named by their type | Those that the client runs (`shell`, `apply_patch`, `bash`, the editor) are shown as functions, with schemas of ours. | Refusing them: a text model can call them. No trained model has been tried on our descriptions. |
-| Half a character | U+FFFD, and named. That goes for a lone surrogate and for a byte that is not UTF-8. | Refusing the bytes: editors' plugins cut text by bytes. The cost is that a body in Latin-1 is served, with its accents lost and the header set. Telling the two apart would be a guess. |
-| `metadata.user_id` | Claude Code's is cut down to its device. | Ignoring the field: others use it to keep their users' caches apart. Removing only the session was tried first, but a real run showed a further field, for how it was started. |
+| Half a character | An escaped lone surrogate becomes U+FFFD, and is named. | The same for a byte that is not UTF-8, which we did at first: a body in Latin-1 lost its accents ([W77](bugs/w77-latin-1-misread.md)). |
+| `metadata.user_id` | Claude Code's is cut down to its device and account. | Ignoring the field: others use it to keep their users' caches apart. Removing only the session was tried first, but a real run showed a further field, for how it was started. |
 
 ## The picture that would still have ended the session
 
@@ -29,7 +29,10 @@ and the helper first checks that the body is within the old limit without its ba
 
 Through `/v1/messages` on a busy machine, the worst of three: a picture of 1 MiB took 17 ms, 5 MiB 46 ms, and 30 MiB 372 ms, or 1.5 s beside a lone surrogate. 30 MiB of base64 as text was refused in 0.7 s.
 
-## Not done
+One tenant then sent such bodies on six connections, with the 31 MiB in a picture, a text file, `metadata`, a schema, a grammar or a tool's type. The gateway grew by 180 MB at most, and a
+helper to 684 MB. Another tenant's worst chat took 0.21 s, against 0.04 s alone.
 
-Responses' log-probabilities are named as ignored. A stream would have to keep them all for its last event, and nothing counts that memory yet.
-Edits of the context (`context_management`, `truncation`) are named and not made.
+## Named is not enough
+
+At first a field could be named as ignored though it changed the reply. [W79](bugs/w79-named-but-not-honoured.md) has those that are now honoured or refused.
+What stays named is a wish about length or style, such as `verbosity` or a budget for thought: any answer is a fair one under it, and agents send them unasked.

@@ -78,6 +78,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W55](w55-call-in-open-thought.md) | A call that ended an unclosed thought was an empty `stop` | mended |  |
 | [W60](w60-refused-comma.md) | A refused comma lengthened a finished value | mended |  |
 | [W61](w61-invented-optional-key.md) | An answer gained an optional key that the model never meant | mended |  |
+| [W75](w75-resume-of-a-cut-prompt.md) | A stream whose prompt was cut to a small cache was resumed from another prompt | mended |  |
+| [W76](w76-restart-changes-the-model.md) | A restart of `relay serve` took up a new commit, and resumed streams with other weights | mended |  |
+| [W77](w77-latin-1-misread.md) | A body in Latin-1 was served without its accents | mended |  |
+| [W78](w78-output-taken-for-base64.md) | A command's output was hidden whole if it began like base64 | mended |  |
+| [W79](w79-named-but-not-honoured.md) | Fields that change a reply were only named as ignored | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -148,6 +153,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S11](s11-joined-gateway-serves-anyone.md) | A gateway that joined on loopback ignored the cluster's keys | mended |  |
 | [S12](s12-remark-taken-for-a-key.md) | The line `// old-key tenant` made `//` a valid key | mended |  |
 | [S13](s13-keys-in-the-clear.md) | API keys lay in the clear in four files of every gateway | mended |  |
+| [S22](s22-user-types-a-system-message.md) | A user could type a system message | mended |  |
+| [S23](s23-one-device-one-cache.md) | People at one device shared a cache | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -192,3 +199,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D10](d10-drafter-named-too-early.md) | Start-up named a drafter that was then dropped for memory | mended |  |
 | [D11](d11-loopback-through-a-proxy.md) | With `http_proxy` set, commands could not reach a gateway on loopback | mended |  |
 | [D12](d12-noise-at-start-up.md) | A first start filled its log, and told a newcomer to distil again | mended |  |
+| [D20](d20-cache-without-a-listing.md) | Offline, a model was served without files that it may have had, and without a word | mended |  |

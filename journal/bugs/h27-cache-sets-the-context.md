@@ -17,7 +17,7 @@ A resumed stream whose length is exactly that of the largest cache ends with `le
 
 `-1` is applied a second time at admission, which knows the cache (`gateway/api/truncation.py`). The cache's size changes with a failover, so the same request
 could have another prompt, and a `resume` would join two streams with no sign of it. So a reply whose prompt was cut to the cache has that size after its `system_fingerprint`,
-an error's `committed` has the fingerprint whenever `-1` was asked for, and a `resume` is cut as its fingerprint says. One without a fingerprint is refused if its prompt would have to be cut, as it was before.
+an error's `committed` has the fingerprint whenever `-1` was asked for, and a `resume` is cut as its fingerprint says. For one without a fingerprint, see [W75](w75-resume-of-a-cut-prompt.md).
 
 Cutting to the largest cache that the cluster has ever had was considered, since that figure seldom changes. But the roster keeps it for good, so a cluster that was
 restarted with less memory would refuse `-1` for ever.
@@ -32,5 +32,4 @@ A test in `tests/gateway/test_limits.py` had expected such a completion to run, 
 
 A completion whose limit passes a small cache is now refused, where it used to run until the cache was full.
 
-While a small spare stands in, a prompt under `-1` loses more of its start. If a stream began under such a spare, and is resumed by its token ids alone
-under a cache that holds the whole prompt, nothing shows that its prompt had been cut. `committed` and Relay's client always send the fingerprint.
+While a small spare stands in, a prompt under `-1` loses more of its start.

@@ -12,7 +12,7 @@ Messages' `metadata.user_id` names the tenant where no key or `user` does, and C
 
 ## Fix
 
-Of Claude Code's two forms of that field, only the device names the tenant. Any other value is taken as it is.
+Of Claude Code's two forms of that field, only the device and the account name the tenant. Any other value is taken as it is.
 
 With the real agent and the toy, a second session had 13,760 of its 17,061 tokens cached.
 

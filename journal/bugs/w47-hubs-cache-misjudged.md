@@ -21,4 +21,4 @@ The Hub is asked first, and for the files that will be read, by name. An id may 
 
 ## Cost
 
-Each start asks the Hub, for up to 10 s if it is silent. A start takes up a new commit, unless the id names one.
+Each start asks the Hub, for up to 10 s if it is silent. A first start takes the latest commit: see [W76](w76-restart-changes-the-model.md).
