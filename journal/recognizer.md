@@ -111,7 +111,8 @@ Beside a lookaround, jsonschema-rs lets `\d` and `\w` take all of Unicode's digi
 Work is counted in units of about a microsecond, and a token may take 200,000 (`grammar/work.py`). In the prototype, a cached result was free. Then a token that passed on a stage that had already tried it as a draft could fail after a failover, on a cold one.
 Now each cached result remembers its cost, and is charged once to every token that uses it. So streams can share a schema, and its cache can be emptied at any time.
 
-`tests/grammar/hostile.py` has 27 costly schemas. The recognizer follows 21, and ends six with an error. The slowest single call took 0.2 s, and none held 32 MB.
+`tests/grammar/hostile.py` first had 27 costly schemas. The recognizer follows 21, and ends six with an error. The slowest single call took 0.2 s, and none held 32 MB.
+Those were its writer's own. A second reader found work that was not counted ([H65](bugs/h65-unmetered-schemas.md)) and memory that was not ([H66](bugs/h66-recognizer-memory.md)), which is the weakness of counting by hand.
 
 ## Speed
 

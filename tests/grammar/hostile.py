@@ -40,7 +40,11 @@ LARGE = {
     "a long chain of references": (_chain(lambda to: to, 2000), "[1, 2]"),
     "a reference to itself": ({"$ref": "#"}, "[1, 2]"),
     "a deep output": ({}, '[{"a": ' * 2000),
-    "a wide output": ({}, json.dumps({f"k{n}": n for n in range(500)})),
+    "a wide output": ({}, json.dumps({f"k{n}": n for n in range(4000)})),
+    "many patterns in turn": (
+        {"prefixItems": [_text(rf"[\p{{L}}]|{n}") for n in range(1500)]},
+        json.dumps(["a"] * 1500),
+    ),
     "many ranges": ({"anyOf": [{"minimum": 10**30 + n, "maximum": 10**30 + n} for n in range(200)]}, "1000"),
 }
 
@@ -70,6 +74,15 @@ HOSTILE = LARGE | {
         '"abab',
     ),
     "many properties of characters": (_text(r"^([\p{L}\p{N}]|\p{Lu}|\P{Ll}| ){1,999}$"), _WORDS),
+    "many long addresses": ({"$id": f"https://a.invalid/{'a/' * 990}", "allOf": [{"$id": "c"}] * 9000}, "1"),
+    "many empty schemas": ({"prefixItems": [{}] * 170_000}, "[1]"),
+    "many long keys in unions": (
+        {
+            "$defs": {"key": {"required": ["é" * 200_000]}},
+            "anyOf": [{"$ref": "#/$defs/key", "maxProperties": 1 + n} for n in range(400)],
+        },
+        '{"é',
+    ),
     "many long labels in unions": (
         {"$defs": {"l": {"const": "é" * 20_000}}, "anyOf": [{"$ref": "#/$defs/l"} for _ in range(500)]},
         '"éé',

@@ -9,8 +9,9 @@ from random import Random
 import pytest
 
 from relay.grammar.schema import Schema
+from relay.grammar.schema.patterns import MAX_PROPERTIES
 from relay.grammar.states import State, TooCostly, read
-from relay.grammar.work import UNITS_PER_TOKEN, Cache, bounded, spend
+from relay.grammar.work import MAX_CACHED_UNITS, UNITS_PER_TOKEN, Cache, bounded, spend
 from tests.grammar.documents import driven, random_schema, start
 from tests.grammar.hostile import HOSTILE, LARGE
 
@@ -36,7 +37,13 @@ def test_a_large_schema_is_followed(name):
     assert follow(*LARGE[name])
 
 
-@pytest.mark.parametrize("name", ["nested unions", "many costly patterns", "many large objects"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("nested unions", "many costly patterns", "many large objects"),
+        *("many long addresses", "many empty schemas", "many long keys in unions"),
+    ],
+)
 def test_a_schema_that_takes_too_much_work_ends_with_an_error(name):
     with pytest.raises(TooCostly):
         follow(*HOSTILE[name])
@@ -74,14 +81,27 @@ def test_a_token_takes_the_same_work_on_a_fresh_schema_as_on_one_that_has_been_u
     assert max(costs) > 100
 
 
-def test_a_cache_forgets_what_it_holds_when_that_has_cost_too_much():
-    cache, built = Cache(max_units=250), []
+def test_the_largest_caches_are_emptied_when_all_together_hold_too_much():
+    small, large, built = Cache(), [Cache() for _ in range(20)], []
+    small.get("a", built.append, "a")
+    for cache in large:
+        cache.get("b", spend, UNITS_PER_TOKEN // 2)
+    small.get("a", built.append, "a")
 
-    def build(key: str) -> None:
-        spend(100)
-        built.append(key)
+    assert built == ["a"]
+    assert 0 < sum(each.units for each in large) <= MAX_CACHED_UNITS + UNITS_PER_TOKEN // 2
 
-    for key in "ababca":
-        cache.get(key, build, key)
 
-    assert built == [*"abca"]
+def test_an_integer_too_long_to_write_is_never_converted():
+    """Converting this one would take hours."""
+    schema = Schema({"type": "number", "enum": [1 << 10**8, 7]}, keeps_order=False)
+
+    assert read(schema.start(), b"7").may_end
+
+
+def test_a_schema_has_only_a_few_properties_of_characters_looked_up():
+    scripts = ["Greek", "Thai", "Lao", "Han", "Yi", "Tamil", "Khmer", "Runic", "Ogham", "Gothic"]
+    schema = {"prefixItems": [{"pattern": rf"^\p{{{each}}}*$"} for each in scripts]}
+    is_followed = [not follow(schema, "[" + '"", ' * at + '"a"') for at in range(len(scripts))]
+
+    assert sum(is_followed) == MAX_PROPERTIES

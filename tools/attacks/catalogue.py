@@ -8,6 +8,7 @@ from typing import Any
 from tokenizers import Tokenizer
 
 from relay.model.checkpoint import open_checkpoint
+from tools.attacks import schemas
 from tools.attacks.attacker import Attack
 from tools.attacks.intruders import Intrusion, long_chains, parity_blocks, silent_connections
 
@@ -78,19 +79,14 @@ def _tiny_chunks() -> list[bytes]:
     return [head("POST /tokenize", "Transfer-Encoding: chunked") + b"1\r\n \r\n" * 200_000]
 
 
-def _costly_schemas() -> list[bytes]:
-    """Too costly to compile, each in its own way."""
-    nested: dict[str, object] = {"type": "integer"}
-    for _ in range(60):
-        nested = {"anyOf": [{"type": "array", "items": nested}, {"type": "null"}]}
-    crossed = [{"anyOf": [{"required": [f"a{i}"]}, {"required": [f"b{i}"]}]} for i in range(40)]
-    schemas = [
-        nested,
-        {"allOf": crossed},
-        {"type": "array", "minItems": 10**7},
-        {"type": "string", "pattern": "^(a|b)*a(a|b){900}$", "minLength": 5000},
-    ]
-    return [post(prompt="a", max_tokens=200, guided_json=schema) for schema in schemas]
+def _under(*asked: schemas.Schema, **fields: object) -> list[bytes]:
+    return [post(guided_json=schema, **{"prompt": "a", "max_tokens": 200, **fields}) for schema in asked]
+
+
+def _dropped_trials(lure: str, filler_bytes: int = 0, **fields: object) -> list[bytes]:
+    """Each dropped trial starts its sequence again. Under the lure `0`, each has first run to its limit."""
+    bias = {_tokenizer().token_to_id(lure): 100}
+    return _under(schemas.of_digits(filler_bytes), logit_bias=bias, max_tokens=4000, **fields)
 
 
 def _costly_grammars() -> list[bytes]:
@@ -155,7 +151,16 @@ ATTACKS: dict[str, Attack | Intrusion] = {
     "long-resumes": Attack(100, _long_resumes),
     "many-messages": Attack(30, lambda: [post(CHAT, messages=HELLO * 30_000)]),
     "template-kwargs": Attack(30, _nested_kwargs),
-    "costly-schemas": Attack(40, _costly_schemas),
+    "costly-schemas": Attack(40, lambda: _under(*schemas.hard_to_compile())),
+    "huge-numbers": Attack(4, lambda: _under(schemas.with_huge_numbers())),
+    "long-addresses": Attack(4, lambda: _under(schemas.with_long_addresses())),
+    "unicode-classes": Attack(4, lambda: _under(schemas.with_classes_of_characters())),
+    "large-schemas": Attack(
+        60, lambda: _under(*map(schemas.near_the_size_limit, range(60)), max_tokens=2000)
+    ),
+    "dropped-trials": Attack(4, lambda: _dropped_trials("-", n=16, prompt=_noise(0, 4000))),
+    "long-trials": Attack(4, lambda: _dropped_trials("0", n=16)),
+    "large-dropped-trials": Attack(4, lambda: _dropped_trials("-", 500_000, n=4)),
     "costly-grammars": Attack(16, _costly_grammars),
     "ambiguous-grammar": Attack(4, _ambiguous_grammar),
     "forged-turns": Attack(30, _forged_turns),

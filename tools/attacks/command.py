@@ -6,7 +6,7 @@ from typer import Argument, Exit, Option
 
 from relay.errors import UserError
 
-COLUMNS = "attack                exact  tokens/s  gap s  first s  gateway MB  p99 lag ms  the attacker got"
+COLUMNS = "attack                exact  tokens/s  gap s  first s  gateway MB  stage +MB  p99 lag ms"
 
 
 def attack(
@@ -36,14 +36,15 @@ def attack(
     expected = {request.id: oracle.expected(request).token_ids for request in requests}
     trial = partial(run_trial, profile=profile, requests=requests, expected=expected)
     all_held = True
-    print(COLUMNS)
+    print(COLUMNS, " the attacker got")
     with ProcessPoolExecutor(parallel, multiprocessing.get_context("spawn")) as pool:
         for seen in pool.map(trial, names or ATTACKS):
             all_held &= seen.held
             got = " ".join(f"{status}:{count}" for status, count in seen.attacker_got.items())
             print(
                 f"{seen.attack:20}{seen.exact:4}/{seen.requests:<3}{seen.tokens_per_s:9.1f}{seen.gap_s:7.2f}"
-                f"{seen.first_token_s:9.2f}{seen.gateway_mb:12}{seen.loop_lag_ms:12g}  {got}"
+                f"{seen.first_token_s:9.2f}{seen.gateway_mb:12}{seen.stage_growth_mb:11}"
+                f"{seen.loop_lag_ms:12g}  {got}"
                 f"{'' if seen.stages_kept else '  a stage was replaced'}{'' if seen.held else '  FAILED'}",
                 flush=True,
             )

@@ -11,6 +11,7 @@ from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from statistics import median
+from typing import NamedTuple
 
 import httpx
 import psutil
@@ -51,6 +52,7 @@ class Outcome(Struct, frozen=True):
     gap_s: float
     first_token_s: float
     gateway_mb: int  # At its peak, with its helper processes.
+    stage_growth_mb: int  # The most that any stage's own process gained, its KV cache included.
     loop_lag_ms: float  # A bound on 99% of the gateway's samples.
     attacker_got: dict[str, int]
     stages_kept: bool
@@ -64,6 +66,11 @@ class Outcome(Struct, frozen=True):
             and self.first_token_s <= MAX_FIRST_TOKEN_S
             and self.gateway_mb < MAX_GATEWAY_MB
         )
+
+
+class _Memory(NamedTuple):
+    gateway_bytes: int
+    stage_growth_bytes: int
 
 
 def victim_requests(seconds: float, seed: int) -> list[Request]:
@@ -95,7 +102,8 @@ def run_trial(
         tokens_per_s=median([len(r.token_ids) / (r.ended_s - r.sent_s) for r in served] or [0]),
         gap_s=max((b - a for record in served for a, b in pairwise(_token_times(record))), default=0),
         first_token_s=max((_token_times(record)[0] - record.sent_s for record in served), default=0),
-        gateway_mb=max(samples) // 10**6,
+        gateway_mb=max(each.gateway_bytes for each in samples) // 10**6,
+        stage_growth_mb=max(each.stage_growth_bytes for each in samples) // 10**6,
         loop_lag_ms=lag_ms,
         attacker_got=dict(sorted(statuses.items())),
         stages_kept=stages_kept,
@@ -141,16 +149,18 @@ def _cluster_of_two_tenants(profile: str, attack: Attack | Intrusion) -> Iterato
 
 
 @contextmanager
-def _watch_memory(cluster: LocalCluster) -> Iterator[list[int]]:
+def _watch_memory(cluster: LocalCluster) -> Iterator[list[_Memory]]:
     gateway = psutil.Process(next(node.pid for node in cluster.nodes() if node.kind == "gateway"))
-    samples, done = [gateway.memory_info().rss], threading.Event()
+    stages = {(stage := psutil.Process(pid)): stage.memory_info().rss for _, pid in _stages(cluster)}
+    samples, done = [_Memory(gateway.memory_info().rss, 0)], threading.Event()
 
     def watch() -> None:
         while not done.wait(MEMORY_PERIOD_S):
             with suppress(psutil.Error):
                 # A helper shares most of its pages with the gateway, so only its own are added.
                 helpers = sum(child.memory_full_info().uss for child in gateway.children(recursive=True))
-                samples.append(gateway.memory_info().rss + helpers)
+                growth = max(stage.memory_info().rss - before for stage, before in stages.items())
+                samples.append(_Memory(gateway.memory_info().rss + helpers, growth))
 
     watcher = threading.Thread(target=watch)
     watcher.start()

@@ -7,10 +7,14 @@ cost, and is charged once to every token that uses it. So a resumed stream passe
 from collections.abc import Callable, Hashable
 from contextvars import ContextVar
 from typing import Any, TypeVar
+from weakref import WeakSet
 
 from relay.grammar.states import TooCostly
 
 UNITS_PER_TOKEN = 200_000
+# In all of a process's caches together. A unit of work leaves a hundred bytes at most.
+MAX_CACHED_UNITS = 3 * UNITS_PER_TOKEN
+SWEEP_UNITS = MAX_CACHED_UNITS // 8
 
 T = TypeVar("T")
 
@@ -59,13 +63,18 @@ def _metered(meter: _Meter, job: Callable[..., T], arguments: tuple[Any, ...]) -
 
 
 class Cache:
-    """Results by key. It is emptied when they cost more than `max_units` together, which bounds its size."""
+    """Results by key. Unless it `is_permanent`, it may be emptied at any time."""
 
-    __slots__ = ("_held", "_max_units", "_units")
+    __slots__ = ("__weakref__", "_held", "units")
 
-    def __init__(self, max_units: int | None = None) -> None:
-        self._max_units, self._units = max_units, 0
+    def __init__(self, *, is_permanent: bool = False) -> None:
+        self.units = 0  # What its results cost.
         self._held: dict[Hashable, tuple[Any, int]] = {}
+        if not is_permanent:
+            _sweeper.caches.add(self)
+
+    def empty(self) -> None:
+        self._held, self.units = {}, 0
 
     def get(self, key: Hashable, build: Callable[..., T], *arguments: Any) -> T:
         meter = _meter.get()
@@ -83,8 +92,27 @@ class Cache:
     ) -> tuple[Any, int]:
         result = _metered(meter := _Meter(units), build, arguments)
         cost = 1 + units - meter.left
-        self._units += cost
-        if self._max_units is not None and self._units > self._max_units:
-            self._held, self._units = {}, cost
+        _sweeper.make_room(cost)
+        self.units += cost
         held = self._held[key] = result, cost
         return held
+
+
+class _Sweeper:
+    """Empties the largest caches when all hold too much, however many schemas and tools there are."""
+
+    def __init__(self) -> None:
+        self.caches: WeakSet[Cache] = WeakSet()
+        self._new_units = 0
+
+    def make_room(self, units: int) -> None:
+        self._new_units += units
+        if self._new_units < SWEEP_UNITS:
+            return
+        self._new_units, kept = 0, SWEEP_UNITS
+        for cache in sorted(self.caches, key=lambda each: each.units):
+            if (kept := kept + cache.units) > MAX_CACHED_UNITS:
+                cache.empty()
+
+
+_sweeper = _Sweeper()

@@ -111,7 +111,7 @@ class ObjectShape(Shape):
         return [each for each in found if each is not True]
 
     def _keys(self, seen: Seen) -> tuple[StringShape, ...]:
-        spend(10 + len(self._declared))
+        spend(10 + len(self._declared) + len(seen))  # The cache keeps them.
         unseen = [name for name in self._declared if name not in seen and is_writable(name)]
         due = [name for name in unseen if name in self._required]
         has_room = len(seen) + len(due) < self._most

@@ -27,7 +27,7 @@ class Schema:
 
     def __init__(self, document: object, *, keeps_order: bool, is_closed: bool = False) -> None:
         root = _parsed(document) if isinstance(document, str | bytes) else document
-        references = References(root)
+        references = bounded(UNITS_PER_TOKEN, References, root)
         schemas = [root, _as_arguments(root, references)] if is_closed else [root]
         self._schemas = schemas  # Shapes are cached by the identities of these.
         self._shapes = bounded(UNITS_PER_TOKEN, Unfolder(references, keeps_order).shapes, schemas)

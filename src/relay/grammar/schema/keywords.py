@@ -82,4 +82,5 @@ def scalars(parts: Parts, kind: str) -> list[Sequence[Any]]:
 
 def is_writable(text: str) -> bool:
     """A lone surrogate is not."""
+    spend(len(text) // 128)
     return text.isascii() or not _SURROGATE.search(text)

@@ -16,6 +16,7 @@ MAX_DIGITS = 400  # On either side of the point. Every double fits, and a longer
 MAX_USUAL_BYTES = 360
 MAX_FINITE_DIGITS = 308  # Before a point. With more, a client may read infinity.
 SPARE_PLACES = 17  # So that a model is driven between any two bounds.
+_TOO_LONG = 10**MAX_DIGITS
 _DOUBLE_BITS = 51  # Numbers that differ within so many bits stay apart as doubles.
 
 
@@ -39,6 +40,7 @@ class NumberShape(Shape):
         given = [*steps, *(each.value for each in (low, high) if each), *(n for each in lists for n in each)]
         spend(4 * len(given))
         self._places = max(map(_places, given), default=0) + SPARE_PLACES
+        spend(sum((self._places + abs(each.adjusted())) // 32 for each in given))
         self._low, self._high = low, high
         self._has_step = bool(steps) or self._is_whole
         self._step = self._common_multiple([*steps, Decimal(1)] if self._is_whole else steps)
@@ -157,7 +159,9 @@ def _exact(values: Iterable[object]) -> list[Decimal]:
 
     A float stands for the shortest decimal that gives it.
     """
-    numbers = (Decimal(repr(n) if isinstance(n, float) else n) for n in values if is_number(n))
+    # Converting a long integer takes time by the square of its length.
+    short = (n for n in values if is_number(n) and not (isinstance(n, int) and abs(n) >= _TOO_LONG))
+    numbers = (Decimal(repr(n) if isinstance(n, float) else n) for n in short)
     return [n for n in numbers if n.is_finite() and max(n.adjusted(), _places(n)) < MAX_DIGITS]
 
 

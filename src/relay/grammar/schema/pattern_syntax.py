@@ -27,6 +27,7 @@ _COUNT = re.compile(r"(?:([*+?])|\{([0-9]{1,9})(,([0-9]{0,9}))?\})\??")
 _GROUP = re.compile(r"\((?:\?(?::|P?<\w+>|(<?[=!])))?")
 _CODE = re.compile(r"x([0-9a-fA-F]{2})|u([0-9a-fA-F]{4})|[ux]\{([0-9a-fA-F]{1,5})\}")
 _PROPERTY = re.compile(r"([pP])(?:\{(?:Script=|sc=)?[A-Z][a-z]*(?:_[A-Z][a-z]+)?\}|[A-Z])")
+_USE_OF_PROPERTY = re.compile(rf"(?<=\\){_PROPERTY.pattern}")
 _BACK_REFERENCE = re.compile(r"\\([1-9][0-9]*|k<\w+>)")
 _BOUNDARY = re.compile(r"\\[bB](?!\{)")
 _SET_OPERATION = re.compile(r"\[|&&|--|~~")  # The validator reads these in a class as Rust does.
@@ -48,6 +49,11 @@ def parse(source: str) -> Parsed:
         return Parsed(parser.whole(), parser.is_exact)
     except _Unreadable:
         return Parsed(Group([()]), is_exact=False)
+
+
+def properties_in(source: str) -> list[str]:
+    """The names of the properties of characters that `parse` may look up."""
+    return [found[0][1:].strip("{}") for found in _USE_OF_PROPERTY.finditer(source)]
 
 
 class _Parser:

@@ -1,20 +1,22 @@
 """Follows a schema's patterns one character at a time, in automata that are built as they are used.
 
 What must always hold: a string in which a pattern is found is allowed. A pattern that comes to need too many
-threads allows anything from there on.
+threads allows anything from there on, and so does one that its schema has no room for.
 """
 
 from bisect import bisect_right
 from collections.abc import Iterable
 
 from relay.grammar.schema.characters import Ranges, all_but
-from relay.grammar.schema.keywords import UNLIMITED
-from relay.grammar.schema.pattern_syntax import ANYTHING, parse
+from relay.grammar.schema.keywords import UNLIMITED, Parts, named
+from relay.grammar.schema.pattern_syntax import ANYTHING, Parsed, parse, properties_in
 from relay.grammar.schema.pattern_terms import Characters, Thread, lengths_of, may_be_empty, moves, widest
 from relay.grammar.work import Cache, attempt, spend
 
 MAX_THREADS = 256
 UNITS_PER_PLACE, UNITS_PER_PATTERN = 10_000, 50_000
+# Of one schema. A character's terms take 250 bytes, and a property takes 40 ms to look up.
+MAX_SOURCE_CHARS, CHARS_PER_PROPERTY, MAX_PROPERTIES = 2**16, 20, 8
 
 _Threads = frozenset[Thread]
 _FOUND: _Threads = frozenset([(ANYTHING,)])
@@ -75,18 +77,36 @@ def _place(cache: Cache, threads: Iterable[Thread], is_start: bool, is_exact: bo
 class Patterns:
     """Those of one schema."""
 
-    def __init__(self, cache: Cache) -> None:
-        self._cache = cache
-        self._starts = Cache()  # Never emptied, since keys name its terms. The document bounds it.
+    def __init__(self, cache: Cache, schemas: Parts) -> None:
+        self._cache, self._passed_over = cache, _beyond_limits(schemas)
+        self._parsed = Cache(is_permanent=True)  # Keys name its terms.
 
     def start(self, source: str) -> Place:
-        return self._starts.get(source, self._start, source)
+        return self._cache.get(source, self._start, source)
+
+    def _parse(self, source: str) -> Parsed | None:
+        return (
+            None if source in self._passed_over else attempt(UNITS_PER_PATTERN, lambda: parse(source), None)
+        )
 
     def _start(self, source: str) -> Place:
-        if (parsed := attempt(UNITS_PER_PATTERN, lambda: parse(source), None)) is None:
+        if (parsed := self._parsed.get(source, self._parse, source)) is None:
             return _place(self._cache, _FOUND, True, is_exact=False)
         threads = [(ANYTHING, *branch, ANYTHING) for branch in parsed.group.branches]
         return _place(self._cache, threads, True, parsed.is_exact)
+
+
+def _beyond_limits(schemas: Parts) -> set[str]:
+    sources = (each for part in schemas for each in (part.get("pattern"), *named(part, "patternProperties")))
+    beyond, chars, known = set(), 0, set[str]()
+    for source in dict.fromkeys(each for each in sources if isinstance(each, str)):
+        properties = properties_in(source)
+        size = len(source) + CHARS_PER_PROPERTY * len(properties)
+        if chars + size > MAX_SOURCE_CHARS or len(known.union(properties)) > MAX_PROPERTIES:
+            beyond.add(source)
+        else:
+            chars, known = chars + size, known.union(properties)
+    return beyond
 
 
 def finds(start: Place, text: str) -> bool | None:

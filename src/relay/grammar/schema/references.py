@@ -6,6 +6,7 @@ from urllib.parse import unquote, urldefrag, urljoin
 
 from relay.grammar.schema.keywords import Part, listed, named
 from relay.grammar.states import GrammarError
+from relay.grammar.work import spend
 
 MAX_ADDRESS_CHARS = 2048
 
@@ -28,6 +29,7 @@ class References:
         self._by_address: dict[str, object] = {_OWN_ADDRESS: root}
         self._bases: dict[int, str] = {}
         self._targets: dict[int, object] = {}
+        self.in_use: list[Part] = []  # The schemas that the root leads to.
         self._index(root, _OWN_ADDRESS)
         self._resolve_all(root)
 
@@ -40,6 +42,7 @@ class References:
         while unread:
             schema, base = unread.pop()
             if isinstance(schema, dict) and id(schema) not in self._bases:
+                spend(5)
                 base = self._bases[id(schema)] = self._named(schema, base)
                 unread += [(each, base) for each in subschemas(schema)]
 
@@ -53,6 +56,7 @@ class References:
             anchors.append(fragment)
         for anchor in anchors:
             if anchor and isinstance(anchor, str):
+                spend(len(base) // 64)
                 self._by_address.setdefault(f"{base}#{anchor}", schema)
         return base
 
@@ -61,6 +65,7 @@ class References:
         while unread:
             if isinstance(schema := unread.pop(), dict) and id(schema) not in seen:
                 seen.add(id(schema))
+                self.in_use.append(schema)
                 unread += subschemas(schema, _HOLD_BY_NAME)
                 if isinstance(reference := schema.get("$ref"), str):
                     target = self._targets[id(schema)] = self._resolve(reference, self._bases[id(schema)])
@@ -68,6 +73,7 @@ class References:
 
     def _resolve(self, reference: str, base: str) -> object:
         address, fragment = _joined(base, reference)
+        spend(2 + len(fragment) // 16 + len(address) // 512)
         first, *steps = unquote(fragment).split("/")
         if address not in self._by_address:
             if address.startswith(_DRAFTS):
@@ -86,6 +92,7 @@ class References:
 def _joined(base: str, reference: str) -> tuple[str, str]:
     if reference.startswith("#"):
         return base, reference[1:]
+    spend(20 + (len(base) + len(reference)) // 16)
     try:
         address, fragment = urldefrag(urljoin(base, reference))
     except ValueError:

@@ -24,12 +24,11 @@ from relay.grammar.schema.patterns import Patterns
 from relay.grammar.schema.references import References
 from relay.grammar.schema.scalars import WordShape
 from relay.grammar.schema.strings import StringShape
-from relay.grammar.work import UNITS_PER_TOKEN, Cache, attempt, spend
+from relay.grammar.work import Cache, attempt, spend
 
 MAX_ALTERNATIVES = 512
 MAX_VISITS = 4096  # Of subschemas, for one value.
 MAX_DEPTH = 48  # Of references and unions, for one value.
-MAX_CACHED_UNITS = 2 * UNITS_PER_TOKEN
 PROBE_UNITS, MAX_PROBE_DEPTH = 4000, 8
 
 _Alternative = tuple[Part, ...]
@@ -40,10 +39,10 @@ _ANYTHING: list[_Alternative] = [()]
 class Unfolder:
     def __init__(self, references: References, keeps_order: bool) -> None:
         self.keeps_order = keeps_order
-        self.cache = Cache(MAX_CACHED_UNITS)
-        self.patterns = Patterns(self.cache)
+        self.cache = Cache()
+        self.patterns = Patterns(self.cache, references.in_use)
         self._references = references
-        self._constants = Cache()  # Never emptied, since keys name its schemas. The document bounds it.
+        self._constants = Cache(is_permanent=True)  # Keys name its schemas. The document bounds it.
 
     def shapes(self, schemas: Sequence[object]) -> tuple[Shape, ...]:
         """Of a value that must meet all of these, without those in which a model is seen to get stuck."""
@@ -96,7 +95,7 @@ class Unfolder:
 
 def alternatives_in(references: References) -> Callable[[Sequence[object]], Sequence[Parts]]:
     """Gives, for a value that must meet all of some schemas, each set of parts that would do."""
-    constants = Cache()
+    constants = Cache(is_permanent=True)
 
     def unfold(schemas: Sequence[object]) -> Sequence[Parts]:
         walk = _Walk(references, constants)
@@ -192,7 +191,7 @@ def _schemas_of(values: list[Any]) -> list[Part]:
 
 
 def _schema_of(value: list[Any] | dict[str, Any]) -> Part:
-    spend(2 + len(value))
+    spend(2 + 3 * len(value))
     if isinstance(value, list):
         items = [{"enum": [each]} for each in value]
         return {"type": "array", "prefixItems": items, "minItems": len(value), "maxItems": len(value)}
