@@ -99,6 +99,17 @@ def test_an_answer_whose_context_ends_within_a_trial_ends_before_it():
     assert unsplit(checkpoint, gateway_job) == final
 
 
+def test_such_an_answer_gets_the_same_ending_when_it_is_resumed_after_its_last_token():
+    job, tokens, cut = with_a_trial_that_passes()
+    checkpoint = tiny_checkpoint(context=len(job.prompt) + cut, kinds="hybrid")
+    final, sim = tokens[: cut - on_trial(checkpoint, job, tokens[:cut])], Simulation(checkpoint=checkpoint)
+    (stream := sim.submit_job(replace(job, max_tokens=cut))).tokens += final
+
+    sim.finish()
+
+    assert (stream.tokens, stream.failures, stream.is_out_of_room) == (final, [], True)
+
+
 def test_a_resume_within_a_trial_that_cannot_pass_ends_with_an_error():
     lure = ((TOKENIZER.token_to_id("]"), 100.0),)
     form = json_form({"type": "array", "items": {"type": "integer", "maximum": 9}})

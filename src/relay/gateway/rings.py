@@ -74,8 +74,12 @@ class Stream:
 
     @property
     def was_full(self) -> bool:
-        """It resumes an answer that had just filled the largest cache, and lacks only its ending."""
-        return self._resumed > 0 and self._record.length == self._record.room_slots
+        """If it is too large: whether it resumes an answer that lacks only its ending.
+
+        That had just filled the largest cache, or has filled it again with tokens on trial.
+        """
+        record = self._record
+        return self._resumed > 0 and (record.is_accepted or record.length == record.room_slots)
 
     @property
     def cached_tokens(self) -> int:
