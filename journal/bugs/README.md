@@ -78,6 +78,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W55](w55-call-in-open-thought.md) | A call that ended an unclosed thought was an empty `stop` | mended |  |
 | [W60](w60-refused-comma.md) | A refused comma lengthened a finished value | mended |  |
 | [W61](w61-invented-optional-key.md) | An answer gained an optional key that the model never meant | mended |  |
+| [W65](w65-stop-skips-the-check.md) | A stop string after a whole answer skipped its check | mended |  |
+| [W66](w66-older-draft-checks-less.md) | One keyword of an older draft switched off the check of newer ones | mended |  |
 | [W75](w75-resume-of-a-cut-prompt.md) | A stream whose prompt was cut to a small cache was resumed from another prompt | mended |  |
 | [W76](w76-restart-changes-the-model.md) | A restart of `relay serve` took up a new commit, and resumed streams with other weights | mended |  |
 | [W77](w77-latin-1-misread.md) | A body in Latin-1 was served without its accents | mended |  |
@@ -139,6 +141,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H47](h47-picture-ends-a-session.md) | One picture in a history ended an agent's session | mended |  |
 | [H48](h48-valid-requests-refused.md) | Requests that the vendors' schemas allow were refused | mended |  |
 | [H53](h53-calls-in-one-tag.md) | Several whole calls inside one tag were a 500 | mended |  |
+| [H65](h65-unmetered-schemas.md) | A schema could stop a stage for 13 s | mended |  |
+| [H66](h66-recognizer-memory.md) | An object of 4,000 keys took 330 MB of a stage | mended |  |
+| [H67](h67-schemas-newly-refused.md) | Schemas that 0.4.0 served got a 400 | mended |  |
+| [H68](h68-resume-into-a-last-trial.md) | An answer that had filled the context got a 400 when it was resumed | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

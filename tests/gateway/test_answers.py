@@ -119,6 +119,15 @@ def test_an_answer_that_the_request_itself_cuts_short_is_not_checked(gateway):
     assert chat(gateway, stop=",") == '{"a": 1' and VALID.startswith(chat(gateway, max_tokens=2))
 
 
+def test_a_whole_answer_is_checked_though_a_stop_string_follows_it(gateway):
+    gateway.says(VALID + "\n\n")
+    assert chat(gateway, stop="\n") == VALID
+
+    gateway.says(INVALID + "\n\n")
+    with pytest.raises(openai.APIError, match="breaks its schema"):
+        chat(gateway, stop="\n")
+
+
 def test_every_choice_of_a_stream_is_opened_in_order_before_any_has_a_token(gateway):
     gateway.says("Hello there")
     reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, "n": 3, "stream": True})

@@ -118,20 +118,22 @@ class Choice:
         else:
             self.committed_blocks.extend(self._replayed)
         self._unchecked.clear()
-        if self._answer_schema and self._is_answer_whole:
+        if self._answer_schema and self._has_answered:
             answer = self.committed_blocks.joined("text") + piece.text
-            if flaw := await check(schema_question(answer, self._answer_schema)):
+            question = schema_question(answer, self._answer_schema, may_be_cut=not self._is_end_of_turn)
+            if flaw := await check(question):
                 self.error = invalid_output(flaw)
             self._answer_schema = None
         return self._commit(piece)
 
     @property
     def _needs_check(self) -> bool:
-        return bool(self._unchecked or (self._answer_schema and self._is_answer_whole))
+        return bool(self._unchecked or (self._answer_schema and self._has_answered))
 
     @property
-    def _is_answer_whole(self) -> bool:
-        return self._is_end_of_turn and not (self.error or self.calls)
+    def _has_answered(self) -> bool:
+        """Also if one of the request's own stops came, since that may have followed a whole answer."""
+        return self.finish_reason == "stop" and not self.calls
 
     @property
     def _is_end_of_turn(self) -> bool:

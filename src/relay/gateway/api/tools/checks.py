@@ -7,11 +7,13 @@ would get. Nothing is ever repaired, since a repaired call is one that the model
 import json
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import product, takewhile
 from typing import Any, NoReturn
 
 import jsonschema_rs
 import msgspec
 
+from relay.gateway.api.tools.older_schemas import modernise
 from relay.gateway.api.tools.parts import Call
 from relay.gateway.api.tools.syntax import Syntax
 from relay.gateway.errors import bad_field
@@ -22,11 +24,16 @@ from relay.grammar.schema.keywords import Part
 from relay.grammar.schema.references import subschemas
 
 MAX_FLAW_CHARS = 300
-_DRAFTS = (
-    "https://json-schema.org/draft/2020-12/schema",
-    "http://json-schema.org/draft-07/schema#",
-    "http://json-schema.org/draft-04/schema#",
-)
+# For a schema that names no draft in which it is valid: each draft, and what it lacks of the one before.
+_DRAFTS = {
+    "https://json-schema.org/draft/2020-12/schema": set(),
+    "https://json-schema.org/draft/2019-09/schema": {"prefixItems", "$dynamicRef"},
+    "http://json-schema.org/draft-07/schema#": {
+        *("dependentRequired", "dependentSchemas", "unevaluatedItems", "unevaluatedProperties"),
+        *("minContains", "maxContains"),
+    },
+    "http://json-schema.org/draft-04/schema#": {"const", "contains", "propertyNames", "if"},
+}
 
 # Runs `flaw_under_schema` away from the event loop: a hostile schema can make it take any time.
 SchemaCheck = Callable[[bytes], Awaitable[str | None]]
@@ -47,16 +54,18 @@ def flaw_in_form(call: Call, syntax: Syntax) -> str | None:
     return None
 
 
-def schema_question(document: str, schema: bytes) -> bytes:
-    return b"[%b,%b]" % (schema, msgspec.json.encode(document))
+def schema_question(document: str, schema: bytes, *, may_be_cut: bool = False) -> bytes:
+    """A document that `may_be_cut` is held to the schema only if it is whole."""
+    return b"[%b,%b]" % (schema, msgspec.json.encode((document, may_be_cut)))
 
 
 def flaw_under_schema(question: bytes) -> str | None:
-    schema, document = json.loads(question)
+    schema, (document, may_be_cut) = json.loads(question)
     try:
         _validator(schema).validate(json.loads(document))
     except (ValueError, RecursionError) as error:
-        return f"breaks its schema ({str(error).splitlines()[0][:MAX_FLAW_CHARS]})"
+        if not (may_be_cut and isinstance(error, json.JSONDecodeError)):
+            return f"breaks its schema ({str(error).splitlines()[0][:MAX_FLAW_CHARS]})"
     return None
 
 
@@ -65,15 +74,24 @@ def held_schema(schema: Part, field: str, whose: str) -> bytes:
 
     What a grammar cannot follow is left to that check, so a schema that cannot be checked is refused.
     """
-    unread = [bare := json.loads(schema_text(schema))]
-    for each in unread:
-        if isinstance(each, dict):
-            for keyword in NOTES:
-                each.pop(keyword, None)
-            unread += subschemas(each)
-    if flaw := flaw_in_schema(bare):
-        raise bad_field(field, f"{whose} is invalid: {flaw}")
+    parts = _all_in(bare := json.loads(schema_text(schema)))
+    for part, keyword in product(parts, NOTES):
+        part.pop(keyword, None)
+    try:
+        _validator_as_named(bare)
+    except (ValueError, jsonschema_rs.ReferencingError):
+        modernise(parts)
+        if flaw := flaw_in_schema(bare):
+            raise bad_field(field, f"{whose} is invalid: {flaw}") from None
     return schema_text(bare)
+
+
+def _all_in(schema: Part) -> list[Any]:
+    """It and its subschemas, each before its own."""
+    found = [schema]
+    for each in found:
+        found += (inner for inner in subschemas(each) if isinstance(inner, dict))
+    return found
 
 
 def flaw_in_schema(schema: Part) -> str | None:
@@ -85,13 +103,14 @@ def flaw_in_schema(schema: Part) -> str | None:
 
 
 def _validator(schema: Part) -> jsonschema_rs.Validator:
-    """Schemas seldom name their draft, or misspell it.
+    """Schemas seldom name their draft, or misspell it. No draft is tried that would pass over a keyword.
 
-    Pydantic 1 writes tuples as draft 7 does, and OpenAPI writes bounds as draft 4 does.
+    Pydantic 1 writes tuples as they were until 2019.
     """
     with suppress(ValueError, jsonschema_rs.ReferencingError):
         return _validator_as_named(schema)
-    for draft in _DRAFTS:
+    keywords = {keyword for part in _all_in(schema) for keyword in part}
+    for draft in takewhile(lambda each: keywords.isdisjoint(_DRAFTS[each]), _DRAFTS):
         with suppress(ValueError):
             return _validator_as_named({**schema, "$schema": draft})
     return _validator_as_named(schema)  # For its complaint.
