@@ -79,8 +79,9 @@ def _tiny_chunks() -> list[bytes]:
     return [head("POST /tokenize", "Transfer-Encoding: chunked") + b"1\r\n \r\n" * 200_000]
 
 
-def _under(*asked: schemas.Schema, **fields: object) -> list[bytes]:
-    return [post(guided_json=schema, **{"prompt": "a", "max_tokens": 200, **fields}) for schema in asked]
+def _under(*asked: schemas.Schema, **fields: Any) -> list[bytes]:
+    fields = {"prompt": "a", "max_tokens": 200, **fields}
+    return [post(guided_json=schema, **fields) for schema in asked]
 
 
 def _dropped_trials(lure: str, filler_bytes: int = 0, **fields: object) -> list[bytes]:
