@@ -15,6 +15,7 @@ from relay.control.joining.roster import Roster
 from relay.gateway.errors import NOT_SERVING
 from relay.gateway.keys import own_headers
 from relay.gateway.monitoring.status import Status
+from relay.transport.http_client import AsyncClient
 
 EVERY_S = 0.25
 TIMEOUT_S = 5.0
@@ -42,7 +43,7 @@ class Readiness:
         """For ever."""
         began_s = time.monotonic()
         # The API's certificate names the host that its clients use, which we may not.
-        async with httpx.AsyncClient(
+        async with AsyncClient(
             headers=self._operator, verify=False, timeout=TIMEOUT_S, trust_env=False
         ) as http:
             while True:

@@ -15,6 +15,7 @@ from relay.control.joining.keyring import Keyring, Offer
 from relay.control.joining.messages import ACCESS_HELD_S, Access, PastContexts
 from relay.gateway.errors import NOT_SERVING, ApiError
 from relay.placement.record import Reason
+from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials
 
 RETRY_S = 0.1
@@ -26,7 +27,7 @@ class AgentsWord:
         self.access, self.keys = Access("the gateway is starting"), Keyring()
         self.has_opened = asyncio.Event()
         self._recorded_contexts, self._asking = set[int](), asyncio.Lock()
-        self.http = httpx.AsyncClient(
+        self.http = AsyncClient(
             base_url=f"https://{registrar}",
             verify=credentials.registrar_context(),
             timeout=2 * ACCESS_HELD_S,

@@ -17,3 +17,15 @@ def client_for(url: str, *, trust_env: bool = True, verify: bool = True, **optio
     is_local = is_loopback(host) or host in EVERY_ADDRESS or host.endswith(".localhost")
     authorities = httpx.create_ssl_context(verify, trust_env=trust_env)
     return httpx.Client(trust_env=trust_env and not is_local, verify=authorities, **options)
+
+
+class AsyncClient(httpx.AsyncClient):
+    """A connection that is reset as it opens fails like any other. Under uvloop it has no socket by then."""
+
+    async def send(self, request: httpx.Request, **options: Any) -> httpx.Response:
+        try:
+            return await super().send(request, **options)
+        except AttributeError as error:
+            if error.obj is not None:
+                raise
+            raise httpx.ConnectError("the connection was reset", request=request) from error

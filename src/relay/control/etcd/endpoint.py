@@ -12,6 +12,7 @@ import httpx
 import msgspec
 
 from relay.control.etcd.bodies import Changed, EtcdError, Event, Json, Reply, Snapshot, advance, parse, under
+from relay.transport.http_client import AsyncClient
 
 CALL_TIMEOUT_S = 3.0
 MAX_WATCH_S = 120.0  # Bounds how long a watch can be dead while other connections to its endpoint live.
@@ -31,7 +32,7 @@ class Endpoint:
         self._watch_deadlines: set[asyncio.Timeout] = set()
 
     def _client(self) -> httpx.AsyncClient:
-        return httpx.AsyncClient(
+        return AsyncClient(
             base_url=f"{self._url.rstrip('/')}/v3/",
             verify=self._ssl_context,
             proxy=self._proxy,
