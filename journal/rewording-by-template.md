@@ -37,7 +37,7 @@ A result without its call has no probe, since its fix also takes results that me
 For Nemo, the system message could stay in the first user's turn for good. That would keep more than the template does in a chat without tools, but would not be its prompt. It now stays with the last user's turn, where the template has it.
 
 After a tool's result, a note is put in `<system-reminder>` tags, as Claude Code does itself, or a model would take it for the end of a file. Claude Code also sends such
-text beside results, in the user's message. That counts as a note too.
+text beside results, in the user's message. That goes at the end of the result under every template, since a user could type it ([S22](bugs/s22-user-types-a-system-message.md)).
 
 ## What changed elsewhere
 

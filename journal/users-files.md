@@ -21,7 +21,7 @@ to the processor's files only if that finds no default. This also changes no pro
 We depart from it twice. It keeps a file's byte order mark, and saves it on into JSON, so we remove the mark wherever a template came from. And with only
 `additional_chat_templates/tool_use.jinja` it fails every chat that has no tools, where we use the settings' default.
 
-Whether a file is JSON is judged by how it begins, and not by its suffix, since browsers save `chat_template.json.txt`. To try JSON and fall back to Jinja would
+Whether a file is JSON is judged by how it begins, and not only by its suffix, since browsers save `chat_template.json.txt`. To try JSON and fall back to Jinja would
 be wrong: a JSON file with one slip is valid Jinja.
 
 ## Generation config

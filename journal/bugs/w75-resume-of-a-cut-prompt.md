@@ -15,6 +15,7 @@ Only the reply's fingerprint said how the prompt had been cut ([H27](h27-cache-s
 
 Before a gateway first serves `-1` under a cache that is smaller than the model's context, it has that size put in the roster, on most of the gateways' disks.
 A `resume` without a fingerprint asks for those sizes, and adds the model's own if a cache has ever held it. If they all give one prompt, it has that. Otherwise it gets a 400.
+At first each gateway confirmed a size for itself, so the survivor of two refused `-1`. Now the roster also says which sizes are confirmed.
 
 | not chosen | because |
 |---|---|
@@ -25,11 +26,11 @@ A `resume` without a fingerprint asks for those sizes, and adds the model's own 
 
 ## Test
 
-`tests/gateway/test_truncation.py`, and the last of `tests/agent/test_shrunken_cache.py`.
+`tests/gateway/test_truncation.py`, and the last two of `tests/agent/test_shrunken_cache.py`.
 
 ## Cost
 
-Under a small cache, a gateway's first `-1` at each size gets a 503 while half of the gateways are down. The roster never forgets a size.
+Under a small cache, the cluster's first `-1` at each size gets a 503 while half of the gateways are down. The roster never forgets a size.
 
 The model's own context is known from the agent's poll, four times a second, and from the gateway's plans. So a wrong join still needs a gateway that has missed a growth to that size by both ways,
 or a stream from another cluster, or bare nodes, which have no roster.

@@ -77,3 +77,25 @@ def test_a_cut_prompt_is_resumed_by_its_tokens_alone_under_a_larger_cache(
 
     assert (rest["prompt_token_ids"], rest["token_ids"]) == (body["prompt"][-50:], whole["token_ids"][2:])
     assert ask(large, **resume).json()["error"]["param"] == "resume"
+
+
+def test_the_last_of_two_gateways_cuts_a_prompt_as_the_other_did(machines: Machines, model: Path) -> None:
+    def choice(machine: Machine, **fields: object) -> dict:
+        url = f"{machine.url}/v1/completions"
+        return httpx.post(url, json=body | fields, timeout=None, trust_env=False).json()["choices"][0]
+
+    first = machines.serve(str(model), "--speculation=off", "--no-worker")
+    machines.wait_until(lambda: first.operate("token").returncode == 0)
+    second = machines.join("second", first.token("--gateway"), "--gateway", f"--memory-gb={SMALL_GB}")
+    machines.wait_until(lambda: first.is_serving() and second.is_serving())
+    body = {
+        "prompt": list(range(100, 199)),
+        "truncate_prompt_tokens": -1,
+        "max_tokens": context_of(first) - 50,
+    }
+    body |= {"seed": 1, "return_token_ids": True, "stop": " ", "min_tokens": 8}
+    tokens = choice(first)["token_ids"]
+    power_off(machines, first)
+
+    assert choice(second, resume={"token_ids": tokens[:2]})["token_ids"] == tokens[2:]
+    assert choice(second)["token_ids"] == tokens

@@ -152,3 +152,18 @@ def test_a_file_that_is_no_template_is_refused_with_the_cause(tmp_path, content,
 
     with pytest.raises(UserError, match=cause):
         templates_in(tmp_path / "a.jinja")
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("t.json", "// mine\n" + as_json("a")),
+        ("t.json", 2 * MARK + as_json("a")),
+        ("t.yaml", "chat_template: |\n  {{ messages[0].content }}"),
+    ],
+)
+def test_a_wrapper_that_cannot_be_read_never_reaches_a_prompt(tmp_path: Path, name: str, text: str) -> None:
+    (tmp_path / name).write_text(text, encoding="utf-8")
+
+    with pytest.raises(UserError, match=name):
+        templates_in(tmp_path / name)

@@ -8,6 +8,7 @@ gateway forwards to them what an admin key sends it. A route that changes anythi
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -58,12 +59,20 @@ class AdminApi:
     async def _contexts(self, request: web.Request) -> object:
         """For a gateway's own use. It records a new one, or else learns of all that are confirmed."""
         if new := await request.json():
-            await self._record(Roster(fitted_contexts=frozenset({int(new)})))
+            await self._confirm_context(int(new))
         else:
             await self._sync()
             if 2 * len(self._gossiper.silent) > len(self._gossiper.roster.current_gateways):
                 raise ApiError(503, "catching_up", "most of the gateways do not answer")
         return PastContexts(self._gossiper.roster.fitted_contexts, self._gossiper.roster.longest_context)
+
+    async def _confirm_context(self, context: int) -> None:
+        """Once for the cluster, so that a gateway which outlives the others can go on using it."""
+        if context not in self._gossiper.roster.confirmed_contexts:
+            await self._record(Roster(fitted_contexts=frozenset({context})))
+            with suppress(OSError):  # It holds, and is saved later.
+                self._gossiper.merge(Roster(confirmed_contexts=frozenset({context})))
+            await self._gossiper.spread()
 
     async def _list_keys(self, _: web.Request) -> object:
         await self._sync()

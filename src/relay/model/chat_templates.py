@@ -50,7 +50,9 @@ def _held_in(file: Path) -> Templates:
     if file.is_file() and file.stat().st_size > MAX_FILE_BYTES:
         raise UserError(f"{file} is too large to hold a chat template")
     given = text = read_text(file)
-    if _STARTS_AS_JSON.match(text):
+    if file.suffix.lower() in (".yaml", ".yml", ".toml", ".rtf"):
+        raise UserError(f"{file} is neither Jinja nor JSON; save the bare template as a .jinja file")
+    if _STARTS_AS_JSON.match(text) or (file.suffix.lower() == ".json" and '"chat_template"' in text):
         parsed = parse_json(text, file)
         given = parsed.get("chat_template", parsed) if isinstance(parsed, dict) else parsed
     elif "%}\\n" in text and "\n" not in text.strip():

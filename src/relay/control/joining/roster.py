@@ -44,6 +44,7 @@ class Roster(Struct, frozen=True):
     etcd_choice: EtcdChoice = EtcdChoice()
     longest_context: int = 0  # That any gateway has shown. An answer that is resumed may have begun with it.
     fitted_contexts: frozenset[int] = frozenset()  # KV caches' sizes, under which a prompt may have been cut.
+    confirmed_contexts: frozenset[int] = frozenset()  # Those of them that most gateways are known to have.
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -58,6 +59,7 @@ class Roster(Struct, frozen=True):
             etcd_choice=max(self.etcd_choice, other.etcd_choice),
             longest_context=max(self.longest_context, other.longest_context),
             fitted_contexts=self.fitted_contexts | other.fitted_contexts,
+            confirmed_contexts=self.confirmed_contexts | other.confirmed_contexts,
         )
 
     def digest(self) -> bytes:
