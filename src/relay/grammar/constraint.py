@@ -57,6 +57,7 @@ class Place:
     state: GrammarState
     children: dict[int, "Place"] = field(default_factory=dict)
     forced: tuple[int, ...] | None = None  # The state's, once they have been wanted for drafts.
+    last: int | None = None  # The token before it, if drafts have been wanted.
 
 
 class Constraints:

@@ -48,6 +48,10 @@ class GrammarState(ABC):
     def allows(self, token: int) -> bool:
         """Raises GrammarError."""
 
+    def is_layout(self, token: int) -> bool:
+        """Whether it is only white space and the punctuation between values."""
+        return False
+
     def review(self, drawn: int, get_scores: GetScores, *, is_refused: bool = False) -> int:
         """The token that follows, given the model's own draw. Raises TrialDropped and GrammarError.
 

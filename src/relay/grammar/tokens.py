@@ -24,6 +24,7 @@ from relay.grammar.work import UNITS_PER_TOKEN, bounded
 
 MAX_TRIES = 200  # After so many refusals at one place, only the shortest tokens are tried.
 MAX_CACHED_STEMS = 256
+_LAYOUT = b' \t\r\n{}[],:"'
 UNITS_PER_SEARCH = 2 * UNITS_PER_TOKEN
 
 Scores = NDArray[np.float32]
@@ -59,6 +60,7 @@ class Tokens:
         order = sorted((token for token, text in enumerate(self._texts) if text), key=self._texts.__getitem__)
         self._order = np.array(order, dtype=np.intp)
         self._sorted = [self._texts[token] for token in order]
+        self.layout = frozenset(token for token in order if not self._texts[token].strip(_LAYOUT))
         self._by_next_byte = lru_cache(MAX_CACHED_STEMS)(self._split)
 
     def after(self, state: State, token: int) -> State | None:

@@ -48,6 +48,9 @@ class FormState(GrammarState):
     def allows(self, token: int) -> bool:
         return self.child(token) is not None
 
+    def is_layout(self, token: int) -> bool:
+        return token in self._form.tokens.layout
+
     def child(self, token: int) -> "FormState | Ended | None":
         if token not in self._tried:
             self._tried[token] = self._form.tokens.after(self._state, token)

@@ -7,5 +7,5 @@ verdicts on earlier rows move its root down.
 - `budget` is where a step starts. It has `selection` send the best candidates of all trees, and `queries`
   pick the rows after which the drafter should propose more.
 - `acceptance` calibrates each candidate's probability of being accepted.
-- `grammar_guide` keeps a tree within a request's grammar, with `grammar_candidates`.
+- `grammar_guide` keeps a tree within a request's grammar, with `grammar_candidates` and `layout`.
 """

@@ -19,6 +19,7 @@ from relay.speculation.interface import Candidates
 from relay.speculation.tree import nodes
 from relay.speculation.tree.acceptance import MatchTable
 from relay.speculation.tree.grammar_guide import GrammarGuide
+from relay.speculation.tree.layout import Layouts
 from relay.speculation.tree.nodes import (
     SequenceInfo,
     Tree,
@@ -65,7 +66,7 @@ class Forest:
         self._missed: dict[int, list[int]] | None = None  # The tokens since the trees were left alone.
         self._guides: dict[int, GrammarGuide] = {}
         self._samplings: dict[int, Sampling] = {}
-        self._matches = MatchTable()
+        self._matches, self._layouts = MatchTable(), Layouts()
         self._trees: Any = None  # `Trees`, once Numba has learned their type from the first.
 
     def __len__(self) -> int:
@@ -94,7 +95,7 @@ class Forest:
         if (grammar := info.sampling.grammar) is not None:
             assert self._constraints
             constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
-            self._guides[sequence] = GrammarGuide(tree, constraint, info.text)
+            self._guides[sequence] = GrammarGuide(tree, constraint, info.text, self._layouts)
 
     def constraint_of(self, sequence: int) -> Constraint | None:
         return guide.constraint if (guide := self._guides.get(sequence)) else None

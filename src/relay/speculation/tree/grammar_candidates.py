@@ -11,16 +11,16 @@ _LEAST_UNKNOWN = 0.05  # The least probability that is left for tokens which are
 _WORTH_REVIEWING, _WORTH_REPLACING = 0.02, 0.15  # Probabilities. A replacement takes a search.
 
 
-def reviewed_hints(place: Place, hints: dict[int, float], forced_rate: float) -> dict[int, float]:
-    """With no mask and no drafter. A forced token follows at `forced_rate`, and the hints share the rest."""
-    if place.forced is None:
-        place.forced = place.state.forced
-    allowed = {token: each for token, each in hints.items() if place.state.allows(token)}
-    if place.forced:
-        probability = max(allowed.pop(place.forced[0], 0), forced_rate)
-        allowed = {token: min(each, 1 - probability) for token, each in allowed.items()}
-        allowed[place.forced[0]] = probability
-    return _best(allowed, place.state)
+def reviewed_hints(
+    state: GrammarState, hints: dict[int, float], expected: dict[int, float]
+) -> dict[int, float]:
+    """With no mask and no drafter: prompt lookup's hints, and what the layout so far makes `expected`."""
+    merged = expected | {token: max(each, expected.get(token, 0)) for token, each in hints.items()}
+    allowed = {
+        token: each for token, each in merged.items() if each > _WORTH_REVIEWING and state.allows(token)
+    }
+    whole = max(sum(allowed.values()), 1)
+    return _best({token: each / whole for token, each in allowed.items()}, state)
 
 
 def reviewed_draws(

@@ -1,7 +1,7 @@
 """Keeps one draft tree within its sequence's grammar, and drafts the tokens that the grammar forces.
 
 Forced tokens travel as drafts. Under a mask they are certain. A grammar with no mask lets the model spell
-them its own way, so they are as likely as they have been in this request. Nothing here decides a token: the
+them its own way, so `layout` says how likely they are, and what else is. Nothing here decides a token: the
 last stage applies the grammar itself. The compiled code that grows the tree knows no grammar, so the guide
 corrects the tree between calls: it rewrites each new node's candidates, and removes forbidden drafts.
 
@@ -19,14 +19,17 @@ from relay.grammar.constraint import Constraint, Place
 from relay.grammar.interface import GetScores
 from relay.grammar.states import GrammarError
 from relay.speculation.tree.grammar_candidates import reviewed_draws, reviewed_hints, within_mask
+from relay.speculation.tree.layout import Layouts, Spot
 from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Node, Tree
+
+_LIKELY = 0.6
 
 
 class GrammarGuide:
-    def __init__(self, tree: Tree, constraint: Constraint, text: Sequence[int]) -> None:
+    def __init__(self, tree: Tree, constraint: Constraint, text: Sequence[int], layouts: Layouts) -> None:
         """`text` is the sequence's own list, which grows as tokens are committed."""
-        self.constraint, self._text = constraint, text
-        self._forced_hits = _HitRate()
+        self.constraint, self._text, self._layouts = constraint, text, layouts
+        self._forecast_places: set[Place] = set()  # In this pass. A drafter with no logits asks for none.
         self._state, self._nodes = tree.state[0], tree.nodes
 
     @property
@@ -42,14 +45,16 @@ class GrammarGuide:
         return draw._replace(allowed=mask, forecast=None if mask else partial(self._forecast, place))
 
     def _forecast(self, place: Place, draws: dict[int, float], get_scores: GetScores) -> dict[int, float]:
-        work = partial(reviewed_draws, place, draws, get_scores, self._forced_hits.rate)
+        self._forecast_places.add(place)
+        forced_probability = self._layouts.forced_probability(self._spot(place, place.last, place.forced))
+        work = partial(reviewed_draws, place, draws, get_scores, forced_probability)
         return self.constraint.if_time_to_spare(work) or {}
 
     def plant(self) -> None:
         """The tree has a new root."""
         root, self.constraint.by_slot = int(self._state["root"]), {}
         if self.constraint.has_time_to_spare and (place := self._follow_text()):
-            self._places[root] = place
+            self._places[root], place.last = place, self._text[-1]
         self.steer(root)
 
     def check_fresh(self) -> None:
@@ -66,7 +71,7 @@ class GrammarGuide:
             forced = self._places[int(node["parent"])].forced
             if forced and forced[0] == node["token"] and forced[1:]:
                 place.forced = forced[1:]
-            self._places[slot] = place
+            self._places[slot], place.last = place, int(node["token"])
             self.steer(slot)
         self._forget_before(root)
 
@@ -83,24 +88,47 @@ class GrammarGuide:
         if not place:
             node["candidates"] = node["claim"] = node["forced"] = 0
             return
-        if not (mask := place.state.mask) and node["queried"]:
-            self._chain(node, place.forced or (), self._forced_hits.rate)  # The forecast has done the rest.
+        if node["queried"] and place in self._forecast_places:
+            self._forecast_places.remove(place)
+            self._chain(node, *self._likely_run(place))  # The forecast has done the rest.
             return
         count = int(node["candidates"])
         named = dict(
             zip(node["tokens"][:count].tolist(), node["probabilities"][:count].tolist(), strict=True)
         )
-        if mask:
-            rate, forced, candidates = 1.0, place.state.forced, within_mask(place.state, mask, named)
+        if mask := place.state.mask:
+            candidates, run = within_mask(place.state, mask, named), (place.state.forced, 1.0)
         else:
-            rate = self._forced_hits.rate
-            candidates = self.constraint.if_time_to_spare(partial(reviewed_hints, place, named, rate)) or {}
-            forced = place.forced or ()
+            candidates = self.constraint.if_time_to_spare(partial(self._reviewed, place, named)) or {}
+            run = self._likely_run(place)
         if candidates != named:
             node["candidates"], node["claim"], node["forced"] = len(candidates), 0, 0
             node["tokens"][: len(candidates)] = list(candidates)
             node["probabilities"][: len(candidates)] = list(candidates.values())
-        self._chain(node, forced, rate)
+        self._chain(node, *run)
+
+    def _reviewed(self, place: Place, hints: dict[int, float]) -> dict[int, float]:
+        forced = place.forced = place.state.forced if place.forced is None else place.forced
+        expected = self._layouts.others(spot := self._spot(place, place.last, forced))
+        if forced:
+            expected[forced[0]] = self._layouts.forced_probability(spot)
+        return reviewed_hints(place.state, hints, expected)
+
+    def _likely_run(self, place: Place) -> tuple[tuple[int, ...], float]:
+        """The forced tokens, as far as the model mostly keeps to them, and their least probability."""
+        forced, least = (place.forced or ())[: 1 + MAX_FORCED], 1.0
+        for at in range(1, len(forced)):
+            probability = self._layouts.forced_probability(self._spot(place, forced[at - 1], forced[at:]))
+            if probability < _LIKELY:
+                return forced[:at], least
+            least = min(least, probability)
+        return forced, least
+
+    def _spot(self, place: Place, last: int | None, forced: tuple[int, ...] | None) -> Spot:
+        is_layout = place.state.is_layout
+        before = last if last is not None and is_layout(last) else None
+        after = forced[0] if forced and is_layout(forced[0]) else None
+        return Spot(self.constraint.tenant, before, bool(forced), after)
 
     @staticmethod
     def _chain(node: Node, forced: tuple[int, ...], probability: float) -> None:
@@ -116,26 +144,18 @@ class GrammarGuide:
             self._follow_text()
 
     def _follow_text(self) -> Place | None:
-        """The place after the committed tokens. On the way, see how many of them had been forced."""
+        """The place after the committed tokens. On the way, learn their layout."""
         place, length = self.constraint.reached
         for token in self._text[length:]:
             if not place:
                 break
-            if place.forced:
-                self._forced_hits.observe(token == place.forced[0])
+            if (forced := place.forced) is not None:
+                was_forced = forced[:1] == (token,)
+                layout = token if not was_forced and place.state.is_layout(token) else None
+                self._layouts.observe(
+                    self._spot(place, place.last, forced), was_forced=was_forced, layout=layout
+                )
             place = place.children.get(token)
         with suppress(GrammarError):  # The last stage will meet it too, and end the sequence.
             return self.constraint.at(self._text)
         return None
-
-
-class _HitRate:
-    def __init__(self) -> None:
-        self._hits, self._tries = 3, 4  # The prior.
-
-    @property
-    def rate(self) -> float:
-        return self._hits / self._tries
-
-    def observe(self, is_hit: bool) -> None:
-        self._hits, self._tries = self._hits + is_hit, self._tries + 1
