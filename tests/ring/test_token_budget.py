@@ -6,6 +6,7 @@ from relay.ring.messages import Cost, Job, Load, Submit
 from relay.ring.scheduler import Scheduler
 from relay.ring.stage_cache import StageCache
 from relay.ring.token_budget import TokenBudget
+from relay.speculation.config import SpeculationConfig
 from tools.simulator.models import timeless_constraints, toy_checkpoint
 
 COST = Cost(0.005, 0.001)
@@ -87,7 +88,7 @@ def test_on_a_quiet_ring_a_large_lm_head_raises_the_price_of_drafts():
 def test_a_slower_later_stage_is_not_fed_in_slivers():
     toy, costs = toy_checkpoint(), [Cost(0.005, 0.00001), Cost(0.005, 0.0001)]
     cache = StageCache(LayerRange(toy, range(1), 4096))
-    scheduler = Scheduler(cache, costs, 256, None, timeless_constraints(toy), now_s=0)
+    scheduler = Scheduler(cache, costs, 256, SpeculationConfig("off"), timeless_constraints(toy), now_s=0)
     scheduler.admit(0, Submit(0, 0, Job("", (1,) * 2400, 1, Sampling(0)), ()), now_s=0)
 
     woken_every_millisecond = [scheduler.schedule(now_ms / 1000) for now_ms in range(100)]
@@ -116,7 +117,7 @@ def test_steps_do_not_grow_with_a_fixed_cost_that_the_fit_has_overstated():
 def test_a_slower_later_stage_is_sent_whole_steps_while_prompts_pile_up():
     toy, costs = toy_checkpoint(), [Cost(0.001, 0.00001), Cost(0.001, 0.0001)]
     cache = StageCache(LayerRange(toy, range(1), 8192))
-    scheduler = Scheduler(cache, costs, 512, None, timeless_constraints(toy), now_s=0)
+    scheduler = Scheduler(cache, costs, 512, SpeculationConfig("off"), timeless_constraints(toy), now_s=0)
     for ticket in range(10):
         scheduler.admit(0, Submit(0, ticket, Job("", (ticket,) * 500, 1, Sampling(0)), ()), now_s=0)
 

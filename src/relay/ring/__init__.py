@@ -3,7 +3,7 @@
 Start with `relay.speculation.windows` and `messages`, and then follow a window round the ring:
 
 1. `first_stage` asks its `scheduler` for a step. The scheduler keeps a `sequence` for each request, and fills
-   the `token_budget` from the `waiting_queue` and then with draft tokens. `model_runner` runs the step.
+   the `token_budget` from the `waiting_queue` and with the `speculator`'s drafts. `model_runner` runs it.
 2. Each of the `later_stages` takes batches from its `batch_queue`, and runs the windows that its
    `stage_cache` admits. The rules of fencing and rollback are in `sequence_state`.
 3. The last stage verifies the drafts (`relay.speculation.verifier`), and sends verdicts to the first stage.

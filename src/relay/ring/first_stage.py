@@ -1,6 +1,6 @@
 """The first stage: takes requests and verdicts, and sends batches, committed tokens and the ring's status.
 
-Each step is decided by the `Scheduler`, run by the `ModelRunner`, and recorded by the `Scheduler` again. The
+Each step is decided by the `Scheduler`, run by the `ModelRunner`, and recorded by the `Speculator`. The
 layers run in `step` and the drafter in `follow_up`, so that a batch need not wait for the drafter.
 """
 
@@ -16,12 +16,12 @@ from relay.grammar.constraint import Constraints
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.interface import Announce, Effect, Forward, GatewayId, Respond, Step
 from relay.ring.lanes import Lanes
-from relay.ring.ledger import Stopwatch, timeless
 from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Admission, Batch, Cost, ProtocolError, Queued, RingStatus, Submit, Verdicts
 from relay.ring.model_runner import ModelRunner, StepResult
 from relay.ring.scheduler import Scheduler, StepPlan
 from relay.ring.stage_cache import StageCache
+from relay.ring.timer import Stopwatch, timeless
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.interface import Drafter
 from relay.speculation.verifier import Scoring
@@ -48,9 +48,9 @@ class FirstStage:
         stopwatch: Stopwatch = timeless,
     ) -> None:
         self._ring, self._generation, self._cache = ring, generation, cache
-        self._speculation = speculation
-        self._scheduler = Scheduler(cache, costs, capacity_pages, None, constraints, now_s, stopwatch)
-        self.constraint_of = self._scheduler.constraint_of
+        self._scheduler = Scheduler(cache, costs, capacity_pages, speculation, constraints, now_s, stopwatch)
+        self._speculator = self._scheduler.speculator
+        self.constraint_of = self._speculator.constraint_of
         self.use_drafter(drafter)
         self._load_meter = LoadMeter(costs[0])
         self._lanes = Lanes()
@@ -69,11 +69,8 @@ class FirstStage:
 
     def use_drafter(self, drafter: Drafter | None) -> None:
         """Switch drafters from the next step on. Drafts in flight stay valid."""
-        self._scheduler.policy = self._speculation.policy(drafter, self._scheduler.slowest_layers)
-        self._scheduler.ledger.drafter = drafter if self._scheduler.policy else None
-        self._runner = ModelRunner(self._cache, self._scheduler.ledger.drafter)
-        self._scheduler.draft_ahead = self._runner.draft_ahead if drafter and drafter.levels_ahead else None
-        self._drafter_description = self._speculation.describe(drafter)
+        self._runner = ModelRunner(self._cache, drafter if self._speculator.takes_drafter else None)
+        self._speculator.use_drafter(drafter, self._runner.draft_ahead)
 
     @property
     def serials(self) -> tuple[int, int]:
@@ -100,8 +97,8 @@ class FirstStage:
             raise ProtocolError("the first stage takes no windows")
         check_verdicts(message, self._cache.layers)
         if message.verified and message.serial > self._scheduler.budget.answered:
-            with self._scheduler.ledger.timer:
-                self._runner.absorb(message, list(map(self._scheduler.text_to_feed, message.verified)))
+            with self._speculator.timer:
+                self._runner.absorb(message, list(map(self._speculator.text_to_feed, message.verified)))
         return [*self._scheduler.on_verdicts(message, now_s)]
 
     def step(self, now_s: float) -> Step | None:
@@ -134,15 +131,14 @@ class FirstStage:
         if not self._undrafted:
             return Step()
         (plan, result), self._undrafted = self._undrafted, None
-        with self._scheduler.ledger.timer:
+        with self._speculator.timer:
             choices = self._runner.draft(plan, result)
-            self._scheduler.update(plan, choices)
+            self._speculator.take_candidates(plan.drafting, choices)
         drafted = len(choices.tokens) + choices.extra_rows if choices else 0
         ahead, self._runner.drafted_ahead = self._runner.drafted_ahead, 0
-        if self._scheduler.policy:
-            noted, now_s = len(result.noted), self._stepped_s
-            self._scheduler.ledger.charge(plan.windows, plan.draft_rows, noted, ahead + drafted, now_s)
-        return Step(noted=len(result.noted), drafted=drafted)
+        noted = len(result.noted)
+        self._speculator.on_drafted(plan.windows, plan.drafting, noted, ahead + drafted, self._stepped_s)
+        return Step(noted=noted, drafted=drafted)
 
     def finish(self, now_s: float) -> list[Effect]:
         began_s, self._stepped_s = self._lanes.finish(now_s), now_s
@@ -225,7 +221,7 @@ class FirstStage:
 
     def _status(self, now_s: float) -> RingStatus:
         scheduler, budget = self._scheduler, self._scheduler.budget
-        return RingStatus(
+        status = RingStatus(
             self._ring,
             self._generation,
             spare=self.spare,
@@ -234,7 +230,6 @@ class FirstStage:
             waiting_rows=scheduler.waiting_rows,
             reserved_pages=scheduler.kv.granted_pages,
             capacity_pages=scheduler.kv.capacity_pages,
-            price=scheduler.price,
             trip_s=budget.trip_s,
             answered=budget.answered,
             longest_step_s=min(budget.longest_step_s, MAX_SECONDS),
@@ -242,5 +237,5 @@ class FirstStage:
             loads=budget.loads,
             prompts=tuple(islice(scheduler.long.progress(now_s), MAX_REPORTED_PROMPTS)),
             tally=copy(scheduler.tally),
-            drafter=self._drafter_description,
         )
+        return self._speculator.report(status)

@@ -18,6 +18,7 @@ from dataclasses import dataclass
 
 from relay.ring.messages import Cost
 from relay.ring.sequence import Sequence
+from relay.ring.timer import Stopwatch, Timer
 from relay.ring.token_budget import TokenBudget
 from relay.speculation.interface import Drafter
 from relay.speculation.windows import Window
@@ -31,30 +32,6 @@ _WAKING_TRIPS = 6  # A rest lasts until the allowance of this many trips is in h
 _SETTLING_TRIPS = 3
 _REVIEW_S = 0.05  # Accounts are added up this often. Costs count at once.
 _TAP_SHARE = 0.5  # Of a row's bytes, at most.
-
-Stopwatch = Callable[[], float]
-
-
-def timeless() -> float:
-    """The stopwatch of a host whose own work takes none of a step's time."""
-    return 0.0
-
-
-class Timer:
-    """Adds up the time that is spent within it."""
-
-    def __init__(self, stopwatch: Stopwatch) -> None:
-        self._stopwatch, self._seconds = stopwatch, 0.0
-
-    def __enter__(self) -> None:
-        self._seconds -= self._stopwatch()
-
-    def __exit__(self, *_: object) -> None:
-        self._seconds += self._stopwatch()
-
-    def take_s(self) -> float:
-        seconds, self._seconds = self._seconds, 0.0
-        return seconds
 
 
 @dataclass(slots=True)

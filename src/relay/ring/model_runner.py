@@ -62,10 +62,11 @@ class ModelRunner:
             drafter.note(pick(ran.rows, noted), tokens[noted], ran.outputs[noted])
         if len(skipped):
             drafter.skip(pick(ran.rows, skipped))
-        if not (queries := plan.queries):
+        drafting = plan.drafting
+        if not (queries := drafting.queries):
             return None
         at = _rows_of(queries, plan.windows)
-        hints = queries.hints._replace(get_paths=plan.get_paths, reading_budget=plan.reading_budget)
+        hints = queries.hints._replace(get_paths=drafting.get_paths, reading_budget=drafting.reading_budget)
         candidates = drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
         assert len(candidates.tokens) == len(candidates.probabilities) == len(at), drafter.description
         return _within_vocabulary(candidates, self._cache.layers.vocabulary)

@@ -1,10 +1,9 @@
 """The scheduler: decides what each step of the first stage carries, and applies the verdicts that come back.
 
 It runs no model. The path of a draft token through this file is:
-1. `schedule` fills the token budget with committed rows, lets the draft policy use the room that is left, and
-   cuts one window for each sequence. While the `Ledger` rests, there are no drafts.
-2. `update` stores the drafter's candidates for the next step.
-3. `on_verdicts` commits tokens. After a reject, `Sequence.commit` opens a new epoch, and the sequence goes
+1. `schedule` fills the token budget with committed rows, lets the `Speculator` use the room that is left, and
+   cuts one window for each sequence.
+2. `on_verdicts` commits tokens. After a reject, `Sequence.commit` opens a new epoch, and the sequence goes
    back to the waiting queue. Its next window carries the rollback.
 
 A long prompt goes another way, by `schedule_chunk`: see `long_prompts`.
@@ -16,18 +15,14 @@ lost, and the sequence is *rebuilt*: a new epoch sends its committed rows again.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from functools import partial
+from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.grammar.constraint import Constraints
-from relay.ring.draft_delay import Carried
-from relay.ring.floor import Floor
 from relay.ring.interface import GatewayId, Respond
 from relay.ring.kv_budget import KvBudget
-from relay.ring.ledger import Ledger, Stopwatch, timeless
 from relay.ring.long_prompts import LongPrompts, share_a_page
 from relay.ring.messages import (
     Abort,
@@ -45,20 +40,16 @@ from relay.ring.messages import (
 )
 from relay.ring.page_waiters import PageWaiters
 from relay.ring.sequence import Sequence
+from relay.ring.speculator import NO_DRAFTS, Drafting
 from relay.ring.stage_cache import StageCache, pages_for
+from relay.ring.timer import Stopwatch, timeless
 from relay.ring.token_budget import TokenBudget
+from relay.ring.tree_speculator import RingView, speculator_for
 from relay.ring.waiting_queue import WaitingQueue
-from relay.speculation.interface import Candidates, Path
-from relay.speculation.prompt_lookup.history import History
+from relay.speculation.config import SpeculationConfig
 from relay.speculation.row_weight import NEAR_SLOTS, row_weight
-from relay.speculation.tree.budget import DraftBudget, DraftPlan, DraftPolicy
-from relay.speculation.tree.forest import Drafts, Forest
-from relay.speculation.tree.nodes import SequenceInfo
-from relay.speculation.tree.queries import Queries
-from relay.speculation.tree.selection import Terms
-from relay.speculation.windows import MAX_LEAD_IN_ROWS, Halt, Verdict, Verified, Window
+from relay.speculation.windows import Halt, Verdict, Window
 
-_FIRST_ANSWER_TOKENS, _BLEND = 256.0, 0.1
 _MAX_SCORE_ROWS = 2**30  # So that a status can carry the count.
 
 
@@ -67,11 +58,8 @@ class StepPlan(NamedTuple):
 
     windows: tuple[Window, ...]
     noted: tuple[bool, ...]  # For each window: whether the drafter is to note its rows.
-    queries: Queries | None  # The rows after which the drafter is to propose tokens.
-    get_paths: Callable[[], list[Path]] = list  # The token paths to those rows, computed only if asked for.
+    drafting: Drafting
     is_long: bool = False
-    reading_budget: float = math.inf  # See `Hints`.
-    draft_rows: float = 0  # By their weight.
     is_scored: bool = False  # Whether some of its rows are to be scored.
 
 
@@ -81,22 +69,16 @@ class Scheduler:
         cache: StageCache,
         costs: list[Cost],
         capacity_pages: int,
-        policy: DraftPolicy | None,
+        speculation: SpeculationConfig,
         constraints: Constraints,
         now_s: float,
         stopwatch: Stopwatch = timeless,
     ) -> None:
-        """With no `policy`, speculation is off."""
         row_bytes = cache.layers.row_bytes
         self.budget = TokenBudget(costs, row_bytes, now_s, cache.layers.efficient_rows, cache.layers.count)
-        # What a row costs the slowest stage, in this one's layers. Prices are of such rows.
-        slowest_s, own_s = max(cost.row_s for cost in costs), costs[0].row_s
-        self.slowest_layers = cache.layers.count * (slowest_s / own_s if own_s else 1)
-        self.ledger = Ledger(self.budget, costs[0], cache.layers.count, stopwatch)
         self.tally = Tally()
         self.long = LongPrompts(self.budget)
         self.queue = WaitingQueue(row_bytes, self.long)
-        self.price = 1.0
         self.step_rows = self.budget.step_rows(0)
         self.retry_s = math.inf  # When there will be room again, if `schedule` found none.
         # By the plan, and not by our own cache, which may be larger than another stage's.
@@ -105,18 +87,17 @@ class Scheduler:
         self._unadmitted: set[Sequence] = (
             set()
         )  # Waiters whose gateways are yet to hear that they have pages.
-        self._cache, self._history = cache, History()
-        self.policy, self._forest = policy, Forest(constraints)
-        self._floor = Floor(self.budget, self._forest)
-        self.constraint_of = self._forest.constraint_of
-        self.draft_ahead: Callable[[Queries, list[Path], float], Candidates] | None = None
+        self._cache = cache
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
         self._next_sequence = 0
-        self._answer_tokens = _FIRST_ANSWER_TOKENS  # A moving mean. Most stop well short of `max_tokens`.
         self._ended: list[int] = []
         self._endings: list[Ending] = []
         self.fetching: dict[Sequence, float] = {}  # With the serial of the batch that tells the other stages.
+        view = RingView(
+            costs, cache.layers.count, self.budget, self.kv, self.queue, self.long, self._sequences
+        )
+        self.speculator = speculator_for(speculation, view, constraints, stopwatch)
 
     def __len__(self) -> int:
         return len(self._sequences)
@@ -130,11 +111,6 @@ class Scheduler:
         """Their scores count as the rows that would take as long."""
         scored = sum([each.unsent for each in self._sequences.values() if each.is_scoring])
         return self.queue.rows + self.long.rows + min(int(scored * self.budget.score_weight), _MAX_SCORE_ROWS)
-
-    @property
-    def _is_counting(self) -> bool:
-        """Whether the floor's accounts are kept. In a rest they would only slow a small model's steps."""
-        return self.policy is not None and not self.ledger.is_asleep
 
     def take_ended(self) -> tuple[int, ...]:
         """The sequences that have ended since the last call."""
@@ -182,12 +158,7 @@ class Scheduler:
             self.fetching[sequence] = math.inf
         else:
             self.queue.add(sequence, now_s)
-        if self.policy:
-            self._floor.add(sequence, self._answer_tokens, now_s)
-        if isinstance(self.policy, DraftBudget):
-            self.ledger.open(sequence, now_s)
-        if self.policy and sequence.job.speculate:
-            self._forest.add(sequence.number, _info(sequence, self._history))
+        self.speculator.open(sequence, now_s)
         self._grow(sequence, now_s)
 
     def _must_fetch_first(self, sequence: Sequence) -> bool:
@@ -206,11 +177,7 @@ class Scheduler:
         """
         while sequence.number in self._sequences and not self.kv.grow(sequence):
             self._preempt(self.kv.victim(), now_s)
-        self._limit_drafts(sequence)
-
-    def _limit_drafts(self, sequence: Sequence) -> None:
-        if sequence.number in self._forest:
-            self._forest.limit(sequence.number, 0 if sequence.needs_rollback else self.kv.slots_of(sequence))
+        self.speculator.limit(sequence)
 
     def _preempt(self, sequence: Sequence, now_s: float) -> None:
         self._end(sequence)
@@ -249,15 +216,10 @@ class Scheduler:
 
     def _end(self, sequence: Sequence) -> None:
         del self._sequences[sequence.number], self._by_ticket[sequence.gateway, sequence.ticket]
-        self._answer_tokens += _BLEND * (len(sequence.text) - len(sequence.job.prompt) - self._answer_tokens)
         self.kv.release(sequence)
-        self._floor.remove(sequence)
-        self.ledger.close(sequence)
+        self.speculator.close(sequence)
         self.queue.discard(sequence)
         self.fetching.pop(sequence, None)
-        if sequence.number in self._forest:
-            self._history.add(sequence.job.tenant, sequence.text, len(sequence.job.prompt))
-        self._forest.remove(sequence.number)
         if ending := sequence.ending():
             self._cache.seal_last(ending)
             self._endings.append(ending)
@@ -270,7 +232,7 @@ class Scheduler:
         None if there is nothing to run.
         """
         budget = self.budget
-        self._floor.delay.on_free(now_s)
+        self.speculator.on_free(now_s)
         if not budget.flowing(now_s) or budget.is_backed_up(now_s):
             return None
         self.step_rows = budget.step_rows(self.queue.rows)
@@ -286,16 +248,7 @@ class Scheduler:
         )
         scored = sum([count for sequence, count in committed.items() if sequence.is_scoring])
         rows = {sequence.number: count for sequence, count in committed.items()}
-        # A sequence whose last waiting row leaves now can have drafts after it: that row is its tree's root.
-        roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
-        chunked_rows = sum(count for number, count in rows.items() if number not in roots)
-        drafting = self._plan_drafts(
-            roots,
-            0 if budget.are_links_behind(now_s) else budget.draft_room(room, int(left)),
-            self.queue.rows + self.long.unfinished_rows - chunked_rows,
-            max(rows.values(), default=0) > 1,
-            now_s,
-        )
+        drafting = self.speculator.plan(rows, room, int(left), len(self.fetching), now_s)
         windows, noted = self._cut_windows(rows, drafting, now_s)
         if not windows:
             return None
@@ -303,26 +256,8 @@ class Scheduler:
         budget.needed_rows.add(
             sum(rows.values()) * budget.last_row_weight + scored * budget.score_weight, now_s
         )
-        if self._is_counting:
-            needed, sent = sum(rows.values()), sum([len(window.tokens) for window in windows])
-            is_queried, taps_s = drafting.queries is not None, self.ledger.taps_s(windows)
-            carried = Carried(len(rows), needed - len(rows), sent - needed, is_queried, taps_s)
-            self._floor.delay.on_step(carried, now_s)
-            budget.on_batch(sent, taps_s, now_s)
-        if not self.policy or self.ledger.is_resting:
-            return StepPlan(windows, noted, None, is_scored=scored > 0)
-        draft_rows = sum([len(own.tokens) * budget.weight(own.start) for own in drafting.drafts.values()])
-        get_paths = partial(self._paths_of, drafting.queries)
-        reading = self.ledger.reading_budget
-        return StepPlan(
-            windows,
-            noted,
-            drafting.queries,
-            get_paths,
-            reading_budget=reading,
-            draft_rows=draft_rows,
-            is_scored=scored > 0,
-        )
+        self.speculator.on_step(windows, rows, drafting, now_s)
+        return StepPlan(windows, noted, drafting, is_scored=scored > 0)
 
     def _share(self, now_s: float) -> int:
         """How many streams' newest tokens this step may carry.
@@ -330,7 +265,7 @@ class Scheduler:
         Streams that have waited behind speculation would stay bunched, and slow, long after it has stopped.
         """
         share = self.budget.even_share(len(self))
-        if self.ledger.has_just_stopped(now_s) and not (self.queue.prompts or self.long):
+        if self.speculator.has_just_stopped(now_s) and not (self.queue.prompts or self.long):
             return min(share, self.budget.strict_share(len(self), self.queue.rows))
         return share
 
@@ -343,11 +278,9 @@ class Scheduler:
             return None
         sequence, rows = chunk
         self.budget.on_chunk(rows, self.budget.weight(sequence.slots), now_s)
-        drafting = DraftPlan(
-            noting=bool(self.policy and self.policy.always_notes and not self.ledger.is_resting)
-        )
+        drafting = self.speculator.plan_chunk()
         windows, noted = self._cut_windows({sequence.number: rows}, drafting, now_s)
-        return StepPlan(windows, noted, None, is_long=True, is_scored=sequence.is_scoring)
+        return StepPlan(windows, noted, drafting, is_long=True, is_scored=sequence.is_scoring)
 
     def _may_begin(self, sequence: Sequence, in_this_step: Iterable[Sequence] = ()) -> bool:
         """As a prompt's turn comes, those before it may have put more of it in the prefix cache.
@@ -371,98 +304,24 @@ class Scheduler:
         budget.last_row_weight = weighed_rows / rows
         budget.on_step(weighed_rows + scored_rows * budget.score_weight, now_s)
 
-    def _paths_of(self, queries: Queries | None) -> list[Path]:
-        assert queries
-        sequences = (self._sequences[number] for number in queries.sequences)
-        share = self.ledger.reading_budget / len(self._forest)
-        return [
-            Path(each.text, own, share, tenant)
-            for each, own, tenant in zip(
-                sequences, self._forest.drafts_down_to(queries), queries.tenants, strict=True
-            )
-        ]
-
-    def _plan_drafts(
-        self, roots: dict[int, int], room: int, waiting_rows: int, has_prompts: bool, now_s: float
-    ) -> DraftPlan:
-        if not self.policy:
-            return DraftPlan()
-        budget = self.budget
-        waiting_s = self.queue.longest_wait_s(now_s) + waiting_rows * budget.row_s
-        budget.streams = len(self) - self.queue.prompts - len(self.long) - len(self.fetching)
-        price = budget.price(waiting_s, now_s) + (charge := self._floor.charge if self._is_counting else 0)
-        self.price = min(price, 1.0)
-        if not self._forest:
-            return DraftPlan()
-        self.ledger.review(self._forest.take_saved_s, self._answer_tokens, charge > 0, now_s)
-        if self.ledger.is_resting:
-            self._forest.rest()
-            return DraftPlan()
-        terms = Terms(
-            price,
-            budget.load_price(now_s) / price,
-            budget.far_share,
-            self.ledger.draft_room(room, now_s),
-            budget.last_step_s,
-            budget.tokens.per_s(now_s) / len(self._forest),
-            float(now_s),
-            budget.step_s / budget.row_s,
-            floor_share=charge / price,
-        )
-        with self.ledger.timer:
-            self._forest.begin_step(roots, now_s)
-            may_draft_ahead = self.draft_ahead and not has_prompts
-            return self.policy.plan(self._forest, terms, self._ahead if may_draft_ahead else None)
-
-    def _ahead(self, queries: Queries) -> Candidates:
-        assert self.draft_ahead
-        return self.draft_ahead(queries, self._paths_of(queries), self.ledger.reading_budget)
-
     def _cut_windows(
-        self, rows: dict[int, int], drafting: DraftPlan, now_s: float
+        self, rows: dict[int, int], drafting: Drafting, now_s: float
     ) -> tuple[tuple[Window, ...], tuple[bool, ...]]:
         """A window for each sequence with committed `rows` or drafts, and whether the drafter notes it."""
-        drafts, _, noting, tapped = drafting
-        windows, noted, serial, no_drafts = [], [], self.budget.serial + 1, Drafts()
-        # A lead-in costs the links and the head as much as a short prompt, so it gives way to real ones.
-        has_prompts = self.queue.prompts or self.long or max(rows.values(), default=0) > 1
-        tap_room = 0 if has_prompts else MAX_LEAD_IN_ROWS
-        lead_in_rows = self.ledger.lead_in_rows if tapped else None
+        drafts, tapped_from = drafting.drafts, drafting.tapped_from
+        windows, noted, serial = [], [], self.budget.serial + 1
         for number in {**rows, **drafts}:
-            sequence, speculating = self._sequences[number], number in drafts or number in self._forest
-            committed, own = rows.get(number, 0), drafts.get(number, no_drafts)
-            tapped_from = None
-            if lead_in_rows is not None and number in tapped:
-                tapped_from = sequence.tap(committed, lead_in_rows, tap_room)
-                tap_room -= 0 if tapped_from is None else max(len(sequence.text) - 1 - tapped_from, 0)
-            windows.append(sequence.cut_window(committed, own, tapped_from, now_s))
-            noted.append(speculating and noting)
+            sequence = self._sequences[number]
+            committed, own = rows.get(number, 0), drafts.get(number, NO_DRAFTS)
+            windows.append(sequence.cut_window(committed, own, tapped_from.get(number), now_s))
+            noted.append(number in drafting.noted)
             sequence.last_serial = serial
             sequence.root_serial = serial if committed else sequence.root_serial
         return tuple(windows), tuple(noted)
 
-    def update(self, plan: StepPlan, candidates: Candidates | None) -> None:
-        """Record a plan that has been run. The drafter's `candidates` compete for the next step."""
-        if plan.queries and candidates:
-            self._forest.take_candidates(plan.queries, candidates)
-
-    def text_to_feed(self, row: Verified) -> list[int] | None:
-        """The text of a row whose taps have come. None if the drafter is to do without them.
-
-        They name a slot, so they are dropped if its epoch is over. A head takes them only in order.
-        """
-        sequence = self._sequences.get(row.sequence)
-        if not sequence or sequence.epoch != row.epoch or row.slot >= sequence.slots:
-            return None
-        if (drafter := self.ledger.drafter) and drafter.lead_in_rows and row.position != sequence.next_tapped:
-            return None
-        sequence.next_tapped = row.position + 1
-        return sequence.text
-
     def on_verdicts(self, message: Verdicts, now_s: float) -> list[Respond]:
         trip_s = self.budget.on_answer(message.serial, message.loads, now_s)
-        if self._is_counting and trip_s and message.verdicts:
-            self._floor.delay.on_trip(trip_s, message.loads, now_s)
+        self.speculator.on_trip(trip_s, message, now_s)
         self.long.on_cleared(min(message.cleared, self.budget.answered))
         commits = self._commit(message.verdicts, now_s)
         for gap in message.gaps:
@@ -517,8 +376,7 @@ class Scheduler:
         news = list(self._new_tokens(verdicts))
         tokens = [(verdict.sequence, token) for _, verdict, fresh in news for token in verdict.tokens[fresh]]
         self.budget.tokens.add(len(tokens), now_s)
-        with self.ledger.timer:
-            outcomes = iter(self._forest.commit(tokens, now_s))
+        outcomes = iter(self.speculator.match(tokens, now_s))
         commits: dict[GatewayId, list[Commit]] = defaultdict(list)
         aborts: list[Respond] = []
         for sequence, verdict, fresh in news:
@@ -526,8 +384,7 @@ class Scheduler:
             if sequence.finished:  # It has run past `max_tokens`, for a trial that has since passed.
                 continue
             commits[sequence.gateway].append(sequence.commit(verdict, fresh, own, now_s))
-            if self._is_counting:
-                self._floor.on_commit(sequence, len(own), now_s)
+            self.speculator.on_commit(sequence, len(own), now_s)
             aborts += self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
             if self.kv.is_short(sequence):
@@ -555,7 +412,7 @@ class Scheduler:
             self._end(sequence)
         elif sequence.unsent:
             self.queue.add(sequence, now_s)
-        self._limit_drafts(sequence)
+        self.speculator.limit(sequence)
         return []
 
     def rebuild_lost(self, now_s: float) -> None:
@@ -574,21 +431,6 @@ class Scheduler:
 
     def _rebuild(self, sequence: Sequence, held: int, now_s: float) -> None:
         self._send_again(sequence, min(held, self._cache.sequences[sequence.number].held))
-        self._forest.uproot(sequence.number)
-        self._limit_drafts(sequence)
+        self.speculator.on_rebuild(sequence)
         self.tally.rebuilds += 1
         self.queue.add(sequence, now_s)
-
-
-def _info(sequence: Sequence, history: History) -> SequenceInfo:
-    job = sequence.job
-    return SequenceInfo(
-        job.tenant,
-        job.sampling,
-        sequence.text,
-        len(job.prompt),
-        sequence.total,
-        sequence.limit_slots,
-        job.prediction,
-        history.of(job.tenant),
-    )

@@ -35,8 +35,8 @@ from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
 from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.placement.timing import HEARTBEAT_S
-from relay.ring.ledger import Stopwatch, timeless
 from relay.ring.messages import Cost
+from relay.ring.timer import Stopwatch, timeless
 from relay.speculation.config import SpeculationConfig
 from relay.worker.assignment import Assignment, Assignments, Footprints, Shard
 from relay.worker.departure import Departure
