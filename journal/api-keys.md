@@ -89,6 +89,18 @@ the worker knew. A 0.4 cluster with 100,000 keys answered 9 s after its last gat
 The first 10,000 found the bug above. The next 10,000 found one more: whether a cluster had had a key was read from the keys now known, and a merge of 0.4's records could make it false again. A third 10,000, from seed 40,000, found none.
 CI runs 1,000, and catches eight planted bugs. Its disks and calls are a model: the agent's own loops are tested on real processes, in `tests/agent/test_keys.py` and `tests/agent/test_old_disks.py`.
 
+## Trying to break it
+
+Someone who had not written it then ran real processes against it. These held: five rounds of killing three gateways in the middle of commands, with one put back on old keys (150 keys, none wrong); a gateway on loopback without
+its roster and keys; a killed agent; 8 methods on 16 spellings of `/admin`; an upgrade one gateway at a time; and going back to 0.4, deleting a key there, and forward again. Five things did not.
+
+- **The store trusted its memory of the disk** ([L25](bugs/l25-confirmed-but-not-on-disk.md)). The histories could not see it, since they damage a disk only while its machine is off.
+- **A gateway had one source of keys, its agent, and outlived it** ([S14](bugs/s14-hung-agent-keeps-a-key.md)). Closing the API when the agent is silent was the other way. That turns any pause of the agent into
+  an outage, even of a lone gateway, where no revocation can be waiting. Always following a second agent would decode every import twice beside the streams.
+- **A list of forbidden first words cannot be complete** ([S15](bugs/s15-key-in-the-second-place.md)). Refusing every short key would be, but it would stop every file with a key like `secret`, which 0.4 allowed. So a title is still a key.
+- A majority confirmed a revocation that the only serving gateway ignored ([S16](bugs/s16-revocation-in-an-upgrade.md)).
+- The notices misled ([D15](bugs/d15-notices-about-keys.md)).
+
 ## What it cost
 
 Those 924 lines went, and about 1,400 came in new files, where the design had guessed 330. The rest is the shards, the plumbing of `/admin` that other commands will share, the notices and the migration.

@@ -2,6 +2,8 @@
 
 import json
 import os
+import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -10,7 +12,7 @@ import pytest
 
 from relay.control.joining.keyring import digest_of, id_of
 from relay.processes import RELAY
-from tests.agent.machines import import_keys, power_off, revoke_key, status_for
+from tests.agent.machines import import_keys, power_off, revoke_key, status_for, voters
 from tests.agent.machines import machines as machines
 from tools.machines import Machine, Machines
 
@@ -139,3 +141,26 @@ def test_many_keys_reach_a_newcomer_and_a_worker_and_come_back_from_that(machine
     machines.wait_until(lambda: status_for(first, "key-1") == status_for(second, "key-1") == 200)
     machines.wait_until(lambda: first.folder.keys.count_in_use() == 4999)
     assert status_for(first, "key-0") == status_for(second, "key-0") == 401
+
+
+def test_a_gateway_whose_agent_hangs_still_learns_of_keys_and_revocations(machines: Machines) -> None:
+    first = machines.serve("toy", "--no-worker")
+    _, hung = (machines.join(each, first.token("--gateway"), "--gateway", "--no-worker") for each in "ab")
+    machines.wait_until(lambda: len(voters(first)) == 3 and status_for(hung, "none") == 200)
+    os.kill(hung.process.pid, signal.SIGSTOP)
+
+    key = create(first, "alice")
+    machines.wait_until(lambda: [status_for(hung, each) for each in ("none", key)] == [401, 200])
+    assert revoke_key(first, key).returncode == 0
+    machines.wait_until(lambda: status_for(hung, key) == 401)
+
+
+def test_a_lone_gateway_writes_its_keys_again_if_they_are_deleted_while_it_runs(machines: Machines) -> None:
+    first = machines.serve("toy", "--no-worker")
+    import_keys(first, "first alice\nsecond bob\n")
+    assert revoke_key(first, "second").returncode == 0
+    before = first.folder.keys
+
+    shutil.rmtree(first.folder.keys_folder)
+
+    machines.wait_until(lambda: first.folder.keys == before)

@@ -6,12 +6,16 @@ from types import SimpleNamespace
 from typing import Any
 
 import msgspec
+import pytest
 
+from relay.agent import admin
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import CatchUp
+from relay.control.joining.catching_up import CatchUp, Standing
+from relay.control.joining.keyring import Keyring
 from relay.control.joining.messages import Gossip
 from relay.control.joining.roster import Gateway, Roster
+from relay.errors import UserError
 
 WORD_OF_0_3 = b'{"roster": {}, "has_quorum": true, "is_caught_up": true, "roster_digest": "AAAA"}'
 
@@ -33,3 +37,21 @@ def test_an_upgraded_gateway_does_not_ask_for_the_removal_of_those_that_are_not(
         return problem
 
     assert "another version of Relay is running on old" in (asyncio.run(listen()) or "")
+
+
+def test_a_revocation_is_not_confirmed_while_an_older_gateway_goes_on_taking_the_key(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (folder := StateFolder(tmp_path)).save_roster(
+        Roster(gateways={name: Gateway(1, name, "") for name in ("one", "two", "old")})
+    )
+
+    def ask(address: str, *_: object) -> Gossip:
+        upgraded = Gossip(Roster(), standing=Standing(address, has_listened=True))
+        return msgspec.json.decode(WORD_OF_0_3, type=Gossip) if address == "old" else upgraded
+
+    monkeypatch.setattr(admin, "Registrars", lambda *_: SimpleNamespace(ask=ask, close=lambda: None))
+
+    admin.record(folder, Roster(removed=frozenset({"a-worker"})))
+    with pytest.raises(UserError, match="another version"):
+        admin.record(folder, Roster(), Keyring.of(revoked=["0" * 64]))

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from prometheus_client import CollectorRegistry
 from starlette.datastructures import Headers
+from structlog.testing import capture_logs
 
 from relay.control.joining.keyring import Issue, Keyring, digest_of, id_of
 from relay.control.joining.messages import Access
@@ -83,7 +84,8 @@ def test_a_key_alone_is_a_tenant_of_its_own(key: str, tmp_path: Path) -> None:
             "hidden\0\0",
             "KEY TENANT",
         ),
-        *("first hidden", "Bearer hidden", "export TOKEN=hidden"),
+        *("first hidden", "Bearer hidden", "export TOKEN=hidden", "[hidden]", "<hidden>"),
+        *(f"{name} sk-hidden5d1c7e90ab34f268" for name in ("carol", "1.", "carol-and-daughters-ltd")),
     ],
 )
 def test_a_line_that_is_not_plain_is_refused_by_its_number_and_not_quoted(line: str, tmp_path: Path) -> None:
@@ -91,6 +93,51 @@ def test_a_line_that_is_not_plain_is_refused_by_its_number_and_not_quoted(line: 
         Gateway(tmp_path, f"{BOTH}{line}\n")
 
     assert "hidd" not in str(refusal.value).replace(str(tmp_path), "")
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "third 550e8400-e29b-41d4-a716-446655440000",
+        "third customer-2024-001@example.com",
+        "third internationalisation",
+        "550e8400-e29b-41d4-a716-446655440000 9f86d081884c7d65",
+    ],
+)
+def test_a_long_tenant_is_not_taken_for_a_key_in_the_wrong_place(line: str, tmp_path: Path) -> None:
+    key, tenant = line.split()
+
+    assert Gateway(tmp_path, f"{line}\n").tenants(key) == [tenant]
+
+
+def test_the_terminal_is_told_once_of_a_title_that_became_a_key(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, text := "Production keys\nsk-5d1c7e90ab34f268 acme\n")
+
+    with capture_logs() as logged:
+        gateway.save(text)
+        gateway.save(text)
+
+    assert ["short enough to guess (line 1)" in each["notice"] for each in logged] == [True]
+
+
+def test_a_lost_file_is_no_reason_to_revoke_its_keys(tmp_path: Path, word: AgentsWord) -> None:
+    word.keys = Keyring.of({digest_of("first"): Issue(1, "alice")})
+    gateway = Gateway(tmp_path, BOTH, word)
+
+    said = gateway.save(None)
+
+    assert "is missing" in said and "revoke" not in said
+    assert gateway.registry.get_sample_value("relay:keys_not_in_file") == 0
+
+
+@pytest.mark.parametrize("text", ["", "second bob\n"])
+def test_a_file_that_lets_nobody_in_is_noticed(text: str, tmp_path: Path, word: AgentsWord) -> None:
+    word.keys = Keyring.of(revoked=[digest_of("second")])
+    gateway = Gateway(tmp_path, BOTH, word)
+
+    assert gateway.save(BOTH) == ""
+    assert "takes none" in gateway.save(text)
+    assert gateway.registry.get_sample_value("relay:key_notices", {"kind": "no_key"}) == 1
 
 
 def test_a_file_in_utf_16_is_refused_as_that(tmp_path: Path) -> None:

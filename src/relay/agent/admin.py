@@ -85,6 +85,8 @@ def record(folder: StateFolder, change: Roster, keys: Keyring | None = None) -> 
             f"done, but only {len(saved)} of {len(gateways)} gateways have it "
             f"({'; '.join(failures)}); start the others, or remove them too"
         )
+    if keys and not all(reply.standing.name for reply in replies):  # It goes on serving by its own keys.
+        raise UserError(f"done on most gateways, but {gossip.OTHER_VERSION.format('one that ignores it')}")
     if not _has_listened(replies):
         raise UserError(f"done here, but {UNACCOMPANIED}")
 

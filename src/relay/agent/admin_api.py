@@ -82,7 +82,7 @@ class AdminApi:
         body, key = await _body(request, CreateKey), new_key()
         await self._sync()
         change = key_commands.create(self._keys, body, digest_of(key), _now_ms())
-        await self._record(Roster(demands_keys=True), change)
+        await self._record(Roster(demands_keys=True), change, "the key is withheld, so make another later: ")
         warning = ONLY_ITS_FILE.format(self._own_file) if self._own_file and not body.admin else None
         return CreatedKey(key, id_of(digest_of(key)), body.tenant, body.admin, warning)
 
@@ -133,11 +133,11 @@ class AdminApi:
             await asyncio.sleep(SYNC_LOOK_S)
         await self._gossiper.spread()
 
-    async def _record(self, change: Roster, keys: Keyring | None = None) -> None:
+    async def _record(self, change: Roster, keys: Keyring | None = None, if_not: str = "") -> None:
         try:
             await asyncio.to_thread(admin.record, self._folder, change, keys)
         except UserError as error:
-            raise ApiError(503, "not_confirmed", str(error)) from None
+            raise ApiError(503, "not_confirmed", f"{if_not}{error}") from None
 
 
 def _handler(

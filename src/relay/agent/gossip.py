@@ -22,6 +22,7 @@ from relay.control.joining.roster import Roster
 
 EVERY_S = 0.5
 SAVE_EVERY_S = 0.1
+SAVES_A_CHECK = 10  # Of whether the files of keys are as they were written.
 TIMEOUT_S = 2.0
 FRESH_S = EVERY_S + TIMEOUT_S
 OTHER_VERSION = "another version of Relay is running on {}; install the same version on every machine"
@@ -202,10 +203,10 @@ class Gossiper:
 
     async def _keep_keys(self) -> None:
         """Apart from the rounds, which a slow disk must not hold up."""
-        while True:
+        for turn in itertools.count():
             if self.is_level:
                 await self.key_store.merge(self.keys.closing(int(time.time() * 1000)).shards)
-            await self.key_store.save()
+            await self.key_store.save(check=turn % SAVES_A_CHECK == 0)
             await asyncio.sleep(SAVE_EVERY_S)
 
     def _to_call(self) -> list[str]:

@@ -1,4 +1,7 @@
-"""A gateway's copy of the cluster's keys. What it hears holds at once, and is saved when the disk can."""
+"""A gateway's copy of the cluster's keys. What it hears holds at once, and is saved when the disk can.
+
+A file that is lost, damaged or replaced meanwhile is one more copy: it is merged, and then written again.
+"""
 
 import asyncio
 from collections.abc import Callable, Mapping
@@ -11,7 +14,8 @@ SHARDS_A_TURN = 8  # Of the event loop, which also carries the leases of etcd.
 
 class KeyStore:
     def __init__(self, folder: StateFolder) -> None:
-        self.keys = folder.keys
+        self._stamps, self.keys = folder.key_stamps(), folder.keys
+        self._written: set[str] = set()  # Since those stamps were taken.
         self.on_change: Callable[[], None] = lambda: None
         self._folder, self._saved, self._saving = folder, dict(self.keys.shards), asyncio.Lock()
 
@@ -27,19 +31,32 @@ class KeyStore:
                 self.on_change()
         return has_news
 
-    async def save(self) -> bool:
-        """Whether all that had been merged by the time of the call is now on disk."""
-        return await asyncio.shield(self._save())  # A write that was abandoned could overtake a later one.
+    async def save(self, *, check: bool = True) -> bool:
+        """Whether all that had been merged by the time of the call is now on disk.
 
-    async def _save(self) -> bool:
+        Without `check`, it trusts that the files are as it last saw them.
+        """
+        return await asyncio.shield(self._save(check))  # An abandoned write could overtake a later one.
+
+    async def _save(self, check: bool) -> bool:
         async with self._saving:
-            unsaved = {
-                name: each for name, each in self.keys.shards.items() if each is not self._saved.get(name)
-            }
             try:
-                if unsaved:
+                if check:
+                    await self._read_changed_files()
+                shards = self.keys.shards.items()
+                if unsaved := {name: each for name, each in shards if each is not self._saved.get(name)}:
+                    self._written |= unsaved.keys()
                     await asyncio.to_thread(self._folder.save_keys, Keyring(unsaved))
             except OSError:
                 return False
             self._saved |= unsaved
             return True
+
+    async def _read_changed_files(self) -> None:
+        stamps = await asyncio.to_thread(self._folder.key_stamps)
+        for name in sorted(self._written | {name for name, *_ in stamps ^ self._stamps}):
+            found = (await asyncio.to_thread(self._folder.keys_in, [name])).shards
+            if found.get(name) != self._saved.get(name):
+                self._saved.pop(name, None)
+                await self.merge(found)
+        self._stamps, self._written = stamps, set()

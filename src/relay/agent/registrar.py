@@ -152,8 +152,7 @@ class Registrar:
 
     async def _access(self, request: web.Request) -> web.Response:
         """Held until it differs from what the caller has."""
-        if machine_of(self._identify(request, gateway=True).name) != self._gossiper.name:
-            raise UserError("this is for this machine's own gateway")
+        self._identify(request, gateway=True)
         held, deadline_s = (
             msgspec.json.decode(await request.read(), type=Access),
             time.monotonic() + ACCESS_HELD_S,

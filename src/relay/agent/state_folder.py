@@ -1,7 +1,7 @@
 """A machine's state folder: all that it needs to come back after a reboot."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -99,7 +99,16 @@ class StateFolder:
     @property
     def keys(self) -> Keyring:
         """As with the roster, a damaged shard is merely an old one."""
-        return Keyring({path.stem: shard for path in self._shard_files() if (shard := _read_shard(path))})
+        return self.keys_in(path.stem for path in self._shard_files())
+
+    def keys_in(self, shards: Iterable[str]) -> Keyring:
+        paths = (self.keys_folder / f"{name}.json" for name in shards)
+        return Keyring({path.stem: shard for path in paths if (shard := _read_shard(path))})
+
+    def key_stamps(self) -> set[tuple[str, int, int, int]]:
+        """Each shard's name, and what changes whenever its file does."""
+        found = ((path.stem, path.stat()) for path in self._shard_files())
+        return {(name, stat.st_ino, stat.st_size, stat.st_ctime_ns) for name, stat in found}
 
     def save_keys(self, keys: Keyring) -> None:
         """These shards replace those of the same names. The rest stay."""
@@ -118,7 +127,7 @@ class StateFolder:
 def _read_shard(path: Path) -> Shard | None:
     try:
         return msgspec.json.decode(path.read_bytes(), type=Shard)
-    except (msgspec.DecodeError, UnicodeDecodeError):
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return None
 
 
@@ -150,6 +159,7 @@ def gateways_folder(state_dir: Path | None) -> StateFolder:
     if not found:
         raise UserError(
             f"no gateway has started in {state_dir or state_home()}; run this on the machine of "
-            "`relay serve` or of a `relay join --gateway`, with the same --state-dir"
+            "`relay serve` or of a `relay join --gateway`, with the same --state-dir; "
+            "that of `relay up` is .relay/PORT"
         )
     return max(found, key=lambda folder: (folder.path / LOCK).stat().st_mtime)

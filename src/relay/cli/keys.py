@@ -23,9 +23,7 @@ from relay.control.joining.key_commands import (
 )
 from relay.control.joining.keyring import ID_DIGITS, digest_of, id_of
 from relay.errors import UserError
-from relay.gateway.keys_file import Line, parse_line, read_lines
-
-GUESSABLE_BELOW_CHARS = 16
+from relay.gateway.keys_file import Line, about_short_keys, parse_line, read_lines
 
 keys = typer.Typer(no_args_is_help=True, help="Make, list, revoke and import the cluster's API keys.")
 
@@ -106,11 +104,8 @@ def import_keys(
     request = ImportKeys([ImportedKey(line.digest, line.tenant, number) for number, line in lines.items()])
     counts = cluster.call("POST", "keys/import", Imported, request)
     typer.echo(f"Keys added: {counts.added:,}. Known already: {counts.known:,}.")
-    if short := [f"line {number}" for number, line in lines.items() if len(line.key) < GUESSABLE_BELOW_CHARS]:
-        typer.echo(
-            f"Some are short enough to guess ({some_of(short)}); `relay keys create` makes safe ones.",
-            err=True,
-        )
+    if warning := about_short_keys(lines.items()):
+        typer.echo(f"{warning} `relay keys create` makes safe keys.", err=True)
 
 
 def _read_input(cluster: Cluster) -> tuple[list[str], list[str]]:

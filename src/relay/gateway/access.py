@@ -4,6 +4,7 @@ It comes from the agent's memory, by way of the registrar, and so does not depen
 """
 
 import asyncio
+import time
 from collections.abc import Callable, Set
 
 import httpx
@@ -19,6 +20,9 @@ from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials
 
 RETRY_S = 0.1
+TIMEOUT_S = 10.0
+SILENT_S = 1.5 * ACCESS_HELD_S  # An agent that works has answered by then.
+OTHERS_ASKED = 2  # While it is silent. They are at different sites, if there are any.
 CONTEXTS_TIMEOUT_S = 30.0
 
 
@@ -26,25 +30,67 @@ class AgentsWord:
     def __init__(self, registrar: str, credentials: Credentials) -> None:
         self.access, self.keys = Access("the gateway is starting"), Keyring()
         self.has_opened = asyncio.Event()
+        self._credentials, self._heard_s, self._others_demand_keys = credentials, 0.0, False
         self._recorded_contexts, self._asking = set[int](), asyncio.Lock()
         self.http = AsyncClient(
             base_url=f"https://{registrar}",
             verify=credentials.registrar_context(),
-            timeout=2 * ACCESS_HELD_S,
+            timeout=TIMEOUT_S,
             trust_env=False,
         )
 
+    @property
+    def demands_keys(self) -> bool:
+        return self.access.demands_keys or self._others_demand_keys
+
     async def follow(self, on_longest_context: Callable[[int], None]) -> None:
-        """For ever. While the agent does not answer, its last word holds."""
-        async with self.http:
+        """For ever."""
+        async with self.http, asyncio.TaskGroup() as tasks:
+            for rank in range(1, 1 + OTHERS_ASKED):
+                tasks.create_task(self._follow_other(rank))
             while True:
-                try:
-                    reply = await self.http.post("/access", content=msgspec.json.encode(self.access))
-                    self._take(msgspec.json.decode(reply.raise_for_status().content, type=Access))
-                except (httpx.HTTPError, OSError):
-                    await asyncio.sleep(RETRY_S)
-                else:
-                    on_longest_context(self.access.longest_context)
+                if access := await self._ask("", self.access):
+                    self._heard_s = time.monotonic()
+                    if access != self.access:
+                        self.access = access
+                        on_longest_context(access.longest_context)
+                    if access.problem is None:
+                        self.has_opened.set()
+
+    async def _follow_other(self, rank: int) -> None:
+        """A gateway serves on while its agent hangs, so it must still hear of revocations.
+
+        Keys only grow, so any agent's will do. Only its own can say whether it is behind.
+        """
+        await self.has_opened.wait()
+        held = None
+        while True:
+            registrars = self._credentials.gateways()[rank:]  # Its own is the first.
+            if registrars and time.monotonic() > self._heard_s + SILENT_S:
+                held = await self._ask(f"https://{registrars[0]}", held or self.access)
+                self._others_demand_keys |= held is not None and held.demands_keys
+            else:
+                held = None
+                await asyncio.sleep(RETRY_S)
+
+    async def _ask(self, origin: str, held: Access) -> Access | None:
+        """Merges the keys that come. Returns what to ask that registrar with next, if it answered."""
+        try:
+            reply = await self.http.post(f"{origin}/access", content=msgspec.json.encode(held))
+            access = msgspec.json.decode(reply.raise_for_status().content, type=Access)
+        except (httpx.HTTPError, OSError):
+            await asyncio.sleep(RETRY_S)
+            return None
+        theirs = access.keys
+        self.keys = self.keys.merge(theirs.shards)
+        hashes = {
+            name: hash
+            for name, hash in theirs.hashes.items()
+            if name in theirs.shards or held.keys.hashes.get(name) == hash
+        }
+        # Many keys come in several replies. A gateway that is closed opens only after the last.
+        problem = access.problem if hashes == theirs.hashes else access.problem or held.problem
+        return replace(access, problem=problem, keys=Offer(hashes))
 
     async def record_context(self, context: int) -> None:
         if context not in self._recorded_contexts:
@@ -70,21 +116,6 @@ class AgentsWord:
             )
             advice = "." if new else ", or resume with the stream's system_fingerprint."
             raise ApiError(503, Reason.UNAVAILABLE.value, f"{NOT_SERVING}{problem}{advice}") from None
-
-    def _take(self, access: Access) -> None:
-        """Many keys come in several replies. A gateway that is closed opens only after the last."""
-        theirs, held = access.keys, self.access.keys.hashes
-        if theirs.shards:
-            self.keys = self.keys.merge(theirs.shards)
-        hashes = {
-            name: hash
-            for name, hash in theirs.hashes.items()
-            if name in theirs.shards or held.get(name) == hash
-        }
-        problem = access.problem if hashes == theirs.hashes else access.problem or self.access.problem
-        self.access = replace(access, problem=problem, keys=Offer(hashes))
-        if problem is None:
-            self.has_opened.set()
 
 
 class CatchUpGate:

@@ -33,7 +33,7 @@ class KeyNotices:
             str, tuple[Shard, list[str]]
         ] = {}  # Each shard, and its ids that the file lacks.
         self._compared_with: object = None
-        self._was_keyless = not is_exposed(keys.api)
+        self._was_keyless, self._warned = not is_exposed(keys.api), ""
 
     def lines(self) -> list[str]:
         return list(self._notices.values())
@@ -60,6 +60,9 @@ class KeyNotices:
         self._notices = notices
         self._unlisted.set(len(unlisted))
         self._tell_of_demand()
+        if (file := self._keys.file) and file.warning not in ("", self._warned):
+            self._warned = file.warning
+            log.warning("keys", notice=f"{file.path}: {file.warning}")
 
     def _tell_of_demand(self) -> None:
         is_demanding = self._keys.are_demanded
@@ -68,7 +71,7 @@ class KeyNotices:
         self._was_keyless = not is_demanding
 
     def _unlisted_ids(self) -> list[str]:
-        if self._keys.file is None:
+        if self._keys.file is None or self._keys.file.is_missing:  # An accident is no reason to revoke.
             return []
         if (listed := self._keys.file.tenants) is not self._compared_with:
             self._compared, self._compared_with = {}, listed
@@ -101,7 +104,12 @@ class KeyNotices:
         )
 
     def _no_key(self) -> str | None:
-        if self._keys.file or not self._keys.are_demanded or any(self._keys.of_cluster.in_use()):
+        if file := self._keys.file:
+            refused = (key in self._keys.of_cluster.shard(key).refused for key in file.tenants)
+            if file.is_missing or not all(refused):
+                return None
+            return f"{file.path} lists no key that is not revoked, so this gateway takes none. Add one to it."
+        if not self._keys.are_demanded or any(self._keys.of_cluster.in_use()):
             return None
         return (
             "This gateway demands an API key, and the cluster has none in use. "

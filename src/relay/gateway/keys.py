@@ -42,7 +42,7 @@ class ApiKeys:
 
     @property
     def are_demanded(self) -> bool:
-        return self._is_always_demanded or (self.word is not None and self.word.access.demands_keys)
+        return self._is_always_demanded or (self.word is not None and self.word.demands_keys)
 
     @property
     def of_cluster(self) -> Keyring:

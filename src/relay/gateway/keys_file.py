@@ -6,7 +6,7 @@ It is named by its number and never quoted, since it may hold one.
 
 import asyncio
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,11 +17,13 @@ from relay.control.joining.keyring import MAX_KEYS, digest_of, id_of, is_tenant
 from relay.errors import UserError
 
 LOOK_EVERY_S = 0.2
+GUESSABLE_BELOW_CHARS = 16
 SETTLE_S = 0.1  # For a writer that empties the file before it fills it.
 
 _REMARK = re.compile(r"(?:^|\s)#.*")
-# What a header can carry, less what would make it a comment, a cell of a table or a setting of some language.
-_KEY = re.compile(r"""(?!//|/\*|<!--)(?=.*[A-Za-z0-9])(?:(?![,;"'`=])[!-~])+(?<!:)=*""")
+# What a header can carry, less what would make it a comment, a section, a placeholder, a cell or a setting.
+_KEY = re.compile(r"""(?!//|/\*|<!--|\[.*]$|<.*>$)(?=.*[A-Za-z0-9])(?:(?![,;"'`=])[!-~])+(?<!:)=*""")
+_RANDOM = re.compile(r"(?=[A-Za-z]*[0-9])[A-Za-z0-9]{16}")  # Nearly every generated key has such a run.
 # A heading, a header or a script begins with these, which anyone could guess.
 _NO_KEYS = ("key", "keys", "api", "apikey", "api_key", "api-key", "id", "bearer", "export", "set", "rem")
 
@@ -70,6 +72,9 @@ def _flaw_in(words: list[str]) -> str | None:
         return "begins with a word that is no key"
     if len(words) > 2 or not _KEY.fullmatch(words[0]) or not all(map(is_tenant, words[1:])):
         return "is not KEY or KEY TENANT"
+    is_a_name = len(words[0]) < GUESSABLE_BELOW_CHARS or not any(map(str.isdigit, words[0]))
+    if words[1:] and is_a_name and _RANDOM.search(words[1]):
+        return "seems to have its key second"
     return None
 
 
@@ -92,6 +97,12 @@ def read_lines(path: Path) -> dict[int, Line]:
     return dict(listing.items())
 
 
+def about_short_keys(lines: Iterable[tuple[int, Line]]) -> str:
+    """A word such as a title is a valid key, which only its writer can tell from a weak one."""
+    short = [f"line {number}" for number, line in lines if len(line.key) < GUESSABLE_BELOW_CHARS]
+    return f"Some keys are short enough to guess ({some_of(short)}). Put # before a title." if short else ""
+
+
 def read_keys(path: Path) -> dict[str, str]:
     """Each key's tenant, for a client. Raises UserError."""
     return {line.key: line.tenant for line in read_lines(path).values()}
@@ -102,11 +113,16 @@ class KeysFile:
 
     def __init__(self, path: Path) -> None:
         self.path, self.tenants, self.problem = path, dict[str, str](), ""
+        self.warning = ""
         self._text: str | None = ""
         self._parsed: dict[str, Line] = {}  # By their texts, so that an edit parses only what it changed.
         self._ends_its_lines = False  # Some tools never end the last, so only the first text can tell.
         self.look()
         self._ends_its_lines = (self._text or "\n").endswith("\n")
+
+    @property
+    def is_missing(self) -> bool:
+        return self._text is None
 
     async def follow(self) -> None:
         """For ever. A large file takes a while, so this reads it in a thread."""
@@ -133,7 +149,7 @@ class KeysFile:
             self.problem = f"{self.path} is missing or cannot be read, so this gateway takes none of its keys"
         else:
             self.problem = f"Some lines of {self.path} give no key: {some_of(flaws)}" if flaws else ""
-        self._text, self.tenants = text, tenants
+        self._text, self.tenants, self.warning = text, tenants, about_short_keys(listing.items())
 
     def _read(self) -> str | None:
         try:

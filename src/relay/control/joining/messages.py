@@ -12,7 +12,7 @@ from relay.control.joining.roster import Roster
 from relay.disk import NAME_PATTERN
 from relay.options import SITE_PATTERN
 
-ACCESS_HELD_S = 5.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
+ACCESS_HELD_S = 1.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
 
 ROSTER = "roster"  # The name of that part of a sealed copy. The others bear the names of shards.
 
