@@ -101,6 +101,8 @@ its roster and keys; a killed agent; 8 methods on 16 spellings of `/admin`; an u
 - A majority confirmed a revocation that the only serving gateway ignored ([S16](bugs/s16-revocation-in-an-upgrade.md)).
 - The notices misled ([D15](bugs/d15-notices-about-keys.md)).
 
+After those fixes, with three gateways on three cores and 100,000 keys, a change held everywhere in at most 0.61 s by command (16 changes), and 0.08 s over HTTP (40). Revoking 99,000 keys at once took 3.4 s. That was one run.
+
 ## What it cost
 
 Those 924 lines went, and about 1,400 came in new files, where the design had guessed 330. The rest is the shards, the plumbing of `/admin` that other commands will share, the notices and the migration.

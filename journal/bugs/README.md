@@ -6,25 +6,26 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 
 | bug | what happened | state | attacked |
 |---|---|---|---|
-| [L1](l1-keys-that-merge.md) | One gateway's missing `api-keys` erased every key, and deleted keys came back | mended |  |
+| [L1](l1-keys-that-merge.md) | One gateway's missing `api-keys` erased every key, and deleted keys came back | mended | yes |
 | [L2](l2-old-disk-acts-alone.md) | An early copy of `serve`'s disk acted alone | mended | yes |
 | [L3](l3-names-lead-out.md) | A model's folder, or a gateway, could overwrite any file on a joiner | mended | yes |
 | [L4](l4-out-overwrites.md) | `relay distill --out` overwrote the model, and a worse drafter replaced a better one | mended | yes |
 | [L5](l5-weights-swept.md) | After two weeks of serving, a restart deleted the worker's own weights | mended | yes |
 | [L6](l6-another-keys-file.md) | `serve --api-keys` with another file deleted the first file's keys | mended | yes |
-| [L7](l7-old-copies-delete-keys.md) | A backup with its own time, or an editor's buffer, deleted newer keys | mended |  |
+| [L7](l7-old-copies-delete-keys.md) | A backup with its own time, or an editor's buffer, deleted newer keys | mended | yes |
 | [L8](l8-deletion-during-upgrade.md) | A key that was deleted during the upgrade stayed valid on other gateways | mended | yes |
 | [L9](l9-deletion-on-a-full-disk.md) | A key that was deleted on a gateway with a full disk stayed valid on the others | mended | yes |
 | [L10](l10-restless-keys-file.md) | No edit of the keys took effect while a script kept appending to the file | mended | yes |
 | [L11](l11-edit-of-a-flawed-file.md) | After `--api-keys FILE` was restored, lost or torn, its next edit deleted the newer keys | mended | yes |
 | [L12](l12-slow-writer-unseen.md) | A slow writer of the keys file went unseen, and its last keys were deleted | mended | yes |
 | [L13](l13-upgrade-made-twice.md) | A state folder from before the upgrade deleted other gateways' keys | mended | yes |
-| [L14](l14-deletion-outranked.md) | A key that had once been brought back outlived its next deletion | mended |  |
+| [L14](l14-deletion-outranked.md) | A key that had once been brought back outlived its next deletion | mended | yes |
 | [L15](l15-authority-made-again.md) | A missing `ca.pem` made `serve` overwrite the authority's key | mended | yes |
 | [L16](l16-fetched-copy-as-the-operators.md) | A drafter beside a gateway's copy of the model was deleted, and `--model` destroyed that copy | mended | yes |
 | [L17](l17-image-with-the-last-version.md) | A machine image that still had 0.3 replaced an upgraded cluster's keys | mended | yes |
 | [L18](l18-edit-before-the-rename.md) | An edit of `api-keys` just before Relay's own rewrite was lost | mended | yes |
 | [L19](l19-mark-hides-the-version.md) | A byte order mark hid the version line, so an editor's old buffer deleted a newer key | mended |  |
+| [L25](l25-confirmed-but-not-on-disk.md) | A change of keys was confirmed though the files had been deleted | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -158,11 +159,14 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S8](s8-tenants-through-the-drafter.md) | One tenant could learn another's rare tokens, and find its vectors in stored pages | mended | yes |
 | [S9](s9-removal-on-a-full-disk.md) | A machine with a full disk went on taking links from a removed one | mended | yes |
 | [S10](s10-revoked-during-a-join.md) | A token admitted a machine for up to 4 s after its revocation | mended |  |
-| [S11](s11-joined-gateway-serves-anyone.md) | A gateway that joined on loopback ignored the cluster's keys | mended |  |
-| [S12](s12-remark-taken-for-a-key.md) | The line `// old-key tenant` made `//` a valid key | mended |  |
-| [S13](s13-keys-in-the-clear.md) | API keys lay in the clear in four files of every gateway | mended |  |
+| [S11](s11-joined-gateway-serves-anyone.md) | A gateway that joined on loopback ignored the cluster's keys | mended | yes |
+| [S12](s12-remark-taken-for-a-key.md) | The line `// old-key tenant` made `//` a valid key | mended | yes |
+| [S13](s13-keys-in-the-clear.md) | API keys lay in the clear in four files of every gateway | mended | yes |
 | [S22](s22-user-types-a-system-message.md) | A user could type a system message | mended |  |
 | [S23](s23-one-device-one-cache.md) | People at one device shared a cache | mended |  |
+| [S14](s14-hung-agent-keeps-a-key.md) | A gateway whose agent hung went on taking a revoked key, or no key | mended |  |
+| [S15](s15-key-in-the-second-place.md) | A line with its key second made the first word a valid key | mended |  |
+| [S16](s16-revocation-in-an-upgrade.md) | In an upgrade, a revocation was confirmed while the only serving gateway ignored it | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -208,3 +212,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D11](d11-loopback-through-a-proxy.md) | With `http_proxy` set, commands could not reach a gateway on loopback | mended |  |
 | [D12](d12-noise-at-start-up.md) | A first start filled its log, and told a newcomer to distil again | mended |  |
 | [D20](d20-cache-without-a-listing.md) | Offline, a model was served without files that it may have had, and without a word | mended |  |
+| [D15](d15-notices-about-keys.md) | A lost file of keys brought advice to revoke them all, and an empty one brought none | mended |  |

@@ -26,6 +26,7 @@ class Earlier(Machines):
         for machine in self.machines:
             at = machine.words.index(self.relay[0])
             machine.words[at : at + len(self.relay)] = [RELAY]
+            machine.folder.with_suffix(".out").rename(machine.folder.with_suffix(".earlier"))  # It has printed keys.
         self.relay = [RELAY]
 
 
@@ -125,4 +126,4 @@ async def upgrade(run: Run, commit: str) -> None:
             async with keys.trying(what, ["deleted", "revoked", "nobody"], melbourne, promises=["P7", "P80", "P115"]):
                 await power_cut(run, cluster, None, what, melbourne, meanwhile=restore)
             await is_as_it_was("an old disk")
-        run.saw("P84", "files that hold a key", keys.in_the_clear("sydney-0.out", "api-keys.0.4*"), [])
+        run.saw("P84", "files that hold a key", keys.in_the_clear("*.earlier", "api-keys.0.4*"), [])
