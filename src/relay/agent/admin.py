@@ -81,9 +81,11 @@ def record(folder: StateFolder, change: Roster, keys: Keyring | None = None) -> 
         if not all(reply.standing.name for reply in replies):
             failures.append(gossip.OTHER_VERSION.format("another gateway"))
         failures += [f"{reply.standing.name} cannot save it" for reply in replies if not reply.is_saved]
+        is_a_disk_full = not all(reply.is_saved for reply in replies)
+        advice = "make room on the disk" if is_a_disk_full else "start the others, or remove them too"
         raise UserError(
             f"done, but only {len(saved)} of {len(gateways)} gateways have it "
-            f"({'; '.join(failures)}); start the others, or remove them too"
+            f"({'; '.join(failures)}); {advice}"
         )
     if keys and not all(reply.standing.name for reply in replies):  # It goes on serving by its own keys.
         raise UserError(f"done on most gateways, but {gossip.OTHER_VERSION.format('one that ignores it')}")
