@@ -147,6 +147,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H66](h66-recognizer-memory.md) | An object of 4,000 keys took 330 MB of a stage | mended |  |
 | [H67](h67-schemas-newly-refused.md) | Schemas that 0.4.0 served got a 400 | mended |  |
 | [H68](h68-resume-into-a-last-trial.md) | An answer that had filled the context got a 400 when it was resumed | mended |  |
+| [H69](h69-catching-up-in-one-piece.md) | A stage followed up to 4,096 costly tokens without a pause | mended |  |
 | [H56](h56-reset-ends-the-agent.md) | Interrupting one gateway ended its agent, and all of `relay up` | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |

@@ -1,5 +1,7 @@
 """JSON is followed in the stage's own process, so neither a helper's fate nor its memory holds it up."""
 
+import itertools
+
 import pytest
 
 from relay.grammar.constraint import Clocks, Constraint, Constraints
@@ -26,6 +28,15 @@ def test_a_long_answer_catches_up_at_once_and_ends_no_helper(constraints):
 
     assert stream.at(rows(4000)[:40_000])
     assert parents() == others
+
+
+def test_catching_up_stops_when_its_tenant_is_in_debt_however_costly_each_token_is():
+    readings = itertools.count()
+    slow = Constraints(TOY, Clocks(lambda: 0, lambda: next(readings) * 0.01))  # Every step takes 10 ms.
+    stream = Constraint(slow, "a", Grammar(json_form({"type": "object"})), 0)
+
+    assert stream.at(rows(100)) is None
+    assert 0 < stream.reached[1] < 10
 
 
 def test_no_stream_waits_for_a_turn_however_many_schemas_there_are(constraints):

@@ -90,6 +90,12 @@ def _dropped_trials(lure: str, filler_bytes: int = 0, **fields: object) -> list[
     return _under(schemas.of_digits(filler_bytes), logit_bias=bias, max_tokens=4000, **fields)
 
 
+def _costly_replays() -> list[bytes]:
+    """A stage must follow all the resumed tokens before it draws one."""
+    resume = {"token_ids": _tokenizer().encode('"' + " return self if not value else name" * 10).ids}
+    return _under(*map(schemas.costly_at_each_token, range(50)), seed=1, resume=resume)
+
+
 def _costly_grammars() -> list[bytes]:
     """Cheap to compile and dear to follow, and all different, so that no stage has seen one before."""
     ambiguous = 'start: s\ns: s s | s s s | /[a-z ]/ | "%d"'
@@ -158,6 +164,10 @@ ATTACKS: dict[str, Attack | Intrusion] = {
     "unicode-classes": Attack(4, lambda: _under(schemas.with_classes_of_characters())),
     "large-schemas": Attack(
         60, lambda: _under(*map(schemas.near_the_size_limit, range(60)), max_tokens=2000)
+    ),
+    "costly-replays": Attack(2, _costly_replays),
+    "costly-tokens": Attack(
+        4, lambda: _under(*map(schemas.near_the_work_limit, (2, 3, 4, 6)), max_tokens=2000)
     ),
     "dropped-trials": Attack(4, lambda: _dropped_trials("-", n=16, prompt=_noise(0, 4000))),
     "long-trials": Attack(4, lambda: _dropped_trials("0", n=16)),

@@ -51,6 +51,17 @@ def near_the_size_limit(seed: int) -> Schema:
     return {"type": "string", "minLength": 5000, "filler": [seed + 0.5, *[[[]]] * 50_000, *[0.1] * 60_000]}
 
 
+def costly_at_each_token(seed: int) -> Schema:
+    """Each token takes about a tenth of the work that it may."""
+    patterns = [{"pattern": f"^.*[a-m].{{{240 + n}}}$|^{seed}$"} for n in range(8)]
+    return {"type": "string", "minLength": 5000 + seed, "allOf": patterns}
+
+
+def near_the_work_limit(branches: int) -> Schema:
+    """Each character of any token, drafted or drawn, is read by every branch."""
+    return {"anyOf": [costly_at_each_token(n) for n in range(branches)]}
+
+
 def of_digits(filler_bytes: int) -> Schema:
     """A model that is lured to write `-` begins a trial at each item, which the next token ends."""
     digit = {"type": "integer", "minimum": 1, "maximum": 9}

@@ -21,6 +21,7 @@ from relay.grammar.interface import GetScores, GrammarState, TrialDropped
 from relay.grammar.lark.grammars import MAX_REPLAY_TOKENS, REPLAY_TOKENS, grammars_of, next_run
 from relay.grammar.lark.memory import FULL, OVERFULL
 from relay.grammar.lark.pool import GrammarPool, HelperDied, MustWait, StateLost
+from relay.grammar.lark.states import LarkState
 from relay.grammar.lark.turns import Turns
 from relay.grammar.spec import Grammar
 from relay.grammar.states import GrammarError
@@ -37,6 +38,7 @@ SHUT_OUT_S = 2.0  # A tenant that the joint debt has made wait raises the price 
 # The slow work whose results one tenant's sequences may keep. llguidance does not tell its memory, but fills
 # about 100 MB in a second. Copying a long parse is slow too, but is left out: each copy frees the last.
 MAX_KEPT_S = 1.5
+MAX_RUN_S = 0.005  # Of catching up in the stage's own process, before its tenant's debt is looked at again.
 
 _TOO_COSTLY = "following it takes too much time, memory or stack"
 
@@ -273,9 +275,10 @@ class Constraint:
         while self._place and self._length < len(text):
             if place := self._place.children.get(text[self._length]):
                 self._length += 1
-            elif place := self._after(self._place, tokens := text[self._length : self._length + self._run]):
-                self._length += len(tokens)
-                if len(tokens) == self._run and self._length >= self._short_until:
+            elif reached := self._after(self._place, text[self._length : self._length + self._run]):
+                place, taken = reached
+                self._length += taken
+                if taken == self._run and self._length >= self._short_until:
                     self._run = next_run(self._run, place.state.following_s)
             else:
                 return None
@@ -328,6 +331,19 @@ class Constraint:
         place.children.setdefault(token, found)
         return token
 
-    def _after(self, place: Place, tokens: Sequence[int]) -> Place | None:
-        self._asked = len(tokens)
-        return self._constraints.reach(self, lambda: place.state.after(tokens))
+    def _after(self, place: Place, tokens: Sequence[int]) -> tuple[Place, int] | None:
+        """The place after some of the tokens, and how many. A helper has limits of its own, and takes all."""
+        self._asked = taken = len(tokens)
+
+        def work() -> GrammarState:
+            nonlocal taken
+            if isinstance(state := place.state, LarkState):
+                return state.after(tokens)
+            clock = self._constraints.clocks.processor_s
+            state, taken, until_s = state.after(tokens[:1]), 1, clock() + MAX_RUN_S
+            while taken < len(tokens) and clock() < until_s:
+                state, taken = state.after([tokens[taken]]), taken + 1
+            return state
+
+        found = self._constraints.reach(self, work)
+        return (found, taken) if found else None
