@@ -48,6 +48,10 @@ class GrammarState(ABC):
     def allows(self, token: int) -> bool:
         """Raises GrammarError."""
 
+    def options(self) -> list[int]:
+        """With no mask: the tokens that might replace a refused one, if they are few. Raises GrammarError."""
+        return []
+
     def is_layout(self, token: int) -> bool:
         """Whether it is only white space and the punctuation between values."""
         return False

@@ -24,6 +24,7 @@ from relay.grammar.work import UNITS_PER_TOKEN, bounded
 
 MAX_TRIES = 200  # After so many refusals at one place, only the shortest tokens are tried.
 MAX_CACHED_STEMS = 256
+MAX_OPTIONS = 24
 _LAYOUT = b' \t\r\n{}[],:"'
 UNITS_PER_SEARCH = 2 * UNITS_PER_TOKEN
 
@@ -90,6 +91,19 @@ class Tokens:
             tokens.append(int(self._order[place]))
             text = text[len(self._sorted[place]) :]
         return tokens[:-1] if _ENDS_INSIDE_A_WORD.match(last) else tokens
+
+    def options(self, state: State) -> list[int]:
+        """If usual text has only a few ways to go on, the token that each likely begins with."""
+        return bounded(UNITS_PER_TOKEN, self._options, state)
+
+    def _options(self, state: State) -> list[int]:
+        forced, chooser = usual_ahead(state)
+        if len(choices := chooser.choices()) > MAX_OPTIONS:
+            return []
+        steps = ((bytes([byte]), read(chooser, bytes([byte]), usual=True)) for byte in choices)
+        texts = (forced + byte + usual_ahead(after)[0] for byte, after in steps if after)
+        places = (next(self._beginnings_of(text), None) for text in texts)
+        return [int(self._order[place]) for place in dict.fromkeys(places) if place is not None]
 
     def _text(self, token: int) -> bytes:
         return self._texts[token] if token < len(self._texts) else b""

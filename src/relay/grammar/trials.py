@@ -48,6 +48,9 @@ class FormState(GrammarState):
     def allows(self, token: int) -> bool:
         return self.child(token) is not None
 
+    def options(self) -> list[int]:
+        return self._form.tokens.options(self._state)
+
     def is_layout(self, token: int) -> bool:
         return token in self._form.tokens.layout
 

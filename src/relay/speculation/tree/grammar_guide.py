@@ -99,7 +99,8 @@ class GrammarGuide:
         if mask := place.state.mask:
             candidates, run = within_mask(place.state, mask, named), (place.state.forced, 1.0)
         else:
-            candidates = self.constraint.if_time_to_spare(partial(self._reviewed, place, named)) or {}
+            work = partial(self._reviewed, place, named, is_in_doubt=bool(node["queried"]))
+            candidates = self.constraint.if_time_to_spare(work) or {}
             run = self._likely_run(place)
         if candidates != named:
             node["candidates"], node["claim"], node["forced"] = len(candidates), 0, 0
@@ -107,11 +108,13 @@ class GrammarGuide:
             node["probabilities"][: len(candidates)] = list(candidates.values())
         self._chain(node, *run)
 
-    def _reviewed(self, place: Place, hints: dict[int, float]) -> dict[int, float]:
+    def _reviewed(self, place: Place, hints: dict[int, float], *, is_in_doubt: bool) -> dict[int, float]:
         forced = place.forced = place.state.forced if place.forced is None else place.forced
         expected = self._layouts.others(spot := self._spot(place, place.last, forced))
         if forced:
             expected[forced[0]] = self._layouts.forced_probability(spot)
+        elif is_in_doubt and (options := place.state.options()):
+            expected = dict.fromkeys(options, (1 - sum(expected.values())) / len(options)) | expected
         return reviewed_hints(place.state, hints, expected)
 
     def _likely_run(self, place: Place) -> tuple[tuple[int, ...], float]:
