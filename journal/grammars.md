@@ -1,5 +1,7 @@
 # Structured output in a pipelined ring
 
+For JSON and tool calls, [the recognizer](recognizer.md) and [trials](trials.md) have overtaken this.
+
 **The problem.** Structured output (a JSON schema, a regex or a tool call) masks each token's logits according to the
 tokens before it. In this ring, the tokens before it are a tree of unverified drafts, and the sampler is three cities
 away from the drafter. A caller also chooses the grammar, and so chooses how much work each mask takes.

@@ -87,6 +87,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W78](w78-output-taken-for-base64.md) | A command's output was hidden whole if it began like base64 | mended |  |
 | [W79](w79-named-but-not-honoured.md) | Fields that change a reply were only named as ignored | mended |  |
 | [W80](w80-wrapper-in-the-prompt.md) | A template's JSON or YAML still went into the prompt | mended |  |
+| [W81](w81-second-tool-of-a-name.md) | A tool that shared its name, and a thought in a user's message, were dropped in silence | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

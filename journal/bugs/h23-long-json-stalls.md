@@ -36,7 +36,12 @@ So a hostile grammar that is catching up may kill three helpers, not two. The te
 
 ## What is left
 
-The third helper, which is expected to fail in `tests/known_issues/test_calls.py`. It costs a second of processor time, charged to that grammar's tenant, and one more rebuilding of the helper's other states.
+The third helper, which is expected to fail in `tests/known_issues/test_lark.py`. It costs a second of processor time, charged to that grammar's tenant, and one more rebuilding of the helper's other states.
 
 A death in a run of up to 4,096 tokens does not show that the grammar is too costly: the run may only have been too long, and the stream have been sound a token at a time. To end it at the second such death
 would lose it in a failover. To go to short runs at the first is what stalled the stream above. A helper that cut its own runs short, and told why it died, might allow two. That was not built. A helper that the kernel or an operator kills tells nothing, so those deaths would still need the third try, or would end a sound stream.
+
+## JSON has left the helpers
+
+JSON and tool calls are now followed by [the recognizer](../recognizer.md), whose states cost the same however long the answer is. All of the above is left only for Lark, GBNF and regexes.
+`tests/ring/test_json_needs_no_helper.py` replays 40,000 tokens with no helper at all.

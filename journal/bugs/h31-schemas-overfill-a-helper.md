@@ -63,4 +63,9 @@ The cost is a rebuilding of the helper's streams, 11 times in that second run. A
 ## What is left
 
 A turn can take longer to come than `--stall-s`: a tester saw 58 s against 60. Each turn is a rebuilding, and a stage has time for only so many, so no order of turns can bound the wait.
-The stream then ends `stalled`, and can be resumed. It is expected to fail, in `tests/known_issues/test_calls.py`.
+The stream then ends `stalled`, and can be resumed. It is expected to fail, in `tests/known_issues/test_lark.py`.
+
+## JSON has left the helpers
+
+JSON and tool calls are now followed by [the recognizer](../recognizer.md), in the stage's own process, and take no turns. All of the above is left only for Lark, GBNF and regexes.
+`tests/ring/test_json_needs_no_helper.py` starts 300 schemas on a worker that has no memory for a helper.

@@ -252,3 +252,21 @@ def test_system_messages_may_change_the_tools_or_last_for_one_turn():
     text, _ = read(MESSAGES, body_of(MESSAGES, history) | {"tools": [{"name": "gone", "input_schema": {}}]})
 
     assert "added" in text and "New." in text and "gone" not in text and "Old." not in text
+
+
+def test_a_thought_in_a_users_message_is_text():
+    history = [
+        {"role": "user", "content": [{"type": "thinking", "thinking": "Port 8080.", "signature": "s"}]}
+    ]
+
+    assert "Port 8080." in read(MESSAGES, body_of(MESSAGES, history))[0]
+
+
+@pytest.mark.parametrize(("route", "kind"), [(MESSAGES, "input_schema"), (RESPONSES, "parameters")])
+def test_two_different_tools_of_one_name_are_refused(route, kind):
+    tool = {"name": "open", kind: {"type": "object"}} | ({"type": "function"} if route == RESPONSES else {})
+    body = body_of(route, HELLO)
+
+    assert read(route, body | {"tools": [tool, tool]}) == read(route, body | {"tools": [tool]})
+    with pytest.raises(ApiError, match="two different tools are named 'open'"):
+        read(route, body | {"tools": [tool, tool | {"description": "Another."}]})

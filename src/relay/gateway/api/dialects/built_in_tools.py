@@ -4,13 +4,16 @@ One that the client runs is shown to the model as a function, with the schema be
 servers would run is *hosted*, and Relay has none of those.
 """
 
-from collections.abc import Mapping, Sequence
-from typing import Any, Literal, NamedTuple, get_args
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal, NamedTuple, TypeVar, get_args
 
 from pydantic import BeforeValidator
 
 from relay.gateway.api.bodies import JsonObject
 from relay.gateway.api.fields import Body, unsupported
+from relay.gateway.errors import bad_field
+
+Tool = TypeVar("Tool")
 
 # Agents offer these beside their own tools, unasked. And with every tool shown, none has to be searched for.
 _DISPENSABLE = ("web_search", "tool_search")
@@ -127,3 +130,11 @@ def check_hosted(tools: Sequence[object]) -> None:
     for kind in kinds:
         if not kind.startswith(_DISPENSABLE) or len(kinds) == len(tools):
             raise unsupported("tools", f"the type '{kind}'", "offer it as a function, and run it yourself")
+
+
+def by_name(tools: Iterable[tuple[str, Tool]]) -> dict[str, Tool]:
+    known: dict[str, Tool] = {}
+    for name, tool in tools:
+        if known.setdefault(name, tool) != tool:
+            raise bad_field("tools", f"two different tools are named '{name}'")
+    return known

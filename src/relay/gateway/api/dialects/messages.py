@@ -34,7 +34,13 @@ from relay.gateway.api.content import (
 )
 from relay.gateway.api.conversation import render
 from relay.gateway.api.dialects.block_events import BlockReply
-from relay.gateway.api.dialects.built_in_tools import ANTHROPICS, HostedTool, check_hosted, others_as_hosted
+from relay.gateway.api.dialects.built_in_tools import (
+    ANTHROPICS,
+    HostedTool,
+    by_name,
+    check_hosted,
+    others_as_hosted,
+)
 from relay.gateway.api.dialects.chat import ChatBody, parse_chat
 from relay.gateway.api.dialects.context_edits import ContextEdits
 from relay.gateway.api.fields import Body, LenientBody, PastBody
@@ -144,7 +150,12 @@ class MessageParam(PastBody):
 
     @property
     def parts(self) -> list[Part]:
-        return [text_part(self.content)] if isinstance(self.content, str) else self.content
+        if isinstance(self.content, str):
+            return [text_part(self.content)]
+        if self.role == "assistant":
+            return self.content
+        # Templates show only the assistant's thoughts, so anyone else's are text.
+        return [text_part(thought_in([p]) or "") if isinstance(p, ThinkingPart) else p for p in self.content]
 
 
 class ToolUseChoice(Body):
@@ -294,7 +305,7 @@ def _turns(role: str, parts: list[Part]) -> Iterator[JsonObject]:
 def _offered(body: CountTokensBody) -> list[ClientTool | BuiltInTool]:
     """The request's tools, as its messages have changed them."""
     check_hosted(body.tools)
-    known = {tool.name: tool for tool in body.tools if not isinstance(tool, HostedTool)}
+    known = by_name((tool.name, tool) for tool in body.tools if not isinstance(tool, HostedTool))
     removed = set[str]()
     for part in (part for message in body.messages for part in message.parts):
         if isinstance(part, ToolChangePart) and not isinstance(tool := part.tool.definition, HostedTool):

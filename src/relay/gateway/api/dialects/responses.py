@@ -20,7 +20,7 @@ from relay.gateway.api.bodies import (
 )
 from relay.gateway.api.content import flatten
 from relay.gateway.api.conversation import render
-from relay.gateway.api.dialects.built_in_tools import OPENAIS, HostedTool, check_hosted
+from relay.gateway.api.dialects.built_in_tools import OPENAIS, HostedTool, by_name, check_hosted
 from relay.gateway.api.dialects.chat import ChatBody, parse_chat, with_checks
 from relay.gateway.api.dialects.response_items import (
     AnyTool,
@@ -192,7 +192,7 @@ def _turn_of(role: str, turns: list[JsonObject]) -> JsonObject:
 def _offered(body: InputTokensBody) -> list[_Offered]:
     """The request's tools, as its items have changed them."""
     check_hosted(body.tools)
-    known = {each.name: each for each in _client_tools(body.tools)}
+    known = by_name((each.name, each) for each in _client_tools(body.tools))
     removed = set[str]()
 
     def add(tools: Iterable[AnyTool]) -> None:
