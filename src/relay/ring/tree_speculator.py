@@ -68,6 +68,7 @@ class TreeSpeculator(Speculator):
         slowest_s, own_s = max(cost.row_s for cost in costs), costs[0].row_s
         self._slowest_layers = layers * (slowest_s / own_s if own_s else 1)
         self._forest, self._history = Forest(constraints), History()
+        self._speculating = self._forest.sequences
         self._ledger = Ledger(self._budget, costs[0], layers, stopwatch)
         self._floor = Floor(self._budget, self._forest)
         self.timer = self._ledger.timer
@@ -101,7 +102,7 @@ class TreeSpeculator(Speculator):
         self._forest.remove(sequence.number)
 
     def limit(self, sequence: Sequence) -> None:
-        if sequence.number in self._forest:
+        if sequence.number in self._speculating:
             self._forest.limit(sequence.number, 0 if sequence.needs_rollback else self._kv.slots_of(sequence))
 
     def on_rebuild(self, sequence: Sequence) -> None:
@@ -182,7 +183,7 @@ class TreeSpeculator(Speculator):
         ]
 
     def _noted(self, is_noting: bool) -> Container[int]:
-        return self._forest if is_noting else ()
+        return self._speculating if is_noting else ()
 
     def _tap(self, rows: dict[int, int], chosen: DraftPlan, carries_prompts: bool) -> dict[int, int | None]:
         """Where the taps begin, for each sequence of the step whose feedback the drafter wants."""

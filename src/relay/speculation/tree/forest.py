@@ -6,7 +6,7 @@ answers come back through `take_candidates`, and verdicts through `commit`.
 A step with no speculation calls only `rest`.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -74,6 +74,11 @@ class Forest:
 
     def __contains__(self, sequence: object) -> bool:
         return sequence in self._samplings
+
+    @property
+    def sequences(self) -> Container[int]:
+        """A live view, which is quicker to ask than the forest is."""
+        return self._samplings.keys()
 
     def newest_but(self, sequence: int | None) -> int:
         """The newest other sequence, or this one if it is alone."""
