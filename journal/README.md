@@ -54,6 +54,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 ## Speculative decoding
 
 - [A ledger for speculation](ledger.md). What it has saved and cost is counted by outcome, and it stops when it does not pay.
+- [One `Speculator`](speculator.md). The scheduler knows speculation by its calls alone, and the status says what limits drafts.
 - [One draft budget, and its price](draft-budget.md). A draft is sent if its expected gain exceeds the delay that it
   causes other streams: 2.69 times off, against 1.50 for a fixed depth.
 - [Draft a tree, not a chain](draft-trees.md). Up to four choices after each row gain 6 to 8% on a full ring, and 36%

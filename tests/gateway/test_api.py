@@ -305,6 +305,13 @@ def test_relay_status_lists_every_process(cluster):
     assert cluster.url in table and all(str(node["pid"]) in table for node in nodes)
 
 
+def test_relay_status_says_what_limits_drafts(cluster):
+    """The ring is idle, once the streams of earlier tests have ended."""
+    cluster.wait_until(lambda: '"draft_limit": "none"' in relay(cluster, "status", "--json"))
+
+    assert "Drafts on ring 0 are limited by nothing but" in relay(cluster, "status")
+
+
 def test_relay_complete_and_chat_print_the_references_text(cluster):
     options = ["--seed=7", "--temperature=1", "--max-tokens=8"]
     first = TOKENIZER.decode(reference(8, "# user:\na\n# assistant:\n"))

@@ -11,10 +11,24 @@ if TYPE_CHECKING:
     from rich.table import Table
 
     from relay.gateway.monitoring.status import Node, RingSummary, Status
+    from relay.ring.messages import DraftLimit
 
 TIMEOUT_S = 10.0
 PIPE_COLUMNS = 200  # A pipe has no edge to wrap at.
 
+DRAFT_LIMITS: "dict[DraftLimit, str]" = {
+    "none": "nothing but how well the text can be guessed",
+    "off": "--speculation off",
+    "fixed_depth": "the fixed depth that --speculation sets",
+    "ledger_rests": "the ledger, which has stopped them: they cost more than they saved",
+    "ledger_funds": "the ledger's funds: they have not yet saved enough to pay for more",
+    "floor": "the floor: the slowest streams have fallen behind speculation off",
+    "prompts": "waiting prompts, which go first",
+    "load": "the load on its slowest stage",
+    "links": "its slowest link",
+    "slow_start": "its slow start, while it measures its links",
+    "takeover": "a takeover: another ring's streams are resuming on it",
+}
 _COLOURS = {"healthy": "green", "serving": "green", "draining": "yellow", "suspected": "yellow"}
 
 
@@ -47,7 +61,9 @@ def status(
     why = cluster.problem and f"Why: {cluster.problem}"
     for line in filter(None, (why, *cluster.notices, *cluster.about_drafters())):
         console.print(line, markup=False, soft_wrap=True)
-    console.print(_ring_table(cluster), _node_table(cluster))
+    console.print(_ring_table(cluster))
+    console.print(_draft_limits(cluster), end="", soft_wrap=True)
+    console.print(_node_table(cluster))
     if (prompts := _prompt_table(cluster)).row_count:
         console.print(prompts)
     if cluster.links:
@@ -105,6 +121,11 @@ def _ring_figures(ring: "RingSummary") -> list[str]:
         f"{report['price']:.2f}",
         f"{tally['accepted']} of {tally['drafts']}",
     ]
+
+
+def _draft_limits(cluster: "Status") -> str:
+    limits = {ring.ring: DRAFT_LIMITS[ring.report["draft_limit"]] for ring in cluster.rings if ring.report}
+    return "".join(f"Drafts on ring {ring} are limited by {limit}.\n" for ring, limit in limits.items())
 
 
 def _prompt_table(cluster: "Status") -> "Table":

@@ -284,6 +284,22 @@ class PromptProgress(Struct, frozen=True, array_like=True):
     waited_s: Annotated[float, Meta(ge=0, le=2**53)]
 
 
+# The one thing that holds drafts back most. See `draft_limit`.
+DraftLimit = Literal[
+    "none",
+    "off",
+    "fixed_depth",
+    "ledger_rests",
+    "ledger_funds",
+    "floor",
+    "prompts",
+    "load",
+    "links",
+    "slow_start",
+    "takeover",
+]
+
+
 class RingStatus(Struct, frozen=True, tag=True):
     """What a first stage tells every gateway, several times a second."""
 
@@ -304,3 +320,4 @@ class RingStatus(Struct, frozen=True, tag=True):
     prompts: tuple[PromptProgress, ...] = ()  # The long ones, in the order of their turns.
     tally: Tally = field(default_factory=Tally)
     drafter: Annotated[str, Meta(max_length=500)] = ""  # A description, for `relay status`.
+    draft_limit: DraftLimit = "none"

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from relay.grammar.constraint import Constraint
-from relay.ring.messages import RingStatus, Verdicts
+from relay.ring.messages import DraftLimit, RingStatus, Verdicts
 from relay.ring.sequence import Sequence
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.interface import Candidates, Drafter, Path
@@ -115,4 +115,7 @@ class Speculator:
 
     def report(self, status: RingStatus) -> RingStatus:
         """The status, with speculation's part filled in."""
-        return replace(status, price=self._price, drafter=self._description)
+        return replace(status, price=self._price, drafter=self._description, draft_limit=self._draft_limit())
+
+    def _draft_limit(self) -> DraftLimit:
+        return "off"

@@ -226,9 +226,17 @@ class TokenBudget:
         """The share of the next second that committed rows should leave free."""
         return max(1 - (self.needed_rows.per_s(now_s) + waiting_rows / _RATE_SPAN_S) * self.row_s, 0)
 
+    def is_taking_over(self, now_s: float) -> bool:
+        return self.resumed.per_s(now_s) * _TAKEOVER_SPAN_S > _TAKEOVER_STREAMS
+
+    def slow_start_price(self, now_s: float) -> float:
+        """The least that `load_price` may be, while the ring is new."""
+        age_s = now_s - self._carrying_from_s
+        return _SLOW_START_PRICE * (1 - age_s / _SLOW_START_S) if age_s >= 0 else 0
+
     def price(self, waiting_s: float, now_s: float) -> float:
         """The tokens that a draft must be expected to gain: `load_price`, plus a charge for queues."""
-        if self.resumed.per_s(now_s) * _TAKEOVER_SPAN_S > _TAKEOVER_STREAMS:
+        if self.is_taking_over(now_s):
             return _TAKEOVER_PRICE
         grace_s = _PROMPT_GRACE_S if self.first_is_bottleneck else 0
         queues_s = max(waiting_s - grace_s, 0) + self._excess_queue_s
@@ -250,8 +258,7 @@ class TokenBudget:
         # Each stream commits at least a token a trip. That shows a surge before the measured rate does.
         tokens_per_s = max(self.tokens.per_s(now_s), self.streams / self.trip_s if self.trip_s else 0)
         price = _PRICE_SCALE * tokens_per_s * delay_s
-        age_s = now_s - self._carrying_from_s
-        least = _SLOW_START_PRICE * (1 - age_s / _SLOW_START_S) if age_s >= 0 else 0
+        least = self.slow_start_price(now_s)
         return max(price, least, _MIN_PRICE)
 
     def delay_by_s(self, draft_rows: float, own_s: float, is_extra_step: bool, now_s: float) -> float:

@@ -14,11 +14,12 @@ from typing import NamedTuple
 
 from relay.grammar.constraint import Constraint, Constraints
 from relay.ring.draft_delay import Carried
+from relay.ring.draft_limit import largest_part_of_price
 from relay.ring.floor import Floor
 from relay.ring.kv_budget import KvBudget
 from relay.ring.ledger import Ledger
 from relay.ring.long_prompts import LongPrompts
-from relay.ring.messages import Cost, Verdicts
+from relay.ring.messages import Cost, DraftLimit, Verdicts
 from relay.ring.sequence import Sequence
 from relay.ring.speculator import NO_DRAFTING, Drafting, RunDrafter, Speculator
 from relay.ring.timer import Stopwatch
@@ -74,6 +75,9 @@ class TreeSpeculator(Speculator):
         self.timer = self._ledger.timer
         self._policy = self._policy_for(None)
         self._run_ahead: RunDrafter | None = None
+        self._priced = 0.0, 0.0, 0.0  # The wait, the floor's charge and the time of the latest price.
+        self._are_links_behind = False  # Drafts then get no room, at any price.
+        self._has_spent_funds = False  # The latest step had room for more drafts than the ledger paid for.
         self._answer_tokens = _FIRST_ANSWER_TOKENS  # A moving mean. Most stop well short of `max_tokens`.
 
     def _policy_for(self, drafter: Drafter | None) -> DraftPolicy:
@@ -123,7 +127,8 @@ class TreeSpeculator(Speculator):
         waiting_rows = queue.rows + self._long.unfinished_rows - chunked_rows
         waiting_s = queue.longest_wait_s(now_s) + waiting_rows * budget.row_s
         budget.streams = len(sequences) - queue.prompts - len(self._long) - fetching
-        room = 0 if budget.are_links_behind(now_s) else budget.draft_room(room, left)
+        self._are_links_behind = budget.are_links_behind(now_s)
+        room = 0 if self._are_links_behind else budget.draft_room(room, left)
         if not (terms := self._terms(waiting_s, room, now_s)):
             return NO_DRAFTING
         carries_prompts = max(rows.values(), default=0) > 1
@@ -133,6 +138,8 @@ class TreeSpeculator(Speculator):
             chosen = self._policy.plan(self._forest, terms, self._ahead if may_draft_ahead else None)
         if not (rows or chosen.drafts):
             return NO_DRAFTING
+        draft_rows = sum([len(own.tokens) * budget.weight(own.start) for own in chosen.drafts.values()])
+        self._has_spent_funds = terms.room < room and terms.room <= draft_rows
         return Drafting(
             chosen.drafts,
             self._noted(chosen.noting),
@@ -140,7 +147,7 @@ class TreeSpeculator(Speculator):
             chosen.queries,
             partial(self._paths_of, chosen.queries),
             self._ledger.reading_budget,
-            sum([len(own.tokens) * budget.weight(own.start) for own in chosen.drafts.values()]),
+            draft_rows,
         )
 
     def _terms(self, waiting_s: float, room: int, now_s: float) -> Terms | None:
@@ -148,8 +155,9 @@ class TreeSpeculator(Speculator):
         budget, ledger = self._budget, self._ledger
         charge = 0 if ledger.is_asleep else self._floor.charge
         price = budget.price(waiting_s, now_s) + charge
-        self._price = min(price, 1.0)
+        self._price, self._priced = min(price, 1.0), (waiting_s, charge, now_s)
         if not self._forest:
+            self._has_spent_funds = False
             return None
         ledger.review(self._forest.take_saved_s, self._answer_tokens, charge > 0, now_s)
         if ledger.is_resting:
@@ -246,6 +254,17 @@ class TreeSpeculator(Speculator):
 
     def constraint_of(self, sequence: int) -> Constraint | None:
         return self._forest.constraint_of(sequence)
+
+    def _draft_limit(self) -> DraftLimit:
+        if not isinstance(self._policy, DraftBudget):
+            return "fixed_depth"
+        if not self._forest:  # No stream wants drafts.
+            return "none"
+        if self._ledger.is_resting:
+            return "ledger_rests"
+        if self._has_spent_funds:
+            return "ledger_funds"
+        return "links" if self._are_links_behind else largest_part_of_price(self._budget, *self._priced)
 
 
 def _info(sequence: Sequence, history: History) -> SequenceInfo:
