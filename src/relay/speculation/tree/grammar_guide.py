@@ -53,6 +53,7 @@ class GrammarGuide:
     def plant(self) -> None:
         """The tree has a new root."""
         root, self.constraint.by_slot = int(self._state["root"]), {}
+        self._forecast_places.clear()
         if self.constraint.has_time_to_spare and (place := self._follow_text()):
             self._places[root], place.last = place, self._text[-1]
         self.steer(root)
