@@ -150,6 +150,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H68](h68-resume-into-a-last-trial.md) | An answer that had filled the context got a 400 when it was resumed | mended |  |
 | [H69](h69-catching-up-in-one-piece.md) | A stage followed up to 4,096 costly tokens without a pause | mended |  |
 | [H56](h56-reset-ends-the-agent.md) | Interrupting one gateway ended its agent, and all of `relay up` | mended |  |
+| [H57](h57-more-logprobs-than-tokens.md) | A commit with more log-probabilities than tokens failed its request with a traceback | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -111,6 +111,8 @@ def test_all_that_an_sdk_can_send_is_served_or_else_is_beyond_a_text_model(kind,
         for path, value in examples(inner, field, seen):
             is_added = isinstance(value, list) and isinstance(base.get(field), list)
             body = base | {field: base[field] + value if is_added else value}
+            if field == "tools" and is_added:  # Two tools may not share a name.
+                body["tools"] = [t | {"name": "g"} if "name" in t else t for t in base["tools"]] + value
             body |= {"functions": [{"name": "f"}]} if field == "function_call" else {}
             count += 1
             try:

@@ -25,3 +25,11 @@ def test_a_token_outside_the_vocabulary_is_refused(check, token, rival):
     check(VOCABULARY - 1, VOCABULARY - 1)
     with pytest.raises(ProtocolError):
         check(token, rival)
+
+
+def test_a_commit_has_logprobs_for_each_token_or_for_none():
+    report = Logprobs(-1.0, ())
+
+    check_commits(Commits((Commit(1, 0, (5,), (report,)), Commit(1, 1, (6,)))), vocabulary=64)
+    with pytest.raises(ProtocolError, match="logprobs do not match"):
+        check_commits(Commits((Commit(1, 0, (5,), (report, report)),)), vocabulary=64)
