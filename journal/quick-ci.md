@@ -51,6 +51,9 @@ It took 10,490 s of processor time, so its cores were 84% busy, and no test of r
 These two are estimates from that run. On 32 cores it should take 9 to 11 minutes: 1.5 of set-up, 1 of quick tests, and 6 to 8 of long ones.
 The longest test may set that, since it took 434 s at the lowest priority. On two cores the processor time alone is 87 minutes, so expect 90 to 105.
 
+Measured afterwards, at `00db5c54`, with 1,300 more tests: a fresh clone's `.ci/run` passed in **10:04** on 32 cores, and `make test` took **4:37** on two, once set up.
+All of CI was not run on two cores.
+
 ## What did not help
 
 - **The simulator has no hot spot,** as [before](simulating-real-nodes.md). Over eight files of its tests the kernels took 8%, and no other function over 2.1%.

@@ -4,7 +4,7 @@
 new one starts from the committed tokens. So gateways, twins and `resume` know nothing of trials, and output stays a function of the request.
 
 **The cost is speed, and we missed our target.** Output under a schema was to be as fast as in 0.3.0. On the toy it is 0.6 of that, and 1.3 times 0.4.0.
-With SmolLM2 and no trained drafter it is slower than both. The cause is the rule itself: text that the grammar used to force is now the model's to choose.
+With SmolLM2 and no trained drafter it is about 0.85 of both. The cause is the rule itself: text that the grammar used to force is now the model's to choose.
 
 [The recognizer](recognizer.md) says why trials exist. This entry overtakes [the first on grammars](grammars.md) for JSON and tool calls.
 
@@ -72,8 +72,10 @@ Real processes, 32 cores, three runs alternately, every output exact:
 | Each candidate reviewed by itself | 13.3, 13.2, 11.7 | |
 | A row's candidates reviewed together, with one replacement | 21.3, 21.6, 21.2 | 9.9, 10.1, 10.1 |
 | With layout, and retrieval mended | 20.2, 21.2, 22.0 | 12.3, 12.9, 13.3 |
+| With a schema's few options, which the toy's drafter does not use | | 15.6, 14.9, 6.6 |
 
-The few options came after that last row, and have been measured only in virtual time. The versions write other texts, so they are compared on the same requests and not the same tokens.
+The last row was not in turn with the others. In its third run the host withheld 677 s of processor time, against under 1 s in the first two.
+Beside those runs, `steady` made 13.25, 13.54 and 8.33 (that same run), in turn with 0.4.0's 13.00, 13.52 and 13.25. The versions write other texts, so they are compared on the same requests and not the same tokens.
 
 **The roofline.** At the workload's 25 streams, virtual time gives the toy 29 where 0.4.0 has 34.5, with Python free. 14% of its tokens are rejects, so a trip brings seven tokens,
 which is 32 a second however cheap drafting becomes. The rest, from 29 to 21, is the first stage's processor: the guide takes 0.3 of its time, spread thinly over
