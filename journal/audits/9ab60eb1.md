@@ -71,3 +71,10 @@ Three expected failures, two of W1 and one of W39, became tests of a stated limi
 - P12, P20 to P24, P38, P45, P57, P59, P60, P64 to P66, P86, P87, P89, P90, P95, P99, and P101 to P108.
 - Many of the kept only in part, as [the list](../../tools/audit/PROMISES.md) says. No trained model ran but the toy.
 - A power cut here loses no unsynced write, and both sources of the true tokens are Relay's own code.
+
+## After the last fixes
+
+Seven scenarios ran again at `00db5c54`, with seed 102: `trials`, `grammars`, `keys`, `api`, `disks`, `stages` and `cities-single`. They had 5,283 requests and 321,779 tokens.
+No token that was compared was wrong, and no key was lost. In `stages`, 339 of 656 requests were not compared, since two comparison servers found their ports in use.
+
+**P41 broke again,** with 3.47 s for a city that heard nothing. Version 0.4.0, with the same seed and scenario, took 3.35 s. So the miss is older than this version, and can be repeated.
