@@ -13,13 +13,14 @@ Only the reply's fingerprint said how the prompt had been cut ([H27](h27-cache-s
 
 ## Fix
 
-Before a gateway first serves `-1` under a cache that is smaller than the model's context, it has that size put in the roster, on most of the gateways' disks.
-A `resume` without a fingerprint asks for those sizes, and adds the model's own if a cache has ever held it. If they all give one prompt, it has that. Otherwise it gets a 400.
+Before a gateway first cuts a prompt to a cache, it has that size put in the roster, on most of the gateways' disks. A `resume` without a fingerprint is cut to the model's context,
+as in 0.4, and gets a 400 if any recorded size would have cut it shorter. A bare gateway has no roster, and so never cuts to its cache.
 At first each gateway confirmed a size for itself, so the survivor of two refused `-1`. Now the roster also says which sizes are confirmed.
 
 | not chosen | because |
 |---|---|
 | Refusing every such `resume` | Nearly all are in no doubt, and 0.4 served those that needed no cut. |
+| Serving it if the cluster has had only one size (the first fix) | The model's own context was known only from a poll, since recording it would make every `-1` need a majority. A gateway that missed a growth to it joined two streams, and so did a restarted bare one. |
 | One size for the cluster's life | After a move to less memory, `-1` would never fit again. |
 | The smallest cache in each plan, or as the agent polls it | etcd forgets its plans with a new setting, and a poll may miss a size. Both count sizes under which nothing was cut. |
 | Checking the resumed tokens against the model | A few tokens often agree under both prompts. |
@@ -32,5 +33,5 @@ At first each gateway confirmed a size for itself, so the survivor of two refuse
 
 Under a small cache, the cluster's first `-1` at each size gets a 503 while half of the gateways are down. The roster never forgets a size.
 
-The model's own context is known from the agent's poll, four times a second, and from the gateway's plans. So a wrong join still needs a gateway that has missed a growth to that size by both ways,
-or a stream from another cluster, or bare nodes, which have no roster.
+A stream that was cut to a cache needs its fingerprint to be resumed, even if the cache never changed. 0.4 refused to begin such a stream at all.
+On another cluster, a `resume` without a fingerprint is checked for nothing, not even its model.

@@ -50,7 +50,7 @@ def test_a_new_setting_does_not_make_a_cut_answer_look_finished(machines: Machin
     assert reply["error"]["code"] == "cache_too_small"
 
 
-def test_a_cut_prompt_is_resumed_by_its_tokens_alone_under_a_larger_cache(
+def test_a_cut_prompt_is_resumed_only_by_its_fingerprint_under_a_larger_cache(
     machines: Machines, model: Path
 ) -> None:
     def ask(machine: Machine, **fields: object) -> httpx.Response:
@@ -64,8 +64,10 @@ def test_a_cut_prompt_is_resumed_by_its_tokens_alone_under_a_larger_cache(
         "max_tokens": context_of(small) - 50,
     }
     body |= {"seed": 1, "return_token_ids": True, "stop": " "}
-    (whole,) = ask(small, min_tokens=8).json()["choices"]
-    resume = {"min_tokens": 8, "resume": {"token_ids": whole["token_ids"][:2]}}
+    reply = ask(small, min_tokens=8).json()
+    (whole,) = reply["choices"]
+    tokens_alone = {"token_ids": whole["token_ids"][:2]}
+    resume = {"min_tokens": 8, "resume": tokens_alone | {"system_fingerprint": reply["system_fingerprint"]}}
     assert ask(small, **resume).json()["choices"][0]["token_ids"] == whole["token_ids"][2:]
     power_off(machines, small)
     large = machines.serve(str(model), "--speculation=off", "--memory-gb=0.48", "--max-queue-s=200")
@@ -73,16 +75,15 @@ def test_a_cut_prompt_is_resumed_by_its_tokens_alone_under_a_larger_cache(
     assert body["max_tokens"] + 99 < context_of(large) < CONTEXT
 
     (rest,) = ask(large, **resume).json()["choices"]
-    ask(large).raise_for_status()  # Now the same request has had two prompts.
 
     assert (rest["prompt_token_ids"], rest["token_ids"]) == (body["prompt"][-50:], whole["token_ids"][2:])
-    assert ask(large, **resume).json()["error"]["param"] == "resume"
+    assert ask(large, min_tokens=8, resume=tokens_alone).json()["error"]["param"] == "resume"
 
 
 def test_the_last_of_two_gateways_cuts_a_prompt_as_the_other_did(machines: Machines, model: Path) -> None:
-    def choice(machine: Machine, **fields: object) -> dict:
+    def ask(machine: Machine, **fields: object) -> dict:
         url = f"{machine.url}/v1/completions"
-        return httpx.post(url, json=body | fields, timeout=None, trust_env=False).json()["choices"][0]
+        return httpx.post(url, json=body | fields, timeout=None, trust_env=False).json()
 
     first = machines.serve(str(model), "--speculation=off", "--no-worker")
     machines.wait_until(lambda: first.operate("token").returncode == 0)
@@ -94,8 +95,10 @@ def test_the_last_of_two_gateways_cuts_a_prompt_as_the_other_did(machines: Machi
         "max_tokens": context_of(first) - 50,
     }
     body |= {"seed": 1, "return_token_ids": True, "stop": " ", "min_tokens": 8}
-    tokens = choice(first)["token_ids"]
+    reply = ask(first)
+    tokens = reply["choices"][0]["token_ids"]
+    resume = {"token_ids": tokens[:2], "system_fingerprint": reply["system_fingerprint"]}
     power_off(machines, first)
 
-    assert choice(second, resume={"token_ids": tokens[:2]})["token_ids"] == tokens[2:]
-    assert choice(second)["token_ids"] == tokens
+    assert ask(second, resume=resume)["choices"][0]["token_ids"] == tokens[2:]
+    assert ask(second)["choices"][0]["token_ids"] == tokens

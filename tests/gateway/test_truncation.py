@@ -3,7 +3,6 @@
 import pytest
 
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.truncation import LocalHistory
 from tests.gateway.conversations import CHECKPOINT
 from tests.gateway.scripted import ScriptedGateway
 
@@ -11,9 +10,20 @@ PROMPT = list(range(100, 199))
 BODY = {"prompt": PROMPT, "truncate_prompt_tokens": -1, "max_tokens": 4, "seed": 1, "return_token_ids": True}
 
 
+class History:
+    def __init__(self):
+        self.contexts = set()
+
+    async def record_context(self, context: int):
+        self.contexts.add(context)
+
+    async def past_contexts(self):
+        return self.contexts
+
+
 @pytest.fixture
 def gateway():
-    gateway = ScriptedGateway(ServedModel(CHECKPOINT))
+    gateway = ScriptedGateway(ServedModel(CHECKPOINT), History())
     gateway.tokens, gateway.cache_slots = [7, 8, 9, 10], [64]
     return gateway
 
@@ -36,30 +46,32 @@ def test_a_stream_resumes_from_the_prompt_that_it_began_with(gateway, began_unde
     assert reply["system_fingerprint"] == committed["system_fingerprint"]
 
 
-class OnlyWhatWasRecorded(LocalHistory):
-    """As the roster of a cluster whose cache has never held the model's context."""
+def test_a_gateway_that_cannot_tell_the_others_cuts_no_prompt_to_its_cache():
+    gateway = ScriptedGateway(ServedModel(CHECKPOINT))
+    gateway.tokens, gateway.cache_slots = [7, 8, 9, 10], [64]
 
-    async def past_contexts(self, full_context: int):
-        return await super().past_contexts(full_context) - {full_context}
+    reply = gateway.http.post("/v1/completions", json=BODY)
+
+    assert reply.status_code == 400 and "holds 64 tokens" in reply.json()["error"]["message"]
+    assert gateway.http.post("/v1/completions", json=BODY | {"prompt": PROMPT[:60]}).status_code == 200
 
 
 @pytest.mark.parametrize(
     ("served_under", "resumed_under", "kept"),
     [
-        ([64], 64, 60),
-        ([64], 128, 60),  # The cache has grown, and would hold it all.
         ([128, 256], 200, 99),
-        ([], 128, 99),  # It began on another cluster.
-        ([], 64, None),
+        ([], 128, 99),
+        ([64], 64, None),
+        ([64], 128, None),
         ([64, 128], 128, None),
         ([64, 80], 80, None),
         ([64], CHECKPOINT.config.context, None),
+        ([64, CHECKPOINT.config.context], 64, None),  # Nothing records that the cache was large for a while.
     ],
 )
-def test_a_resume_by_its_tokens_alone_is_refused_only_if_its_prompt_is_in_doubt(
-    served_under, resumed_under, kept
+def test_a_resume_by_its_tokens_alone_is_refused_if_its_prompt_may_have_been_cut_to_a_cache(
+    gateway, served_under, resumed_under, kept
 ):
-    gateway = ScriptedGateway(ServedModel(CHECKPOINT), OnlyWhatWasRecorded())
     gateway.tokens = [7, 8, 9, 10]
     for slots in served_under:
         gateway.cache_slots = [slots]

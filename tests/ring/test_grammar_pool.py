@@ -252,7 +252,7 @@ def test_two_deaths_in_long_runs_do_not_end_a_stream_but_a_third_in_a_short_one_
 
 
 def test_a_long_document_can_be_resumed():
-    engines_of(TOY).check(Grammar(lark=lark_json({"type": "object"})), rows(4000)[:40_000])
+    engines_of(TOY).check_resumed(Grammar(lark=lark_json({"type": "object"})), rows(4000)[:40_000])
 
 
 def test_one_tenants_long_documents_all_catch_up_and_do_not_evict_each_other(constraints):

@@ -263,7 +263,9 @@ def test_a_grammar_that_is_invalid_or_too_large_is_refused(grammar):
 
 def test_a_resume_that_breaks_the_grammar_is_refused():
     with pytest.raises(GrammarError):
-        engines_of(TOY).check(Grammar(lark=regex_grammar("[0-9]+")), TOKENIZER.encode("12 monkeys").ids)
+        engines_of(TOY).check_resumed(
+            Grammar(lark=regex_grammar("[0-9]+")), TOKENIZER.encode("12 monkeys").ids
+        )
 
 
 def test_min_tokens_puts_off_the_end_unless_the_grammar_has_nothing_else():

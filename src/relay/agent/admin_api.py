@@ -21,7 +21,6 @@ from relay.agent.state_folder import StateFolder
 from relay.control.joining import key_commands
 from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
-from relay.control.joining.messages import PastContexts
 from relay.control.joining.roster import Roster
 from relay.errors import UserError
 from relay.gateway.admin import MAX_ADMIN_BYTES
@@ -64,7 +63,7 @@ class AdminApi:
             await self._sync()
             if 2 * len(self._gossiper.silent) > len(self._gossiper.roster.current_gateways):
                 raise ApiError(503, "catching_up", "most of the gateways do not answer")
-        return PastContexts(self._gossiper.roster.fitted_contexts, self._gossiper.roster.longest_context)
+        return self._gossiper.roster.fitted_contexts
 
     async def _confirm_context(self, context: int) -> None:
         """Once for the cluster, so that a gateway which outlives the others can go on using it."""

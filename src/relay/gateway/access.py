@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from relay.control.joining.keyring import Keyring, Offer
-from relay.control.joining.messages import ACCESS_HELD_S, Access, PastContexts
+from relay.control.joining.messages import ACCESS_HELD_S, Access
 from relay.gateway.errors import NOT_SERVING, ApiError
 from relay.placement.record import Reason
 from relay.transport.http_client import AsyncClient
@@ -96,9 +96,8 @@ class AgentsWord:
         if context not in self._recorded_contexts:
             await self._ask_about_contexts(context)
 
-    async def past_contexts(self, full_context: int) -> Set[int]:
-        past = msgspec.json.decode(await self._ask_about_contexts(None), type=PastContexts)
-        return past.fitted | ({full_context} if past.longest >= full_context else set())
+    async def past_contexts(self) -> Set[int]:
+        return msgspec.json.decode(await self._ask_about_contexts(None), type=frozenset[int])
 
     async def _ask_about_contexts(self, new: int | None) -> bytes:
         """One at a time, so that clients cannot take all of the agent's connections."""

@@ -49,10 +49,14 @@ class Engines:
             form = self._forms[tenant, encoded] = Form(self._tokens, forms.start(encoded))
         return form
 
-    def check(self, grammar: Grammar, resumed: Sequence[int] = ()) -> None:
+    def check(self, grammar: Grammar) -> None:
         """For a gateway, before it accepts a request. Slow: call it off the loop. Raises GrammarError."""
         if grammar.lark:
             grammars_of(self._checkpoint).check(grammar.lark)
+        self.start(grammar)
+
+    def check_resumed(self, grammar: Grammar, resumed: Sequence[int]) -> None:
+        """Likewise, that the tokens follow a grammar which has been checked."""
         state = self.start(grammar)
         began_s, taken, run = time.thread_time(), 0, REPLAY_TOKENS
         while taken < len(resumed):

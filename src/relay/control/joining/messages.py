@@ -126,13 +126,6 @@ class Access(Struct, frozen=True):
     keys: Offer = Offer()
 
 
-class PastContexts(Struct, frozen=True):
-    """As in the roster."""
-
-    fitted: frozenset[int]
-    longest: int
-
-
 class EtcdRejoin(Struct, frozen=True):
     """Asks that a member of etcd be forgotten, and a learner added in its place."""
 

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import room_for_output
-from relay.gateway.api.truncation import ContextHistory, LocalHistory, fitted
+from relay.gateway.api.truncation import ContextHistory, NoHistory, fitted
 from relay.gateway.errors import ApiError
 from relay.gateway.rings import Rings
 
@@ -20,7 +20,7 @@ FREE_KEPT_BYTES = 16 * 2**10  # A request that keeps no more is bounded by the o
 
 class AdmissionControl:
     def __init__(self, cluster: Rings, most_context: int, history: ContextHistory | None = None) -> None:
-        self._most_context, self._history = most_context, history or LocalHistory()
+        self._most_context, self._history = most_context, history or NoHistory()
         self.unsent_bytes = Ledger()
         self.cluster = cluster
         self._choices, self._prompt_tokens, self._kept_bytes = Ledger(), Ledger(), Ledger()
@@ -43,7 +43,7 @@ class AdmissionControl:
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
 
     async def truncated(self, request: ParsedRequest) -> ParsedRequest:
-        return await fitted(request, self.context, self._most_context, self._history)
+        return await fitted(request, self.context, self._history)
 
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse one whose choices could never all fit, each with its whole prompt."""

@@ -38,7 +38,8 @@ class DialectFields:
 def parse_generation(
     body: GenerationBody, dialect: DialectFields, model: ServedModel, tenant: str | None
 ) -> ParsedRequest:
-    _check(body, dialect, model)
+    truncation = _truncation(body, dialect, model)
+    _check(body, dialect, truncation, model)
     resumed = tuple(body.resume.token_ids) if body.resume else ()
     if dialect.constraint:
         _check_grammar(dialect.constraint, resumed, model)
@@ -73,12 +74,14 @@ def parse_generation(
         resumed,
         scored,
         must_fit=must_fit,
-        truncation=_truncation(body, dialect, model),
+        truncation=truncation,
         answer_schema=schema,
     )
 
 
-def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> None:
+def _check(
+    body: GenerationBody, dialect: DialectFields, truncation: Truncation | None, model: ServedModel
+) -> None:
     model.check_name(body.model)
     model.check_tokens("logit_bias", map(int, body.logit_bias))
     model.check_tokens("stop_token_ids", body.stop_token_ids)
@@ -97,7 +100,6 @@ def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> 
     if len(body.resume.token_ids) > model.context:
         raise bad_field("resume", "has more tokens than the context")
     model.check_tokens("resume", body.resume.token_ids)
-    truncation = _truncation(body, dialect, model)
     cut = fingerprint_with_cut(model.system_fingerprint, truncation.context if truncation else None)
     if body.resume.system_fingerprint not in (None, model.system_fingerprint, cut):
         problem = f"this gateway's system_fingerprint is {model.system_fingerprint}, so its tokens may differ"
@@ -115,7 +117,7 @@ def _check_grammar(constraint: OutputConstraint, resumed: Sequence[int], model: 
         raise bad_field(constraint.field, f"the output cannot be held to this: {error}") from None
     try:
         if resumed:
-            model.engines.check(constraint.grammar, resumed)
+            model.engines.check_resumed(constraint.grammar, resumed)
     except GrammarError as error:
         raise bad_field("resume", f"it does not follow {constraint.field}: {error}") from None
 

@@ -1,8 +1,8 @@
 """`truncate_prompt_tokens: -1` where the KV cache sets the context, which only the event loop knows.
 
 The cache's size changes with a failover. What must always hold: a stream is resumed from the prompt that it
-began with. So a reply whose prompt was cut to the cache has that size after its `system_fingerprint`. For a
-`resume` that lacks it, the cluster records each such size before the first stream begins under it.
+began with. So a reply whose prompt was cut to the cache has that size after its `system_fingerprint`. A
+`resume` that lacks it is cut to the model's context, and is refused if the cluster may have cut it shorter.
 """
 
 from collections.abc import Set
@@ -26,55 +26,41 @@ def cut_in_fingerprint(fingerprint: str) -> int | None:
 
 
 class ContextHistory(Protocol):
-    """The contexts that a stream may have been fitted to. Both methods raise ApiError."""
+    """The sizes of KV cache that the cluster has cut prompts to. Both methods raise ApiError."""
 
     async def record_context(self, context: int) -> None: ...
 
-    async def past_contexts(self, full_context: int) -> Set[int]:
-        """With the model's `full_context` if a cache has ever held it, since that one is never recorded."""
+    async def past_contexts(self) -> Set[int]: ...
 
 
-class LocalHistory:
-    """For a gateway that has no agent, and so no roster."""
-
-    def __init__(self) -> None:
-        self._contexts = set[int]()
+class NoHistory:
+    """A gateway with no agent cannot tell the others of a size, so it cuts only to the model's context."""
 
     async def record_context(self, context: int) -> None:
-        self._contexts.add(context)
+        raise bad_field("truncate_prompt_tokens", f"give it a number: the KV cache holds {context} tokens")
 
-    async def past_contexts(self, full_context: int) -> Set[int]:
-        return {*self._contexts, full_context}
+    async def past_contexts(self) -> Set[int]:
+        return frozenset()
 
 
-async def fitted(
-    request: ParsedRequest, context: int, full_context: int, history: ContextHistory
-) -> ParsedRequest:
+async def fitted(request: ParsedRequest, context: int, history: ContextHistory) -> ParsedRequest:
     """With as much of each prompt as leaves room for the output, if it asks for that."""
     if (asked := request.truncation) is None:
         return request
     needed = asked.output_tokens + max(len(each.job.prompt) for each in request.prompts)
-    if asked.context:
-        context = asked.context
-    elif request.resumed or request.scored_tokens:
-        past = {*await history.past_contexts(full_context)} | ({context} & {full_context})
-        context = _the_only({min(each, needed) for each in past or {context, full_context}})
-    elif context < full_context:
-        await history.record_context(context)
-    if context >= needed:
+    if not asked.context and (request.resumed or request.scored_tokens):
+        if min(await history.past_contexts(), default=needed) < needed:
+            raise bad_field(
+                "resume", "needs its stream's system_fingerprint, which says where its prompt was cut"
+            )
+        return request
+    if (context := asked.context or context) >= needed:
         return request
     if (kept := context - asked.output_tokens) < 1:
         raise bad_field("truncate_prompt_tokens", f"must leave between 1 and {context} tokens")
+    if not asked.context:
+        await history.record_context(context)
     return replace(request, prompts=tuple(_last(kept, each) for each in request.prompts), cut_to=context)
-
-
-def _the_only(contexts: Set[int]) -> int:
-    if len(contexts) > 1:
-        problem = (
-            "needs its stream's system_fingerprint, since the KV cache has had several sizes to cut it to"
-        )
-        raise bad_field("resume", problem)
-    return min(contexts)
 
 
 def _last(kept: int, prompt: Prompt) -> Prompt:
