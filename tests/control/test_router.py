@@ -1,75 +1,98 @@
-"""Requests follow their prefixes, but never so far as to swamp a ring."""
+"""A request goes where it costs least: to its pages, but never so far as to swamp a ring."""
 
 from collections import Counter
 
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.placement.router import Candidate, Router, prefixes_of
+from relay.placement.affinity import ranked
+from relay.placement.router import Candidate, Route
 from relay.ring.messages import Cost, Job, Load, RingStatus
 
-LOAD = Load(Cost(0.005, 0.00004), 0, 0, 0, 0, 0, 0, 0, 0)
 
-
-def ring(number: int, sequences: int = 0, waiting_rows: int = 0, reserved_pages: int = 0) -> Candidate:
-    status = RingStatus(number, 1, sequences, 0, waiting_rows, reserved_pages, 1000, loads=(LOAD,))
-    return Candidate(status, 0, 0.01)
+def ring(number: int, sequences: int = 0, row_s: float = 40e-6, **status) -> Candidate:
+    loads = (Load(Cost(0.005, row_s)),)
+    idle = RingStatus(number, 1, sequences, capacity_pages=75_000, trip_s=0.1, loads=loads)
+    return Candidate(replace(idle, **status), 0)
 
 
 def job(tenant: str, length: int = 600) -> Job:
-    return Job(tenant, tuple(range(length)), 10, Sampling(0))
+    return Job(tenant, tuple(range(length)), 500, Sampling(0))
+
+
+def turn(length: int = 20_000) -> Route:
+    """Ring 0 has all but its last 800 tokens."""
+    return Route(job("a", length), {0: length - 800, 1: 0})
 
 
 def test_gateways_agree_on_a_prefix_and_tenants_spread():
     rings = [ring(number) for number in range(8)]
-    homes = [Router().choose(job(str(tenant)), rings) for tenant in range(100)]
-    assert homes == [Router().choose(job(str(tenant), 900), rings[::-1]) for tenant in range(100)]
+    homes = [Route(job(str(tenant))).choose(rings) for tenant in range(100)]
+    assert homes == [Route(job(str(tenant), 900)).choose(rings[::-1]) for tenant in range(100)]
     assert set(homes) == set(range(8))
 
 
+def test_conversations_with_one_system_prompt_share_their_first_ring_and_no_other():
+    chats = [replace(job("a"), prompt=(*range(9000), number), opening=9001) for number in range(200)]
+    orders = [ranked(chat, range(16)) for chat in chats]
+    assert [len({order[rank] for order in orders}) for rank in (0, 1)] == [1, 15]
+    assert orders == [ranked(replace(chat, prompt=(*chat.prompt, 1, 2)), range(16)) for chat in chats]
+
+
 def test_a_tenant_with_a_quarter_of_the_traffic_does_not_swamp_a_ring():
-    router, loads = Router(), Counter()
+    loads = Counter()
     for request in range(2400):
         tenant = "hot" if request % 4 == 0 else str(request % 37)
-        loads[router.choose(job(tenant), [ring(number, loads[number]) for number in range(8)])] += 1
+        loads[Route(job(tenant)).choose([ring(number, loads[number]) for number in range(8)])] += 1
     assert max(loads.values()) <= 1.12 * 300
 
 
-def test_a_conversation_returns_to_where_it_spilled():
-    router, idle = Router(), [ring(0), ring(1)]
-    home = Router().choose(job("a"), idle)
-    assert router.choose(job("a"), [ring(home, 100), ring(1 - home)]) == 1 - home
-    assert router.choose(job("a", 900), idle) == 1 - home
+def test_a_conversation_stays_on_a_ring_with_twice_the_load_and_a_long_prompt_to_read():
+    home = ring(0, 8, reserved_pages=10_000, waiting_prompts=1, waiting_rows=100_000)
+    assert turn().choose([home, ring(1, 4, reserved_pages=5000)]) == 0
 
 
-def test_a_ring_that_holds_the_prefix_is_passed_over_when_full_or_queueing():
-    home = Router().choose(job("a"), [ring(0), ring(1)])
-    for busy in (ring(home, reserved_pages=990), ring(home, waiting_rows=100_000)):
-        assert Router().choose(job("a"), [busy, ring(1 - home)]) == 1 - home
+def test_a_conversation_moves_if_that_is_quicker():
+    swamped, full = ring(0, 300), ring(0, reserved_pages=74_990)
+    for home in (swamped, full, ring(0, waiting_prompts=200, waiting_rows=100_000)):
+        assert turn(1400).choose([home, ring(1)]) == 1
 
 
-def test_a_popular_prefix_is_spread_over_every_ring_but_a_conversation_stays():
-    router, loads, turns = Router(), Counter(), set()
-    for request in range(200):
-        rings = [ring(number, 300 + loads[number]) for number in range(20)]
-        loads[router.choose(job("agent"), rings)] += 1
-        if request % 10 == 0:
-            turns.add(router.choose(job("chat", 600 + 30 * request), [ring(number) for number in range(20)]))
-    assert max(loads.values()) <= 11
-    assert len(turns) == 1
+def test_a_turn_waits_for_its_own_ring_for_as_long_as_its_pages_save():
+    assert [turn().choose([ring(1)], [ring(0)], waited_s) for waited_s in (0, 3, 10)] == [0, 0, 1]
+    assert turn(100_000).choose([ring(1)], [ring(0)], 10) == 0
+
+
+def test_nothing_waits_for_a_ring_that_has_no_more_of_its_prompt():
+    assert Route(job("a"), {0: 512, 1: 512}).choose([ring(1, 200)], [ring(0)]) == 1
 
 
 def test_long_contexts_count_towards_a_rings_load():
-    home = Router().choose(job("a"), [ring(0), ring(1)])
-    full, empty = (RingStatus(n, 1, 100, capacity_pages=75_000) for n in (home, 1 - home))
-    rings = [Candidate(replace(full, reserved_pages=40_000), 0, 0), Candidate(empty, 0, 0)]
-    assert Router().choose(job("a"), rings) == 1 - home
+    home = Route(job("a")).choose([ring(0), ring(1)])
+    assert Route(job("a")).choose([ring(home, 100, reserved_pages=40_000), ring(1 - home, 100)]) == 1 - home
 
 
-def test_a_popular_prefix_is_still_spread_when_the_rings_say_that_they_have_it():
-    router, loads = Router(), Counter()
-    for request in range(200):
-        asked = replace(job("agent"), prompt=(*range(600), *[request] * 600))
-        router.learn(prefixes_of(asked), {number: 592 * (loads[number] > 0) for number in range(20)})
-        loads[router.choose(asked, [ring(number, 300 + loads[number]) for number in range(20)])] += 1
-    assert max(loads.values()) <= 11
+def shares(streams: int, **slower) -> list[int]:
+    loads = [0, 0, 0]
+    for request in range(streams):
+        rings = [ring(0, loads[0]), ring(1, loads[1]), ring(2, loads[2], **slower)]
+        loads[Route(job(str(request), 50)).choose(rings)] += 1
+    return loads
+
+
+def test_a_slow_ring_gets_fewer_streams():
+    assert shares(200, trip_s=0.22)[2] == 0
+    fast, _, slow = shares(900, row_s=160e-6)
+    assert fast / 4 <= slow <= fast / 2.5
+
+
+def test_noise_in_the_measured_speeds_moves_no_stream():
+    loads = shares(900, trip_s=0.12, row_s=34e-6)
+    assert max(loads) - min(loads) <= 5
+
+
+def test_the_choices_of_one_request_prefill_its_prompt_once():
+    held, asked = {0: 0, 1: 0}, job("a", 20_000)
+    first = Route(asked, held).choose([ring(0), ring(1)])
+    reading = Candidate(ring(first, waiting_rows=20_000).status, 1)
+    assert Route(asked, held).choose([reading, ring(1 - first)]) == first

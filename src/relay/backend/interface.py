@@ -237,6 +237,9 @@ class Layers(Protocol):
     def attached(self, keys: Sequence[bytes]) -> tuple[list[bytes], list[bytes]]:
         """The keys of what it holds beside these pages: for shorter hits, and for the longest."""
 
+    def held_pages(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
+        """How many come before the first that is neither cached nor stored. They need not be consecutive."""
+
     def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
         """How many of these pages `open` would find, if all that is stored elsewhere were imported."""
 

@@ -178,14 +178,15 @@ class PagedCache:
             piece for is_last, piece in pieces if is_last
         ]
 
+    def held_pages(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
+        return len(list(takewhile(lambda key: key in self.pool or is_stored(key), keys)))
+
     def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
         def is_attached(key: bytes) -> bool:
             assert self.attachments
             return key in self.attachments or all(map(is_stored, self.attachments.piece_keys(key)))
 
-        return self._last_hit(
-            list(takewhile(lambda key: key in self.pool or is_stored(key), keys)), is_attached
-        )
+        return self._last_hit(keys[: self.held_pages(keys, is_stored)], is_attached)
 
     def _last_hit(self, keys: Sequence[bytes], is_attached: Callable[[bytes], bool]) -> int:
         """How many of these pages lead up to the last that has the attachments which a hit needs."""

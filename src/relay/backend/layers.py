@@ -202,6 +202,9 @@ class LayerRange:
     def attached(self, keys: Sequence[bytes]) -> tuple[list[bytes], list[bytes]]:
         return self.cache.attached(keys)
 
+    def held_pages(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
+        return self.cache.held_pages(keys, is_stored)
+
     def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
         return self.cache.reachable(keys, is_stored)
 

@@ -24,15 +24,16 @@ from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.errors import UserError
 from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
+from relay.gateway.inquiries import Inquiries
 from relay.gateway.interface import PlacementCounts, Problem, Progress, StreamError
 from relay.gateway.wake_queue import WakeQueue
 from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
-from relay.placement.inquiry import MAX_ASKED_TOKENS, Inquiry
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
 from relay.placement.record import Reason, Record
+from relay.placement.router import Route
 from relay.placement.states import State
 from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
 from relay.ring.checks import check_commits
@@ -129,7 +130,7 @@ class Rings:
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)
         self._readers: dict[Record, Stream] = {}
-        self._inquiries: dict[bytes, tuple[Inquiry, asyncio.Event]] = {}
+        self._inquiries = Inquiries(self._links.send)
         self._unwoken = WakeQueue()
         self._is_waking = False
         self.out_of_time = asyncio.Event()  # The gateway is about to exit.
@@ -210,10 +211,11 @@ class Rings:
 
     async def start(self, job: Job, committed: Sequence[int]) -> Stream:
         """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
-        asked_s = await self._inquire(job)
+        began_s = self._now_s()
+        route = Route(job, await self._inquiries.held_tokens(job, self._placer.monitor.rings.values()))
         if self.membership.member.draining:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
-        record, effects = self._placer.start(job, committed, self._now_s(), asked_s)
+        record, effects = self._placer.start(job, committed, now_s := self._now_s(), now_s - began_s, route)
         reader = self._readers[record] = Stream(self, record)
         try:
             self._perform(effects)
@@ -226,32 +228,6 @@ class Rings:
             reader.close()
             raise
         return reader
-
-    async def _inquire(self, job: Job) -> float:
-        """Returns how long it took. Requests with one prompt share an inquiry, which ends by itself."""
-        if not (inquiry := Inquiry.about(job, self._placer.monitor.rings.values(), self._placer.router)):
-            return 0
-        if inquiry.name not in self._inquiries:
-            if sum(len(each.job.prompt) for each, _ in self._inquiries.values()) >= MAX_ASKED_TOKENS:
-                return 0
-            self._inquiries[inquiry.name], lookup = (inquiry, asyncio.Event()), inquiry.lookup()
-            self._loop.call_later(inquiry.wait_s, self._end_inquiry, inquiry)
-            for worker in inquiry.awaited:
-                self._links.send(worker, lookup)
-        began_s = self._now_s()
-        await self._inquiries[inquiry.name][1].wait()
-        return self._now_s() - began_s
-
-    def _on_cached(self, worker: Peer, answer: Cached) -> None:
-        if answer.name in self._inquiries:
-            (inquiry := self._inquiries[answer.name][0]).on_answer(worker, answer.pages)
-            if not inquiry.awaited:
-                self._end_inquiry(inquiry)
-
-    def _end_inquiry(self, inquiry: Inquiry) -> None:
-        if inquiry in self._inquiries.get(inquiry.name, ()):
-            inquiry.conclude(self._placer.router)
-            self._inquiries.pop(inquiry.name)[1].set()
 
     def release(self, record: Record, *, is_answered: bool = False) -> None:
         self._readers.pop(record, None)
@@ -301,7 +277,7 @@ class Rings:
         if isinstance(message, Commits):
             check_commits(message, self._vocabulary)
         if isinstance(message, Cached):
-            self._on_cached(worker, message)
+            self._inquiries.on_answer(worker, message)
         elif isinstance(message, wire.ToGateway):
             self._perform(self._placer.receive(worker, message, now_s))
         elif isinstance(message, wire.Ping):

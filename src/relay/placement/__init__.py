@@ -4,8 +4,8 @@
 `ring` in its state, from the ring's answers, from `pings`, and from what `stragglers` finds.
 
 Start at `placer`. It keeps each request's `record` and its `placements`. A new request waits in `admission`
-until a ring can serve it well, and the `router` says which, after an `inquiry` if it does not know a long
-prompt. One that has begun is moved only by `remedies`.
+until a ring can serve it well, and the `router` says which, after an `inquiry` to the rings that come first
+in its `affinity`. One that has begun is moved only by `remedies`.
 
 What must always hold: lateness that load explains starts no work.
 """

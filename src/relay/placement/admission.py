@@ -10,18 +10,20 @@ measures its own speed:
 """
 
 import math
+from array import array
 from bisect import bisect_left
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Iterator, Reversible, Sequence
-from itertools import chain, islice
+from hashlib import blake2b
+from itertools import chain, islice, pairwise
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.placement.overload import Places
 from relay.placement.record import QueueName, Record
 from relay.placement.ring import Lane, Ring
-from relay.placement.router import PREFIX_STEP_TOKENS, prefixes_of
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.long_prompts import LONG_S
+from relay.ring.messages import Job
 from relay.ring.page_waiters import OVERDUE_S
 
 # The window that each queue's prompts are charged to.
@@ -29,6 +31,7 @@ LANES: dict[QueueName, Lane] = {"short": "short", "seldom": "short", "dear": "de
 _CHAT_TOKENS = 256  # No shorter prompt is dear, however slow the ring.
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
+PREFIX_STEP_TOKENS = 16 * PAGE_SLOTS
 _COMPARED = 64  # A slow prompt is compared with this many of its tenant's newest requests.
 _GOES_ON = 3
 _PASSING = 2  # For each start from another queue, `seldom` has its turn, and may have one in the reserve.
@@ -230,6 +233,16 @@ def note_sharing(record: Record, open_records: Reversible[Record], ring: Ring) -
         record.prefixes = frozenset(prefixes_of(record.job))
         shared = (_shared_tokens(record, each) for each in islice(reversed(open_records), _COMPARED))
         record.shared_tokens = max(shared, default=0)
+
+
+def prefixes_of(job: Job) -> list[bytes]:
+    """Names for the tenant's prompt up to its first page, and up to each whole step after that."""
+    digest = blake2b(job.tenant.encode(errors="surrogatepass") + b"\0", digest_size=16)
+    names, stops = [], range(PREFIX_STEP_TOKENS, len(job.prompt) + 1, PREFIX_STEP_TOKENS)
+    for start, stop in pairwise((0, PAGE_SLOTS, *stops)):
+        digest.update(array("I", job.prompt[start:stop]))
+        names.append(digest.digest())
+    return names
 
 
 def _shared_tokens(one: Record, other: Record) -> int:

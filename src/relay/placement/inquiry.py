@@ -1,51 +1,84 @@
-"""Asks the rings which of them has a prompt's pages, before a request that the router cannot place is begun.
+"""Asks the few rings that a prompt hashes to how much of it they have, before its request is begun.
 
-The router knows only what this gateway has placed since it started. The rings know what they hold. Their
-answers are only hints: a wrong, late or missing one costs time, and so does waiting for it.
+It goes on down the conversation's order only if the prefix is popular, or if much of it was found nowhere.
+The answers are only hints: a wrong, late or missing one costs time, and so does waiting for it.
 """
 
 from collections.abc import Iterable
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Peer
+from relay.placement.affinity import opening_tokens, ranked
 from relay.placement.ring import Ring
-from relay.placement.router import PREFIX_STEP_TOKENS, Router, prefixes_of
 from relay.ring.messages import Job, Lookup
 from relay.ring.sequence import extend_keys
 
-# The router knows a prefix only to a whole step, so at least one more than that is new to it.
-LEAST_UNKNOWN_TOKENS = 2 * PREFIX_STEP_TOKENS
-# Between these, answers are awaited for as long as computing the unknown tokens would take.
-SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.25, 1.0
-MAX_ASKED_TOKENS = 2**21  # In all of a gateway's open inquiries. Further requests begin without one.
+FIRST_ASKED = 4  # Rings.
+WIDENING = 3  # Each further round makes the rings that were asked this many times as many.
+TOKENS_A_QUESTION = 256  # To look for what is missing, one more ring is asked for each so many tokens of it.
+# A prompt is worth asking about if it has this many tokens, or if its prefill takes longer than a trip.
+LEAST_TOKENS = 512
+# Between these, a round's answers are awaited for as long as computing what is missing would take.
+SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.25, 3.0
+SAMPLE_SPACING = 0.15  # Between the pages that are asked about, as a share of their distance from the end.
 
 
 class Inquiry:
-    def __init__(self, job: Job, prefixes: list[bytes], rings: list[Ring], wait_s: float) -> None:
-        self.job, self.name, self.wait_s = job, prefixes[-1], wait_s
-        self.awaited = {ring.first_stage: ring.number for ring in rings}
-        self._prefixes, self._found_tokens = prefixes, dict[int, int]()
+    def __init__(self, job: Job, rings: dict[int, Ring]) -> None:
+        self.job = job
+        self.held_tokens: dict[int, int] = {}  # See `Route`.
+        self.awaited: dict[Peer, int] = {}
+        self._rings = [rings[number] for number in ranked(job, rings)]
+        self._opening_pages = max(opening_tokens(job) // PAGE_SLOTS, 1)
+        keys = extend_keys([], job.tenant, job.prompt, len(job.prompt))
+        self._sampled_pages = sorted({1, self._opening_pages, *_sampled_lengths(len(keys))})
+        self.lookup = Lookup(keys[-1], tuple(keys[pages - 1] for pages in self._sampled_pages))
 
     @classmethod
-    def about(cls, job: Job, rings: Iterable[Ring], router: Router) -> "Inquiry | None":
-        """None if there is too little to gain. Twins have each other's pages, so they are no choice."""
-        able = [ring for ring in rings if ring.takes("start") and len(job.prompt) < ring.slots]
-        if len({frozenset((ring.number, ring.plan.twin)) for ring in able}) < 2:
+    def about(cls, job: Job, rings: Iterable[Ring]) -> "Inquiry | None":
+        """None if there is too little to gain."""
+        length = len(job.prompt)
+        able = {ring.number: ring for ring in rings if ring.is_open and length < ring.slots}
+        if len(able) < 2 or length < 2 * PAGE_SLOTS:
             return None
-        unknown_tokens = len(job.prompt) - router.known_tokens(prefixes := prefixes_of(job))
-        if unknown_tokens < LEAST_UNKNOWN_TOKENS:
-            return None
-        computing_s = min(ring.reading_s(unknown_tokens, len(job.prompt)) for ring in able)
-        return cls(job, prefixes, able, min(max(computing_s, SHORTEST_WAIT_S), LONGEST_WAIT_S))
+        is_slow = (ring.reading_s(length, length) > ring.status.trip_s for ring in able.values())
+        return cls(job, able) if length >= LEAST_TOKENS or all(is_slow) else None
 
-    def lookup(self) -> Lookup:
-        return Lookup(
-            self.name, tuple(extend_keys([], self.job.tenant, self.job.prompt, len(self.job.prompt)))
-        )
+    def begin_round(self) -> list[Peer]:
+        """The first stages to send `lookup` to. None, once the inquiry is over."""
+        asked = len(self.held_tokens)
+        further = self._rings[asked : max(FIRST_ASKED, WIDENING * asked)]
+        is_much_missing = self._missing_tokens >= TOKENS_A_QUESTION * len(further)
+        if asked and not (is_much_missing or self._is_popular):
+            further = []
+        self.awaited = {ring.first_stage: ring.number for ring in further}
+        self.held_tokens |= dict.fromkeys(self.awaited.values(), 0)
+        return list(self.awaited)
 
-    def on_answer(self, worker: Peer, pages: int) -> None:
+    def on_answer(self, worker: Peer, found_keys: int) -> None:
         if (ring := self.awaited.pop(worker, None)) is not None:
-            self._found_tokens[ring] = pages * PAGE_SLOTS
+            self.held_tokens[ring] = PAGE_SLOTS * max(self._sampled_pages[:found_keys], default=0)
 
-    def conclude(self, router: Router) -> None:
-        router.learn(self._prefixes, self._found_tokens)
+    @property
+    def wait_s(self) -> float:
+        """From the start of the round. It falls as answers come."""
+        computing_s = self._rings[0].reading_s(self._missing_tokens, len(self.job.prompt))
+        return min(max(computing_s, SHORTEST_WAIT_S), LONGEST_WAIT_S)
+
+    @property
+    def _missing_tokens(self) -> int:
+        return len(self.job.prompt) - max(self.held_tokens.values(), default=0)
+
+    @property
+    def _is_popular(self) -> bool:
+        """Whether most of those asked have its opening. It has then spread, perhaps to others too."""
+        holders = sum(tokens >= self._opening_pages * PAGE_SLOTS for tokens in self.held_tokens.values())
+        return 2 * holders > len(self.held_tokens)
+
+
+def _sampled_lengths(pages: int) -> Iterable[int]:
+    """Closest together at the end, so that what a ring lacks is known to within `SAMPLE_SPACING` of it."""
+    missing = 0
+    while missing < pages:
+        yield pages - missing
+        missing += 1 + int(SAMPLE_SPACING * missing)

@@ -29,7 +29,7 @@ from relay.placement.placements import Effect, Placements, Wake
 from relay.placement.record import Placement, QueueName, Reason, Record
 from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, refuge
 from relay.placement.ring import Lane, Ring
-from relay.placement.router import Router
+from relay.placement.router import Route
 from relay.placement.states import POLICIES, Purpose, State
 from relay.placement.timing import Timing
 from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
@@ -53,7 +53,7 @@ class Placer:
         self.timing, self.monitor, self.placements = timing, Monitor(timing), Placements()
         self.admission, self._overload = Queues(timing), Overload(timing)
         self.admissions: Counter[Purpose] = Counter()
-        self._rings, self.router, self._isolation = self.monitor.rings, Router(), Isolation()
+        self._rings, self._isolation = self.monitor.rings, Isolation()
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
         self._count = 0
         self._ticked_s = 0.0
@@ -71,13 +71,13 @@ class Placer:
         return self.admissions["recover"] + self.admissions["hedge"]
 
     def start(
-        self, job: Job, committed: Sequence[int], now_s: float, asked_s: float = 0
+        self, job: Job, committed: Sequence[int], now_s: float, asked_s: float = 0, route: Route | None = None
     ) -> tuple[Record, list[Effect]]:
         """Its client has already waited `asked_s`, for an `inquiry`."""
         most_slots = max(self.monitor.cache_slots, default=0)
         room_slots = self._most_slots_ever if committed else most_slots
         record = Record(job, list(committed), now_s, now_s, room_slots)
-        record.arrived_s -= asked_s
+        record.arrived_s, record.route = now_s - asked_s, route or record.route
         if not (rings := self._hopeful_rings(record)):
             reason = Reason.TOO_LARGE if 0 < most_slots <= record.length else Reason.UNAVAILABLE
             return record, self.fail(record, reason)
@@ -472,6 +472,17 @@ class Placer:
         roomy = (ring for ring in able if self._overload.has_room_for(record, ring, now_s))
         return _best(ring for ring in roomy if can_start(record, ring, now_s))
 
+    def _choose(self, record: Record, ready: Sequence[Ring], now_s: float) -> Ring:
+        """One that is not `ready` has its pages, and is worth waiting for."""
+        may_wait = record.route.held_tokens and record.queue_time.seconds < self.timing.max_queue_s / 2
+        busy = [ring for ring in self._hopeful_rings(record) if ring not in ready] if may_wait else []
+        number = record.route.choose(
+            [ring.candidate() for ring in ready],
+            [ring.candidate() for ring in busy if not ring.is_being_left],
+            now_s - record.arrived_s,
+        )
+        return self._rings[number]
+
     def _start_queued(self, now_s: float) -> list[Effect]:
         """One from each queue in turn."""
         starts = [self._start_from(name, now_s) for name, queue in self.admission.queues.items() if queue]
@@ -507,8 +518,10 @@ class Placer:
             elif (tenant in late or not (late and holds_some) or due) and (
                 ready := self._ready_for(record, now_s)
             ):
+                if (ring := self._choose(record, ready, now_s)) not in ready:
+                    passed.add(tenant)
+                    continue
                 self.admission.end_turn(record)
-                ring = self._rings[self.router.choose(record.job, [ring.candidate() for ring in ready])]
                 self._overload.on_start(record, ring, now_s)
                 yield [self.placements.place(record, ring, "start", lane, now_s)]
             elif open_rings and not any(self._overload.has_room_for(record, r, now_s) for r in open_rings):

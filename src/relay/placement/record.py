@@ -11,6 +11,7 @@ from typing import Literal
 
 from relay.backend.interface import Logprobs
 from relay.placement.ring import Lane, Ring
+from relay.placement.router import Route
 from relay.placement.states import Purpose
 from relay.ring.messages import Commit, Job, TraceEvent
 from relay.speculation.row_weight import NEAR_SLOTS
@@ -93,6 +94,7 @@ class Record:
     last: Ring | None = None  # Where it last ran. None until it has begun.
     retry_s: float = 0  # It is not placed again before this.
     crowded_s: float = math.inf  # When a KV cache first had no room for it, since its last token.
+    route: Route = field(init=False)
     deadline: Deadline = field(init=False)
     queue_time: QueueTime = field(init=False)
     blamed_s: float = -math.inf  # When it last met a ring's failure.
@@ -101,6 +103,7 @@ class Record:
 
     def __post_init__(self) -> None:
         self.deadline, self.queue_time = Deadline(self.arrived_s), QueueTime(self.arrived_s)
+        self.route = Route(self.job)
 
     def waited_for_pages_s(self, now_s: float) -> float:
         return max(now_s - self.crowded_s, 0)

@@ -193,4 +193,4 @@ class Ring:
     def candidate(self) -> Candidate:
         """For the router: the first stage's last word, with what we have sent it since."""
         status = replace(self.status, waiting_rows=self.status.waiting_rows + sum(self.unreported.values()))
-        return Candidate(status, len(self.unreported), status.trip_s)
+        return Candidate(status, len(self.unreported))

@@ -1,139 +1,128 @@
-"""Which ring serves a request: the one likeliest to hold its prefix, of those not much busier than the rest.
+"""Which ring serves a request: the one on which it costs the least time. See journal/routing.md.
 
-Load comes first, so no tenant or prompt, however popular, can put more than `OVERLOAD` times the mean
-on one ring. A prefix that this gateway has neither placed nor been told of goes by rendezvous hashing, on
-which all gateways agree without talking. One that is popular enough to crowd a ring is worth caching on all.
+The cost is the prefill that the ring would have to do, the wait behind other prompts, and the answer at the
+speed that the ring's load allows. A gateway remembers nothing between requests. The rings say what they hold
+(`inquiry`), so every gateway chooses alike, and so does one that has just started.
 """
 
-from array import array
-from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from hashlib import blake2b
-from itertools import pairwise
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
+from relay.placement.affinity import ranked
 from relay.ring.kv_budget import LEAN_SLOTS
 from relay.ring.messages import Job, RingStatus
-from relay.speculation.row_weight import NEAR_SLOTS
+from relay.speculation.row_weight import NEAR_SLOTS, row_weight
 
-OVERLOAD = 1.05
-SLACK_SEQUENCES = 4  # Among nearly idle rings, a difference in load is not worth a cache miss.
-SLACK_S = 1.0  # Nor is a difference in the wait to start, up to this much.
-PREFIX_STEP_TOKENS = 16 * PAGE_SLOTS
-MAX_REMEMBERED_PREFIXES = 100_000
-RECENT_REQUESTS = 512
-# A prefix is popular if it was the longest match of more recent requests than the first of these, and they
-# make up more than the second as a share of one ring's load.
-POPULAR_REQUESTS, POPULAR_SHARE = 2, 0.2
+# A prefill counts for more than its own time: it slows every stream on its ring, and may get only a fifth.
+PREFILL_WEIGHT = 5
+USUAL_ANSWER_TOKENS = 256
+ROWS_A_TOKEN = 4  # What each other stream puts before a token, drafts included.
+CLEARLY_SLOWER = 1.3  # Measured speeds are rough, so only what passes this ratio counts.
+# Load comes and goes, and a cache stays. So a ring that has the whole prompt is forgiven this much slowness.
+LOYALTY = 0.1
+UNASKED_SURCHARGE = 0.1  # On a ring that was not asked, since the next turn may not find it there.
+SLACK_STREAMS = (
+    4  # A prompt too short to ask about goes to the first in its order, up to this much more load.
+)
+FULL_WAIT_S = 1.0  # For pages, besides the time until an answer ends.
 
 
 class Candidate(NamedTuple):
     status: RingStatus
     unreported: int  # Requests that this gateway has placed there since `status`.
-    round_trip_s: float  # To its first stage.
 
     @property
     def load(self) -> float:
-        return self.status.sequences + self.unreported + self.context_load
-
-    @property
-    def context_load(self) -> float:
-        """`NEAR_SLOTS` of context cost a ring about as much as one more sequence."""
-        return self.status.reserved_pages * PAGE_SLOTS / NEAR_SLOTS
+        """In streams. `NEAR_SLOTS` of context cost a ring about as much as one more."""
+        return self.status.sequences + self.unreported + self.status.reserved_pages * PAGE_SLOTS / NEAR_SLOTS
 
     @property
     def row_s(self) -> float:
         return max((load.cost.row_s for load in self.status.loads), default=0.0)
-
-    def wait_s(self, rows: int) -> float:
-        """Until it has run the prompts that it has reported, and `rows` more."""
-        return self.round_trip_s + (self.status.waiting_rows + rows) * self.row_s
 
     def has_room(self, tokens: int) -> bool:
         pages = (self.unreported + 1) * ((tokens + LEAN_SLOTS) // PAGE_SLOTS + 1)
         return self.status.reserved_pages + pages <= self.status.capacity_pages
 
 
-class Router:
-    def __init__(self) -> None:
-        self._homes: OrderedDict[bytes, int] = OrderedDict()  # Where each prefix last went, oldest first.
-        self._matches: deque[bytes | None] = deque(maxlen=RECENT_REQUESTS)  # Each one's longest known prefix.
+class _Speed(NamedTuple):
+    trip_s: float
+    row_s: float
+    far_slot_s: float
 
-    def choose(self, job: Job, rings: Sequence[Candidate]) -> int:
-        """One of `rings`, which are all usable."""
-        if len(rings) == 1:
-            return rings[0].status.ring
-        allowed = _lightly_loaded(job, rings)
-        prefixes = prefixes_of(job)
-        known = [prefix for prefix in reversed(prefixes) if prefix in self._homes]
-        self._matches.append(known[0] if known else None)
-        if known and self._is_popular(known[0], job, len(rings)):
-            ring = min(allowed, key=allowed.__getitem__)
-        elif homes := [self._homes[prefix] for prefix in known if self._homes[prefix] in allowed]:
-            ring = homes[0]
-        else:
-            ring = _by_hash(prefixes[0], allowed)
-        self._remember(prefixes[1:], ring)
-        return ring
+    @classmethod
+    def of(cls, ring: Candidate) -> "_Speed":
+        far_slot_s = max((load.cost.far_slot_s for load in ring.status.loads), default=0.0)
+        return cls(ring.status.trip_s, ring.row_s, far_slot_s)
 
-    def known_tokens(self, prefixes: Sequence[bytes]) -> int:
-        steps = (step for step, prefix in enumerate(prefixes) if prefix in self._homes)
-        return PREFIX_STEP_TOKENS * max(steps, default=0)
+    def beside(self, usual: "_Speed") -> "_Speed":
+        """Without the differences that may be noise."""
+        pairs = zip(self, usual, strict=True)
+        return _Speed(
+            *(min(max(theirs, own / CLEARLY_SLOWER), own * CLEARLY_SLOWER) for own, theirs in pairs)
+        )
 
-    def learn(self, prefixes: Sequence[bytes], found_tokens: Mapping[int, int]) -> None:
-        """Give a prompt a new home, if a ring says that it has more than was placed, and than its home."""
-        known_tokens, most = self.known_tokens(prefixes), max(found_tokens.values(), default=0)
-        home = self._homes.get(prefixes[known_tokens // PREFIX_STEP_TOKENS])
-        best = [ring for ring, tokens in found_tokens.items() if tokens == most]
-        if most > known_tokens and home not in best:
-            self._remember(prefixes[-1:], _by_hash(prefixes[0], best))
 
-    def _is_popular(self, prefix: bytes, job: Job, rings: int) -> bool:
-        """Whether to spread the prefix over all rings.
+class Costs(NamedTuple):
+    """What a request would cost on one ring, in seconds."""
 
-        A conversation's never is: each turn matches further.
+    prefill_s: float
+    queue_s: float
+    answer_s: float
+    pages_s: float
+
+
+@dataclass(slots=True)
+class Route:
+    job: Job
+    # How much of the prompt each ring that was asked has. Requests with one prompt share this.
+    held_tokens: dict[int, int] = field(default_factory=dict)
+
+    def choose(self, ready: Sequence[Candidate], busy: Sequence[Candidate] = (), waited_s: float = 0) -> int:
+        """One of the rings that are `ready`, or a `busy` one to wait for, since it has more of the prompt.
+
+        Nobody knows how long that will take. So it waits for as long as it would gain, and then gives up.
         """
-        count, weight = self._matches.count(prefix), 1 + len(job.prompt) / NEAR_SLOTS
-        return count > POPULAR_REQUESTS and count * weight > POPULAR_SHARE * RECENT_REQUESTS / rings
+        if len(ready) + len(busy) == 1:
+            return ready[0].status.ring
+        costs_s = {ring: sum(costs) for ring, costs in self.costs([*ready, *busy]).items()}
+        is_ready = {ring.status.ring for ring in ready}.__contains__
+        best = min(filter(is_ready, costs_s), key=costs_s.__getitem__)
+        warmer = (ring for ring in costs_s if self.held_tokens.get(ring, 0) > self.held_tokens.get(best, 0))
+        home = min(warmer, key=costs_s.__getitem__, default=best)
+        if costs_s[home] + waited_s < costs_s[best]:
+            return home
+        if self.held_tokens:
+            self.held_tokens[best] = len(self.job.prompt)  # For the other choices of one request.
+        return best
 
-    def _remember(self, prefixes: Sequence[bytes], ring: int) -> None:
-        for prefix in prefixes:
-            self._homes[prefix] = ring
-            self._homes.move_to_end(prefix)
-        while len(self._homes) > MAX_REMEMBERED_PREFIXES:
-            self._homes.popitem(last=False)
+    def costs(self, rings: Sequence[Candidate]) -> dict[int, Costs]:
+        """In the conversation's order, which settles ties."""
+        by_number = {ring.status.ring: ring for ring in rings}
+        speeds = {number: _Speed.of(ring) for number, ring in by_number.items()}
+        usual = _Speed(*(sorted(each)[len(each) // 2] for each in zip(*speeds.values(), strict=True)))
+        return {
+            number: self._costs_on(by_number[number], speeds[number].beside(usual), is_first=rank == 0)
+            for rank, number in enumerate(ranked(self.job, by_number))
+        }
 
-
-def _by_hash(prefix: bytes, rings: Iterable[int]) -> int:
-    return max(rings, key=lambda ring: blake2b(prefix + ring.to_bytes(4)).digest())
-
-
-def _start_s(job: Job, ring: Candidate) -> float:
-    """Until the first token, if nothing is cached and the unreported requests are like this one."""
-    return ring.wait_s((ring.unreported + 1) * len(job.prompt))
-
-
-def _near_the_mean(rings: Sequence[Candidate], load: Callable[[Candidate], float]) -> list[Candidate]:
-    bound = OVERLOAD * sum(map(load, rings)) / len(rings) + SLACK_SEQUENCES
-    return [ring for ring in rings if load(ring) < bound]
-
-
-def _lightly_loaded(job: Job, rings: Sequence[Candidate]) -> dict[int, float]:
-    """The loads of the rings that may take it."""
-    rings = [ring for ring in rings if ring.has_room(len(job.prompt))] or rings
-    rings = _near_the_mean(rings, lambda ring: ring.load)
-    if len(job.prompt) > NEAR_SLOTS:  # Long contexts slow each other most, so they are spread too.
-        rings = _near_the_mean(rings, lambda ring: ring.context_load)
-    soonest_s = min(_start_s(job, ring) for ring in rings)
-    return {ring.status.ring: ring.load for ring in rings if ring.wait_s(0) <= soonest_s + SLACK_S}
-
-
-def prefixes_of(job: Job) -> list[bytes]:
-    """Names for the tenant's prompt up to its first page, and up to each whole step after that."""
-    digest = blake2b(job.tenant.encode(errors="surrogatepass") + b"\0", digest_size=16)
-    names, stops = [], range(PREFIX_STEP_TOKENS, len(job.prompt) + 1, PREFIX_STEP_TOKENS)
-    for start, stop in pairwise((0, PAGE_SLOTS, *stops)):
-        digest.update(array("I", job.prompt[start:stop]))
-        names.append(digest.digest())
-    return names
+    def _costs_on(self, ring: Candidate, speed: _Speed, *, is_first: bool) -> Costs:
+        status, length = ring.status, len(self.job.prompt)
+        held = self.held_tokens.get(status.ring, 0)
+        far_share = speed.far_slot_s / speed.row_s if speed.row_s else 0
+        work_s = (length - held + PAGE_SLOTS) * speed.row_s * row_weight((held + length) // 2, far_share)
+        # Prompts share a ring fairly, so none holds this one up for longer than it takes itself.
+        queue_s = min(status.waiting_rows * speed.row_s, (status.waiting_prompts + ring.unreported) * work_s)
+        load, leaning = ring.load, 1.0
+        if not self.held_tokens:
+            load -= SLACK_STREAMS * is_first
+        elif status.ring in self.held_tokens:
+            leaning -= LOYALTY * held / length
+        else:
+            leaning += UNASKED_SURCHARGE
+        token_s = speed.trip_s + load * ROWS_A_TOKEN * speed.row_s
+        answer_s = leaning * min(self.job.max_tokens, USUAL_ANSWER_TOKENS) * token_s
+        pages_s = 0 if ring.has_room(length) else FULL_WAIT_S + USUAL_ANSWER_TOKENS * token_s
+        return Costs(PREFILL_WEIGHT * work_s, queue_s, answer_s, pages_s)

@@ -176,6 +176,7 @@ class Job(Struct, frozen=True):
     prediction: Tokens = ()  # Text that the output is expected to resemble.
     speculate: bool = True
     trace: bool = False
+    opening: Count = 0  # A chat's tokens before its first reply. It only guides routing.
 
 
 class Submit(Struct, frozen=True, tag=True):
@@ -194,7 +195,7 @@ class Cancel(Struct, frozen=True, tag=True):
 
 
 class Lookup(Struct, frozen=True, tag=True):
-    """Asks a first stage how much of a prompt it has, in memory or on its disk. It changes nothing there."""
+    """Asks a first stage about some of a prompt's pages, in their order. It changes nothing there."""
 
     name: Annotated[bytes, Meta(max_length=32)]
     keys: PageKeys
@@ -204,7 +205,7 @@ class Cached(Struct, frozen=True, tag=True):
     """The answer to the `Lookup` of this name."""
 
     name: Annotated[bytes, Meta(max_length=32)]
-    pages: Count
+    keys: Count  # It has the pages of the first so many, in memory or on its disk.
 
 
 Abort = Literal[

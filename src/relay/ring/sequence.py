@@ -25,6 +25,7 @@ from relay.speculation.tree.forest import Drafts, Outcome
 from relay.speculation.windows import SequenceHeader, Verdict, Window
 
 _KEY_BYTES = 16
+_HASHES = {kind: blake2b(digest_size=_KEY_BYTES, person=kind) for kind in (b"tenant", b"page")}
 # Accepted rows that are out of place enter no cache, and reach no disk or twin, until a rollback moves them.
 MAX_MOVED_ROWS = 256
 
@@ -34,15 +35,21 @@ def _key(kind: bytes, contents: bytes) -> bytes:
 
     Otherwise a tenant could choose a name that collides with another's page.
     """
-    return blake2b(contents, digest_size=_KEY_BYTES, person=kind).digest()
+    digest = _HASHES[kind].copy()
+    digest.update(contents)
+    return digest.digest()
 
 
 def extend_keys(keys: list[bytes], tenant: str, text: list[int] | Tokens, slots: int) -> list[bytes]:
     """Add those that `keys` lacks, for the full pages in the text's first `slots`."""
-    while (page := len(keys)) < slots // PAGE_SLOTS:
-        before = keys[-1] if page else _key(b"tenant", tenant.encode(errors="surrogatepass"))
-        tokens = array("i", text[page * PAGE_SLOTS : (page + 1) * PAGE_SLOTS])
-        keys.append(_key(b"page", before + tokens.tobytes()))
+    start, stop = len(keys) * PAGE_SLOTS, slots - slots % PAGE_SLOTS
+    if start >= stop:
+        return keys
+    key = keys[-1] if keys else _key(b"tenant", tenant.encode(errors="surrogatepass"))
+    tokens = array("i", text[start:stop])
+    contents, page_bytes = tokens.tobytes(), PAGE_SLOTS * tokens.itemsize
+    for page in range((stop - start) // PAGE_SLOTS):
+        keys.append(key := _key(b"page", key + contents[page * page_bytes : (page + 1) * page_bytes]))
     return keys
 
 

@@ -88,8 +88,8 @@ class PageStore:
             self._ended.append((self._ticked_s, tuple(keys)))
 
     def held_pages(self, keys: Sequence[bytes]) -> int:
-        """How many of a text's pages a sequence would find. Asking does not count as using them."""
-        return self._layers.reachable(keys[: self._layers.context // PAGE_SLOTS], self._stored.has)
+        """How many of these it has, up to the first that it lacks. Asking does not count as using them."""
+        return self._layers.held_pages(keys[: self._layers.context // PAGE_SLOTS], self._stored.has)
 
     def forget(self, keys: Sequence[bytes]) -> None:
         self._layers.forget(keys)

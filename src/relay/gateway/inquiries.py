@@ -1,0 +1,57 @@
+"""Runs a gateway's inquiries: sends each round's questions, and waits for the answers."""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import NamedTuple
+
+from relay.control.plan import Peer
+from relay.placement.inquiry import Inquiry
+from relay.placement.ring import Ring
+from relay.ring.messages import Cached, Job, Lookup
+
+MAX_ASKED_TOKENS = 2**24  # In all that are open. Further requests begin without one.
+
+
+class _Open(NamedTuple):
+    inquiry: Inquiry
+    news: asyncio.Event
+    task: asyncio.Task[None]
+
+
+class Inquiries:
+    def __init__(self, send: Callable[[Peer, Lookup], object]) -> None:
+        self._send = send
+        self._open: dict[bytes, _Open] = {}
+
+    async def held_tokens(self, job: Job, rings: Iterable[Ring]) -> dict[int, int]:
+        """For its `Route`. Requests with one prompt share an inquiry, which ends by itself."""
+        if not (inquiry := Inquiry.about(job, rings)):
+            return {}
+        if not (running := self._open.get(inquiry.lookup.name)):
+            if sum(len(each.inquiry.job.prompt) for each in self._open.values()) >= MAX_ASKED_TOKENS:
+                return {}
+            news = asyncio.Event()
+            running = _Open(inquiry, news, asyncio.create_task(self._run(inquiry, news)))
+            self._open[inquiry.lookup.name] = running
+        await asyncio.shield(running.task)
+        return running.inquiry.held_tokens
+
+    def on_answer(self, worker: Peer, answer: Cached) -> None:
+        if running := self._open.get(answer.name):
+            running.inquiry.on_answer(worker, answer.keys)
+            running.news.set()
+
+    async def _run(self, inquiry: Inquiry, news: asyncio.Event) -> None:
+        try:
+            while workers := inquiry.begin_round():
+                began_s = asyncio.get_running_loop().time()
+                for worker in workers:
+                    self._send(worker, inquiry.lookup)
+                with suppress(TimeoutError):
+                    while inquiry.awaited:
+                        news.clear()
+                        async with asyncio.timeout_at(began_s + inquiry.wait_s):
+                            await news.wait()
+        finally:
+            del self._open[inquiry.lookup.name]
