@@ -7,7 +7,7 @@ A command takes a whole group (`relay.cli.groups`), and hands it on to the proce
 import re
 from dataclasses import dataclass, fields
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from typer import BadParameter, Option
 
@@ -34,6 +34,10 @@ DraftModel = Annotated[
 ]
 SamplingOverride = Annotated[
     str | None, Option(help='Sampling defaults, such as {"temperature": 0.7}.', show_default="the model's")
+]
+Quantize = Annotated[
+    Literal["q8_0"] | None,
+    Option(case_sensitive=False, help="Round weights that are stored as floats.", show_default="as stored"),
 ]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]
@@ -83,6 +87,10 @@ class ServingOptions:
         int | None,
         Option(min=2, help="The most tokens in a prompt and its output.", show_default="the model's"),
     ] = None
+    # A BF16 model gets over twice the rows a second, in half the memory. Unset because it changes tokens: 1
+    # of 192 greedy ones of SmolLM2-1.7B. Set it unless you need the stored weights' own tokens. See
+    # journal/quantized-kernels.md.
+    quantize: Quantize = None
     override_generation_config: SamplingOverride = None
     suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
     served_model_name: Annotated[

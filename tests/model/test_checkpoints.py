@@ -18,11 +18,12 @@ from safetensors.torch import save_file
 
 import relay
 from relay.agent.preflight import check_serving
+from relay.backend.formats import to_q8_0
 from relay.backend.interface import Rows
 from relay.backend.layers import LayerRange
 from relay.backend.probe import fingerprint
 from relay.backend.reference import whole_model
-from relay.backend.tensors import read_floats
+from relay.backend.tensors import read_floats, read_rows
 from relay.model.architectures import ARCHITECTURES
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.errors import SUPPORTED
@@ -123,6 +124,25 @@ def test_a_folder_in_fp8_is_near_transformers(name, block, tmp_path):
         assert np.linalg.norm(ours - theirs) <= 0.01 * np.linalg.norm(theirs), tensor
     # Rounded inputs cost a random recurrent model more than that, in whatever type it is stored.
     assert name == "qwen3_5_moe" or relative_errors(tmp_path, oracle).max() < 0.05
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+@pytest.mark.parametrize("name", CONFIGS)
+def test_a_quantized_folder_has_each_matrix_rounded_once_and_another_fingerprint(name, tmp_path):
+    random_model(name, hidden_size=96).to(torch.bfloat16).save_pretrained(tmp_path)
+    shutil.copy(TOY / "tokenizer.json", tmp_path)
+    stored = open_checkpoint(tmp_path)
+
+    loaded = stored.quantized("q8_0")
+
+    rounded = {name for name, tensor in loaded.tensors.items() if tensor.kind == "Q8_0"}
+    assert stored.config.output_name in rounded and not any("ffn_gate_inp" in each for each in rounded)
+    for each in rounded:
+        floats = read_floats(stored, each)
+        assert (read_rows(loaded, each) == to_q8_0(floats.reshape(-1, floats.shape[-1]))).all(), each
+    assert fingerprint(loaded).split("-")[0] != fingerprint(stored).split("-")[0]
+    assert loaded.digest() == stored.digest()  # So a distilled drafter serves both.
 
 
 @pytest.mark.parametrize("kind", ["F32", "Q8_0"])

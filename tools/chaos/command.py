@@ -67,7 +67,9 @@ def chaos(
     served = Gateways.at(url, api_key, api_keys) if url else None
     records = read_records(check) if check else []
     requests = [r.request for r in records] if check else find_workload(workload, seed, streams, max_tokens)
-    oracle = prepared_oracle(cluster.model, requests, reference, cluster.override_generation_config)
+    oracle = prepared_oracle(
+        cluster.model, requests, reference, cluster.override_generation_config, cluster.quantize
+    )
     dead = {base_url(gateway) for gateway in killed or []}
     judge = Judge(lambda exchange: exchange.url in dead)
     sustained = Load(

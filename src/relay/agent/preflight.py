@@ -86,10 +86,7 @@ def check_serving(
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
             raise UserError(f"there is no {value}; check --{option.replace('_', '-')}")
     _check_template(checkpoint, serving.chat_template)
-    if widened := [tensor for tensor in checkpoint.tensors.values() if tensor.widened_from]:
-        kinds = ", ".join(sorted({str(tensor.widened_from) for tensor in widened}))
-        more_gb = sum(tensor.loaded_bytes - tensor.size_bytes for tensor in widened) / 1e9
-        tell(f"With no kernel for {kinds}, Relay widens it to {WIDENED_TO}: {more_gb:.2f} GB more memory.")
+    _tell_conversions(checkpoint, serving.quantize, tell)
     if serving.draft_model and serving.drafter:
         raise UserError("give --draft-model or --drafter, not both")
     drafts = stages > 1 and speculation.mode == "adaptive"
@@ -99,6 +96,15 @@ def check_serving(
         tell(_IF_IT_FITS)
     elif drafts and (advice := _advice_on_distilling(checkpoint, serving.drafter)):
         tell(advice)
+
+
+def _tell_conversions(checkpoint: Checkpoint, quantize: str | None, tell: Callable[[str], None]) -> None:
+    if widened := [tensor for tensor in checkpoint.tensors.values() if tensor.widened_from]:
+        kinds = ", ".join(sorted({str(tensor.widened_from) for tensor in widened}))
+        more_gb = sum(tensor.loaded_bytes - tensor.size_bytes for tensor in widened) / 1e9
+        tell(f"With no kernel for {kinds}, Relay widens it to {WIDENED_TO}: {more_gb:.2f} GB more memory.")
+    if quantize and not checkpoint.quantized(quantize).quantization:
+        tell(f"{checkpoint.name} has no floats to round, so --quantize changes nothing.")
 
 
 def _check_template(checkpoint: Checkpoint, file: Path | None) -> None:

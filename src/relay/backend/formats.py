@@ -219,7 +219,7 @@ def to_floats(kind: str, raw: Bytes) -> Floats:
 
 
 def widen(kind: str, raw: Bytes) -> Bytes:
-    """To Q8_0, from a coarser type that has no kernel."""
+    """To Q8_0, from floats or from a coarser type that has no kernel."""
     import gguf
 
     pieces = np.array_split(raw, min(len(raw), 1 + raw.size // WIDENED_AT_ONCE_BYTES))

@@ -36,7 +36,7 @@ ADJUSTED = Sampling(
 
 def fingerprint(checkpoint: Checkpoint) -> str:
     """`weights-arithmetic`: two workers that show the same one compute the same bits."""
-    return f"{checkpoint.digest()}-{probe_arithmetic(checkpoint)}"
+    return f"{checkpoint.loaded_digest()}-{probe_arithmetic(checkpoint)}"
 
 
 @functools.cache

@@ -82,16 +82,18 @@ def _next_token(model: LayerRange, sequence: int, unread: Sequence[int], draw: D
     return model.sample(states[-1:], [draw])[0]
 
 
-def decode_all(path: Path | None, tasks: Sequence[Task], processes: int | None = None) -> Iterator[list[int]]:
+def decode_all(
+    path: Path | None, tasks: Sequence[Task], processes: int | None = None, quantize: str | None = None
+) -> Iterator[list[int]]:
     """Decode each task alone, and yield their tokens in order. By default on all cores that memory allows."""
-    checkpoint = open_checkpoint(path)
+    checkpoint = open_checkpoint(path).quantized(quantize)
     # Do this once here, so that the processes need not each compile kernels and pack weights.
     warm()
     whole_model(checkpoint)
     longest = max((len(task.prompt) + task.max_tokens for task in tasks), default=0)
     processes = min(processes or _affordable_processes(checkpoint, longest), max(1, len(tasks)))
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        yield from pool.map(functools.partial(_decode_task, path), tasks)
+        yield from pool.map(functools.partial(_decode_task, path, quantize), tasks)
 
 
 def _affordable_processes(checkpoint: Checkpoint, longest: int) -> int:
@@ -103,9 +105,9 @@ def _affordable_processes(checkpoint: Checkpoint, longest: int) -> int:
 
 
 @functools.cache
-def _model_of_this_process(path: Path | None) -> LayerRange:
-    return whole_model(open_checkpoint(path))
+def _model_of_this_process(path: Path | None, quantize: str | None) -> LayerRange:
+    return whole_model(open_checkpoint(path).quantized(quantize))
 
 
-def _decode_task(path: Path | None, task: Task) -> list[int]:
-    return decode(_model_of_this_process(path), *task)
+def _decode_task(path: Path | None, quantize: str | None, task: Task) -> list[int]:
+    return decode(_model_of_this_process(path, quantize), *task)

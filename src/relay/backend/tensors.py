@@ -17,7 +17,7 @@ from relay.backend.formats import FORMATS, Bytes, to_floats, to_q8_0, widen
 from relay.backend.interface import Floats, Ints
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import OUTPUT_NORM
-from relay.model.stored import KINDS, Scales
+from relay.model.stored import FLOAT_KINDS, KINDS, Scales
 
 MAX_WIDENED_WEIGHTS = 2**20
 SCALED_ROWS = 32  # At a time, so that their floats stay in the processor's cache.
@@ -65,12 +65,13 @@ def _restore(checkpoint: Checkpoint, name: str, piece: memoryview, pieces: int) 
         runs = raw.reshape(numbers // (cut.taken_rows * cut.row_numbers), cut.period, -1)
         raw = np.concatenate([runs[:, start:stop].ravel() for start, stop in cut.spans])
     rows = raw.reshape(numbers // (tensor.shape[-2] if tensor.transposed else inputs), -1)
+    stored_kind = tensor.widened_from or tensor.kind
+    if tensor.transposed and stored_kind in FLOAT_KINDS:
+        rows = _transposed(rows.view(f"u{KINDS[stored_kind].size_bytes}"), inputs).view(np.uint8)
     if tensor.widened_from and not tensor.scales:
         rows = widen(tensor.widened_from, rows)
-    if tensor.transposed and tensor.kind in FORMATS:
+    if tensor.transposed and stored_kind not in FLOAT_KINDS:
         return to_q8_0(_transposed(to_floats(tensor.kind, rows), inputs))
-    if tensor.transposed:
-        return _transposed(rows.view(f"u{KINDS[tensor.kind].size_bytes}"), inputs).view(np.uint8)
     if tensor.adjacent_pairs:  # Undo llama.cpp's permutation: our RoPE pairs a head's two halves.
         pairs = rows.reshape(-1, checkpoint.config.head_width // 2, 2, rows.shape[1])
         return pairs.swapaxes(1, 2).reshape(rows.shape)

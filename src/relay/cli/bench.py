@@ -76,7 +76,9 @@ def bench(
         target = Options.of(cluster)
         profile, speculation = profile or [target.profile], speculation or ["off", target.speculation]
     requests = [request for load in loads.values() for request in load.requests]
-    oracle = prepared_oracle(cluster.model, requests, reference, cluster.override_generation_config)
+    oracle = prepared_oracle(
+        cluster.model, requests, reference, cluster.override_generation_config, cluster.quantize
+    )
     for name, load in loads.items():
         loads[name] = replace(load, requests=list(map(oracle.until_its_end, load.requests)))
         if (forced := oracle.forced_share(loads[name].requests)) is not None:

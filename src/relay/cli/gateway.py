@@ -55,6 +55,7 @@ def gateway(
     beyond_loopback = bool(api.api_keys or (word and is_exposed(api)) or api.allow_unauthenticated)
     with open_listener(api.host, port, beyond_loopback=beyond_loopback) as listener:
         checkpoint = open_replica(replica) if replica else open_checkpoint(model)
+        checkpoint = checkpoint.quantized(serving.quantize)
         names = options.listed(serving.served_model_name)
         served = ServedModel(
             checkpoint,

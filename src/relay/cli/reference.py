@@ -41,6 +41,7 @@ def reference(
     model: options.Model = None,
     processes: options.Processes = None,
     override_generation_config: options.SamplingOverride = None,
+    quantize: options.Quantize = None,
 ) -> None:
     """Decode each request alone, one token at a time, ignoring end-of-text."""
     from rich.console import Console
@@ -61,7 +62,7 @@ def reference(
     except msgspec.ValidationError as error:
         raise UserError(f"{workload} is not a workload: {error}") from None
     outputs = track(
-        decode_all(model, tasks, processes), "reference", len(tasks), console=Console(stderr=True)
+        decode_all(model, tasks, processes, quantize), "reference", len(tasks), console=Console(stderr=True)
     )
     try:
         with out.open("wb") if is_stream else replacing(out.resolve(), 0o644) as file:

@@ -23,7 +23,7 @@ _GATEWAY_PARTS = ("template", "sampling", "context", "prompting")
 def worker_fingerprint(checkpoint: Checkpoint) -> str:
     from relay.backend.probe import probe_arithmetic  # It needs Numba, which is slow to import.
 
-    weights, arithmetic = checkpoint.digest(), probe_arithmetic(checkpoint)
+    weights, arithmetic = checkpoint.loaded_digest(), probe_arithmetic(checkpoint)
     tokenizer = _digest(checkpoint.tokenizer_json())
     model = f"weights={weights} arithmetic={arithmetic} tokenizer={tokenizer}"
     return f"protocol={PROTOCOL_VERSION} {model} {grammars_fingerprint()}"

@@ -1,5 +1,6 @@
 """A model on disk: its shape, its tokenizer and its tensors' bytes, each read only when asked for."""
 
+import copy
 import hashlib
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -15,6 +16,7 @@ from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.gguf_file import model_name, only_gguf_in, read_gguf
 from relay.model.hugging_face import read_folder, shards_of
+from relay.model.quantization import in_eight_bits
 from relay.model.stored import KINDS, Extent, Source
 
 __all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint"]
@@ -38,6 +40,7 @@ class Checkpoint:
         self.release: Callable[[Sequence[Extent]], None] = lambda _: None
         self._source, self._digests = source, digests
         self._packed_tokenizer = b""
+        self.quantization: str | None = None
         for name, shape in self.config.shapes.items():
             if self.tensors[name].shape != shape:
                 raise CheckpointError(f"{name} in {path} is {self.tensors[name].shape}, not {shape}")
@@ -47,6 +50,15 @@ class Checkpoint:
                 )
         if digests is not None and digests.keys() != self.tensors.keys():
             raise CheckpointError(f"{path} has other tensors than the model that was expected")
+
+    def quantized(self, quantization: str | None) -> "Checkpoint":
+        """As `--quantize` serves it. With nothing to round, it is the same model."""
+        rounded = in_eight_bits(self.tensors) if quantization else {}
+        if not rounded:
+            return self
+        other = copy.copy(self)
+        other.tensors, other.quantization = self.tensors | rounded, quantization
+        return other
 
     def tokenizer(self) -> Tokenizer:
         try:
@@ -88,13 +100,18 @@ class Checkpoint:
     def digests(self) -> Digests:
         """Each tensor's SHA-256. Unless they were given or cached, this reads the whole model."""
         if self._digests is None:
-            self._digests = tensor_digests(self.tensors)
+            self._digests = tensor_digests(self._source.tensors)
         return self._digests
 
     def digest(self) -> str:
-        """A short name for the weights and the configuration together."""
-        tensors = [(name, self.tensors[name].kind, self.digests()[name]) for name in sorted(self.tensors)]
+        """A short name for the weights and the configuration together, as they are stored."""
+        stored = self._source.tensors
+        tensors = [(name, stored[name].kind, self.digests()[name]) for name in sorted(stored)]
         return hashlib.sha256(msgspec.json.encode((self.config, tensors))).hexdigest()[:16]
+
+    def loaded_digest(self) -> str:
+        """Likewise as they are loaded, which decides the tokens."""
+        return f"{self.digest()}+{self.quantization}" if self.quantization else self.digest()
 
 
 def open_checkpoint(path: Path | None = None, digests: Digests | None = None) -> Checkpoint:

@@ -5,7 +5,6 @@ served model's state at the token before. That state is the output of the layers
 that lacks an embedding or an output matrix uses the served model's.
 """
 
-import math
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -22,12 +21,13 @@ from relay.model.config import EMBEDDING, OUTPUT, OUTPUT_NORM, Config, Shapes
 from relay.model.errors import CONVERT_A_HEAD
 from relay.model.fused import Tensors, unfuse
 from relay.model.ledger import harmless
+from relay.model.quantization import in_eight_bits
 from relay.model.stored import TOKEN_IDS, Source
 from relay.user_files import read_json
 
 # Members of one family may name a few special tokens differently. That costs only the drafts of those.
 MIN_SHARED_VOCABULARY = 0.99
-MIN_ROUNDED_WEIGHTS = 2**20
+MIN_ROUNDED_WEIGHTS = 2**16
 
 FUSE, FUSE_NORM, STATE_NORM = "fc.weight", "enc.output_norm.weight", "blk.0.attn_norm_2.weight"
 TAP_NORM = "fc_norm.{}.weight"
@@ -238,12 +238,8 @@ def _in_eight_bits(tensors: Tensors) -> Tensors:
 
     A pass's time goes on reading them.
     """
-    return {
-        name: each._replace(kind="Q8_0", widened_from=each.kind)
-        for name, each in tensors.items()
-        if name not in (EMBEDDING, OUTPUT) and each.kind in ("F32", "F16", "BF16")
-        if math.prod(each.shape) >= MIN_ROUNDED_WEIGHTS and len(each.shape) > 1 and each.shape[-1] % 32 == 0
-    }
+    layers = {name: each for name, each in tensors.items() if name not in (EMBEDDING, OUTPUT)}
+    return in_eight_bits(layers, MIN_ROUNDED_WEIGHTS)
 
 
 def _require(condition: bool, complaint: str) -> None:

@@ -39,6 +39,7 @@ KINDS = {
     "IQ4_XS": Block(256, 136),
     "MXFP4": Block(32, 17),
 }
+FLOAT_KINDS = ("F32", "F16", "BF16")
 BYTE_KINDS = dict.fromkeys(("U8", "F8_E4M3"), Block(1, 1))  # Of folders. They mean nothing without `Scales`.
 WIDENED_TO = "Q8_0"  # What any other type becomes as it is read, if the `gguf` library can decode it.
 

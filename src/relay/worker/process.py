@@ -90,7 +90,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     set_threads(settings.threads)
     checkpoint = (
         open_replica(settings.replica, credentials) if settings.replica else open_checkpoint(settings.model)
-    )
+    ).quantized(serving.quantize)
     watch = DrafterWatch(checkpoint, serving.drafter)
     warm()
     timed, least = time_one_layer(checkpoint), settings.floor.layer

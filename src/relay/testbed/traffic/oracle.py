@@ -40,9 +40,11 @@ class _Line(Struct):
 
 
 class Oracle:
-    def __init__(self, model: Path | None, sampling_override: str | None = None) -> None:
+    def __init__(
+        self, model: Path | None, sampling_override: str | None = None, quantize: str | None = None
+    ) -> None:
         self._model = model
-        self._checkpoint = open_checkpoint(model)
+        self._checkpoint = open_checkpoint(model).quantized(quantize)
         self._tokenizer = self._checkpoint.tokenizer()
         defaults = sampling_defaults(self._checkpoint, sampling_override)
         self._unasked = {name: defaults[name] for name in sorted(defaults.keys() - {"temperature", "top_p"})}
@@ -106,7 +108,8 @@ class Oracle:
 
     def _compute(self, requests: Sequence[Request], cache: sqlite3.Connection) -> None:
         tasks = [self._task(request) for request in requests]
-        answers = zip(requests, decode_all(self._model, tasks), strict=True)
+        outputs = decode_all(self._model, tasks, quantize=self._checkpoint.quantization)
+        answers = zip(requests, outputs, strict=True)
         for request, tokens in track(answers, "reference", len(tasks), console=Console(stderr=True)):
             self._answers[_key(request)] = tokens
             cache.execute("REPLACE INTO answers VALUES (?, ?)", (_key(request), msgspec.json.encode(tokens)))
@@ -121,9 +124,10 @@ def prepared_oracle(
     requests: Sequence[Request],
     reference: Path | None = None,
     sampling_override: str | None = None,
+    quantize: str | None = None,
 ) -> Oracle:
     """Has every answer at hand, so that no decoding competes with a timed run."""
-    oracle = Oracle(model, sampling_override)
+    oracle = Oracle(model, sampling_override, quantize)
     if reference:
         oracle.read(reference, requests)
     oracle.prepare(requests)
