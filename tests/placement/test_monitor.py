@@ -7,7 +7,7 @@ from relay.control.plan import Peer, Plan, StageSpec
 from relay.placement.monitor import Monitor
 from relay.placement.stragglers import Stragglers
 from relay.placement.timing import Timing
-from relay.ring.messages import Cost, Load, Work
+from relay.ring.messages import Backup, Cost, Load, Work
 
 COST = Cost(0.005, 0.001)
 STAGES = tuple(
@@ -44,10 +44,24 @@ def test_the_last_stage_is_judged_without_the_time_that_it_spends_sampling(sampl
     assert stragglers.culprit == culprit
 
 
-@pytest.mark.parametrize(("worker", "has_pages"), [(STAGES[2].twin, True), (Peer("spare", 9, "", ""), False)])
-def test_a_new_generation_has_its_streams_pages_only_if_its_new_stage_was_the_twin(worker, has_pages):
+PARTNER, RESTARTED = Peer("partner", 77, "", ""), replace(STAGES[2].worker, incarnation=78)
+
+
+@pytest.mark.parametrize(
+    ("worker", "backup", "share"),
+    [
+        (PARTNER, Backup(100, copied=100, partner=77), 1),
+        (PARTNER, Backup(100, stored=100, copied=30, partner=77), 0.3),
+        (PARTNER, Backup(100, stored=100), 0),
+        (Peer("another", 9, "", ""), Backup(100, 100, 100, partner=77), 0),
+        (RESTARTED, Backup(100, stored=80, copied=100, partner=77), 0.8),
+        (RESTARTED, Backup(100, copied=100, partner=77), 0),
+    ],
+)
+def test_a_new_generation_is_credited_with_what_its_new_stage_was_said_to_hold(worker, backup, share):
     monitor = Monitor(Timing())
     monitor.begin_generation(PLAN, 0)
     before, stages = monitor.rings[0], (*STAGES[:2], replace(STAGES[2], worker=worker), STAGES[3])
+    before.on_status(replace(before.status, loads=(Load(COST, backup=backup),) * 4), None, 0)
     monitor.begin_generation(replace(PLAN, generation=2, stages=stages), 0)
-    assert (before.copy is monitor.rings[0]) == has_pages
+    assert monitor.rings[0].inherited == {1: share}

@@ -48,7 +48,7 @@ def mirrored(runner: StageRunner, twin: StageRunner, from_s: float, until_s: flo
         for sent in (effect for effect in runner.advance(now_s).effects if isinstance(effect, Pages)):
             keys += sent.keys
             for reply in twin.receive(sent, 0, now_s):
-                runner.receive(reply, 0, now_s)
+                runner.receive(reply.message, 0, now_s)
     return keys
 
 
@@ -75,8 +75,12 @@ def test_a_twin_that_has_lost_its_pages_asks_for_them() -> None:
     assert set(lost) <= set(mirrored(runner, idle(), 1, 1 + 2 * ROUND_S))
 
 
-def test_a_stage_says_that_it_owes_its_twin_pages_until_it_has_sent_them() -> None:
-    runner = serving()
-    assert runner.store.owes_twin_pages
-    mirrored(runner, idle(), 0, 0.5)
-    assert not runner.store.owes_twin_pages
+def test_a_stage_says_that_its_twin_is_synced_only_on_the_twins_own_word() -> None:
+    runner, deaf = serving(), idle()
+    deaf.store = None
+    assert len(mirrored(runner, deaf, 0, 2)) >= PROMPT_PAGES
+    backup = runner.store.backup
+    assert not backup.is_synced and backup.pages >= PROMPT_PAGES and not backup.copied
+
+    mirrored(runner, idle(), 2, 3 + ROUND_S)
+    assert runner.store.backup.is_synced and runner.store.backup.copied == runner.store.backup.pages > 0

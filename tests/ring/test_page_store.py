@@ -11,32 +11,34 @@ from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.layers import LayerRange
+from relay.ring.messages import Cost
 from relay.store.copies import KeyChain
 from relay.store.files import Address, FileIndex, Found, Listed, Read, Stored, Update, Updated
 from relay.store.loads import PATIENCE_S, Loading, Loads
-from relay.store.outlets import LINK, PARCEL_BYTES
+from relay.store.outlets import LINK_BYTES_PER_S, PARCEL_BYTES
 from relay.store.page_store import PageStore
 from relay.worker.loading import time_one_layer
 from relay.worker.page_files import Folder, answer
 from tests.support.profiling import calls_made_by
 from tools.simulator.models import toy_checkpoint
 
-PAGES, SPAN = 3000, range(2, 4)
+PAGES, TEXT_PAGES, SPAN = 3000, 100, range(2, 4)
 KEYS = [b"%d" % number for number in range(PAGES)]
 CHEAP_ROW_S, DEAR_ROW_S = 40e-6, 2e-3
 
 
 class Text:
-    sealed_keys = KEYS
+    sealed_keys, sealed_slots = KEYS[:TEXT_PAGES], TEXT_PAGES * PAGE_SLOTS
 
 
 def stage(row_s: float | None, *, is_twin: bool = True, pages: int = PAGES) -> tuple[PageStore, LayerRange]:
     layers = LayerRange(toy_checkpoint(), SPAN, PAGES * PAGE_SLOTS)
     layers.import_pages(KEYS[:pages], bytes(pages * layers.page_bytes))
     store = PageStore(layers, SPAN, FileIndex(0), "")
-    store.serve(row_s)
     if row_s:
-        store.supply({0: Text()}, 0, is_twin=is_twin)
+        store.price(Cost(0, row_s), Cost(0, row_s))
+        store.serve({0: Text()})
+        store.supply(1, 0, is_twin=is_twin)
         store.on_sealed(KEYS[:pages], pages)
     return store, layers
 
@@ -46,32 +48,19 @@ def sent_bytes(store: PageStore, partner: PageStore, from_s: float, until_s: flo
     for now_s in np.arange(from_s, until_s, 0.02):
         for pages in store.outgoing(None, now_s):
             total += len(pages.contents)
-            for reply in partner.receive(pages):
-                store.receive(reply)
+            for reply in partner.receive(pages, now_s):
+                store.receive(reply, now_s)
     return total
 
 
-def test_a_full_ring_copies_no_cheap_page_until_it_has_room_again():
-    (store, layers), (twin, _) = stage(CHEAP_ROW_S), stage(CHEAP_ROW_S, pages=0)
+@pytest.mark.parametrize("row_s", [CHEAP_ROW_S, DEAR_ROW_S])
+def test_a_full_ring_copies_every_page_within_the_reserved_share(row_s):
+    (store, layers), (spare, _) = stage(row_s, is_twin=False), stage(None, pages=0)
     store.spare = 0
-    assert sent_bytes(store, twin, 0, 5) == 0
-    store.spare = 1
-    assert sent_bytes(store, twin, 5, 8) == layers.context // PAGE_SLOTS * layers.page_bytes
-    assert not store.owes_twin_pages
-
-
-def test_a_ring_that_has_long_been_full_clears_its_backlog_before_it_copies_cheap_pages():
-    (store, _), (twin, _) = stage(CHEAP_ROW_S), stage(CHEAP_ROW_S, pages=0)
-    store.spare = 0
-    sent_bytes(store, twin, 0, 120)
-    store.spare = 0.6
-    assert sent_bytes(store, twin, 120, 135) == 0 < sent_bytes(store, twin, 135, 150)
-
-
-def test_a_full_ring_copies_dear_pages_within_the_reserved_share():
-    (store, _), (spare, _) = stage(DEAR_ROW_S, is_twin=False), stage(None, pages=0)
-    store.spare = 0
-    assert sent_bytes(store, spare, 0, 2) == pytest.approx(2 * LINK.reserved_bytes_per_s, abs=PARCEL_BYTES)
+    first_bytes = sent_bytes(store, spare, 0, 0.21)
+    assert first_bytes == pytest.approx(0.2 * LINK_BYTES_PER_S, abs=PARCEL_BYTES)
+    assert first_bytes + sent_bytes(store, spare, 0.22, 5) == PAGES * layers.page_bytes
+    assert store.backup.is_synced and store.backup.copied == TEXT_PAGES
 
 
 def test_a_stage_takes_no_page_from_its_spare():
@@ -79,7 +68,8 @@ def test_a_stage_takes_no_page_from_its_spare():
     store.receive(
         replace(
             store.blank, keys=(b"0",), contents=bytes(layers.page_bytes), in_use=(KeyChain((b"0",), True),)
-        )
+        ),
+        0,
     )
     assert layers.refresh([b"0"]) == [b"0"]
 
@@ -89,10 +79,9 @@ def test_a_spare_of_another_version_takes_no_page():
     layers = LayerRange(toy_checkpoint(), SPAN, PAGES * PAGE_SLOTS)
     other = PageStore(layers, SPAN, FileIndex(0), "another layout")
 
-    for now_s in np.arange(0, 1, 0.02):
-        for pages in store.outgoing(None, now_s):
-            same.receive(pages)
-            other.receive(pages)
+    sent_bytes(store, other, 0, 3)
+    assert store.backup.is_synced and not store.backup.copied  # Waiting for it would gain nothing.
+    sent_bytes(stage(DEAR_ROW_S, is_twin=False)[0], same, 0, 1)
 
     assert same_layers.refresh(KEYS[:1]) == [] and layers.refresh(KEYS[:1]) == KEYS[:1]
 

@@ -55,28 +55,10 @@ def test_four_times_the_capacity_costs_no_completions_and_starts_no_remedy(stand
     assert (sim.plans, sim.gateways["gateway-0"].placement_counts.recoveries) == (plans, 0)
 
 
-def test_a_full_ring_mirrors_no_cheap_page_until_it_has_room_again():
-    sim = cluster(standby=True, slowness_of=lambda name: 0.01 if name.startswith("melbourne") else 1)
-    stage, twin = (sim.workers[sim.stage(1, ring)] for ring in (0, 1))
-    sent = []
-    receive = twin.runner.receive
-    twin.runner.receive = lambda message, *rest: (
-        sent.extend(getattr(message, "keys", ())) or receive(message, *rest)
-    )
-    lasting = [sim.submit_job(job(sim.rng, "a", max_tokens=150)) for _ in range(4)]
-    offer(sim, 4 * CAPACITY, 5)
-    sim.run_for(3)
-    before = len(sent)
-    sim.run_for(5)
-    assert len(sent) == before
-
-    sim.run_until(lambda: len(sent) > before and not stage.runner.store.owes_twin_pages)
-    assert not any(stream.ended() for stream in lasting)
-
-
-def test_a_full_ring_still_copies_pages_that_are_dear_to_compute():
+@pytest.mark.parametrize("slowness", [0.01, 1])
+def test_a_full_ring_copies_its_pages_however_cheap_they_are(slowness):
     """`tests/ring/test_page_store.py` bounds the rate."""
-    sim = cluster(standby=True)
+    sim = cluster(standby=True, slowness_of=lambda name: slowness if name.startswith("melbourne") else 1)
     twin, sent = sim.workers[sim.stage(1, 1)], []
     receive = twin.runner.receive
     twin.runner.receive = lambda message, *rest: (

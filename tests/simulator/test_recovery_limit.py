@@ -246,4 +246,4 @@ def test_admission_counts_on_no_spare_that_has_died_though_its_lease_still_runs(
     fault(sim, sim.plans[0].stages[2].spare.name)
     sim.run_for(1.5)
 
-    assert [load.copies_pages for load in sim.statuses[0].loads] == [True, True, False, True]
+    assert [bool(load.backup.partner) for load in sim.statuses[0].loads] == [True, True, False, True]

@@ -436,7 +436,12 @@ def test_a_stage_with_fewer_layers_keeps_the_texts_that_the_others_keep():
     assert all(sim.disks[sim.stage(stage)].files for stage in range(3))
 
 
-def test_what_is_quicker_to_compute_is_neither_stored_nor_sent():
+def test_what_is_quicker_to_compute_is_not_stored_but_the_spare_has_it():
     sim = after_a_turn(profile=Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=3, layer_row_us=20), spares=1)
     assert not any(disk.files for disk in sim.disks.values())
-    assert not any(spec.spare for spec in sim.plans[0].stages)
+
+    sim.crash(lost := sim.stage(2))
+    sim.run_until(lambda: sim.stage(2) != lost and sim.is_whole)
+
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS

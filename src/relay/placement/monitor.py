@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
 from relay.control.plan import Peer, Plan, Suspicion, View
+from relay.placement.backups import inherited
 from relay.placement.pings import Contact, detour_s, lateness_s
 from relay.placement.ring import Ring
 from relay.placement.states import POLICIES, Policy, Seen, State
@@ -80,8 +81,10 @@ class Monitor:
         if plan.stages:
             self.rings[plan.ring] = Ring(plan, self._timing, now_s)
             self._hoped_s[plan.ring] = self._hoped_s[plan.ring] if before else now_s
-            if before and _inherits_pages(plan, before.plan):
-                before.copy = self.rings[plan.ring]
+            if before:
+                self.rings[plan.ring].inherited = inherited(
+                    plan, before.plan, before.status, before.inherited
+                )
         by_age = sorted(self.rings.values(), key=lambda ring: ring.plan.generation)
         self.by_first_stage = {ring.first_stage: ring for ring in by_age}
 
@@ -128,11 +131,3 @@ class Monitor:
             {plan.stages[stage].worker for plan, stage in culprits if stage is not None},
             {peer for peer, contact in contacts if not contact.was_heard},
         )
-
-
-def _inherits_pages(plan: Plan, before: Plan) -> bool:
-    """Whether every stage holds what the last generation committed: it was there, or was the twin."""
-    return len(plan.stages) == len(before.stages) and all(
-        spec.layers == old.layers and spec.worker in (old.worker, old.twin)
-        for spec, old in zip(plan.stages, before.stages, strict=True)
-    )

@@ -314,7 +314,7 @@ class Overload:
         whole_s, loads = ring.reading_s(length, length), ring.status.loads
         # With no spare, only the stage's own machine can take its place, and that has its disk.
         is_stored = not (self._has_spare or ring.plan.twin is not None) and whole_s >= LEAST_WRITTEN_S
-        is_kept = all(load.copies_pages or (is_stored and load.stored_bytes) for load in loads)
+        is_kept = all(load.backup.partner or (is_stored and load.stored_bytes) for load in loads)
         return ring.reading_s(min(length, COPIED_ROWS), length) if is_kept else whole_s
 
 

@@ -45,7 +45,7 @@ class Placements:
         record.placements.append(placement)
         record.hedged_at = len(record.tokens) if purpose == "hedge" else record.hedged_at
         self.lost.pop(record, None)
-        rows = 0 if record.has_pages_on(ring) else record.length
+        rows = record.rows_missing_on(ring)
         ring.placements[placement.ticket], ring.unreported[placement] = placement, rows
         ring.streams[job.tenant] += 1
         _charge(placement, rows + len(job.prediction) + len(job.sampling.logit_bias))  # It must read those.
@@ -68,9 +68,9 @@ class Placements:
             del ring.waiting[placement]
             placement.placed_s = now_s
         # A mended ring's first stage may recall rows that its new stage lacks.
-        is_mended = record.last and record.last.number == ring.number and not record.has_pages_on(ring)
+        missing = record.rows_missing_on(ring) if record.last and record.last.number == ring.number else 0
         if not placement.has_answered:
-            _charge(placement, record.length - (0 if is_mended else min(cached_tokens, record.length)))
+            _charge(placement, max(record.length - cached_tokens, missing))
         placement.is_admitted = record.is_accepted = True
         record.last = record.last or ring
 

@@ -112,8 +112,16 @@ class Record:
     def lane(self) -> Lane:
         return "long" if self.length > NEAR_SLOTS else "short"
 
+    def rows_missing_on(self, ring: Ring) -> int:
+        """How many rows it should expect to have computed again there."""
+        if self.last is None:
+            return self.length
+        if ring in (self.last, self.last.copy):
+            return 0
+        return round(self.length * (1 - ring.inherited.get(self.last.plan.generation, 0)))
+
     def has_pages_on(self, ring: Ring) -> bool:
-        return self.last is not None and ring in (self.last, self.last.copy)
+        return 2 * self.rows_missing_on(ring) < self.length
 
     @property
     def length(self) -> int:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Plan
+from relay.placement.backups import is_filled
 from relay.placement.router import Candidate
 from relay.placement.states import POLICIES, TRANSITIONS, Purpose, Seen, State
 from relay.placement.stragglers import Stragglers
@@ -46,7 +47,8 @@ class Ring:
             Placement, None
         ] = {}  # Those for which it is keeping pages. They are owed no time.
         self.left: deque[tuple[float, Record]] = deque(maxlen=64)  # The latest to be cancelled, and when.
-        self.copy: Ring | None = None  # The ring that has its streams' pages: its twin, or its successor.
+        self.copy: Ring | None = None  # Its twin, while that has its streams' pages.
+        self.inherited: dict[int, float] = {}  # By earlier generation: the share of its pages that this has.
         self.refused_s = -math.inf  # When its KV cache last had no room.
         self._own_spare = 0.0  # Its spare share, as it was before it took on any of another ring's work.
         self.stragglers = Stragglers(plan, timing)
@@ -77,7 +79,7 @@ class Ring:
         self.stragglers.on_answer(status.loads)
         if not has_committed:  # Or this is old news, and would put off noticing a stall.
             self.on_answer(now_s)
-        if not (twin and twin.status.answered) or any(load.owes_pages for load in status.loads):
+        if not (twin and twin.status.answered) or not all(is_filled(load.backup) for load in status.loads):
             self._uncopied_s = now_s
         self.copy = twin if now_s - self._uncopied_s > self._timing.retry_s else None
 

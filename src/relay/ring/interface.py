@@ -16,10 +16,10 @@ class Forward(NamedTuple):
 
 
 class Respond(NamedTuple):
-    """Send to one gateway."""
+    """Send to one gateway, or with `Pages`, to the stage that asked."""
 
     gateway: GatewayId
-    message: Admission | Cached | Commits | Queued
+    message: Admission | Cached | Commits | Queued | Pages
 
 
 class Announce(NamedTuple):
@@ -28,7 +28,7 @@ class Announce(NamedTuple):
     message: RingStatus
 
 
-Effect = Forward | Respond | Announce | Pages | DiskRequest  # Pages go to the stage's twin or spare.
+Effect = Forward | Respond | Announce | Pages | DiskRequest  # Pages go to the stage's partner.
 
 
 class Step(NamedTuple):

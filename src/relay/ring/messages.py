@@ -100,6 +100,16 @@ class Work(Struct, frozen=True, array_like=True):
         return self.steps * cost.step_s + self.rows * cost.row_s
 
 
+class Backup(Struct, frozen=True, array_like=True):
+    """What would outlast a stage, of its open streams' committed pages."""
+
+    pages: Count = 0
+    stored: Count = 0  # So many are on its own disk.
+    copied: Count = 0  # Its partner has said that it holds so many.
+    partner: Id | None = None  # That worker's incarnation, while it is heard.
+    is_synced: bool = False  # The partner has all that it can take, ended texts included.
+
+
 class Load(Struct, frozen=True, array_like=True):
     """What a stage has measured of itself, and of the link that leads to it."""
 
@@ -116,7 +126,7 @@ class Load(Struct, frozen=True, array_like=True):
     link: LinkReport | None = None  # The one that leaves this stage.
     # The mean cost of a draft row on the last stage, which skips some and runs the LM head on the rest.
     draft_row_s: Seconds = 0
-    owes_pages: bool = False  # This stage has KV cache pages that it has yet to copy to its twin.
+    backup: Backup = Backup()
     work: Work = Work()
     loading: tuple[Id, ...] = ()  # The sequences whose pages it is reading from its disk.
     stored_bytes: Id = 0
@@ -125,7 +135,6 @@ class Load(Struct, frozen=True, array_like=True):
     # How much longer a round trip to each neighbour takes than to a worker that could replace it.
     next_detour_s: Seconds = 0
     previous_detour_s: Seconds = 0
-    copies_pages: bool = False  # Its twin or spare is sent its pages, however full the ring is.
     score_s: Seconds = 0  # What scoring a prompt row costs the last stage. Zero until it has scored one.
 
 

@@ -3,9 +3,8 @@
 The figures are a core's time, rounded up: see journal/page-store.md.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
-from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS, Layers
 
@@ -19,19 +18,12 @@ IDLE_BYTES_PER_S = 128 * 2**20
 BURST_BYTES, LONGEST_STEP_S = 4 * 2**20, 2.0  # Pages leave between steps, so a long one earns a larger burst.
 PARCEL_BYTES = 2**20  # Or one page, if that is more.
 MAX_WAITING_PAGES = 2**17
+DISK_PAGE_S, DISK_BYTE_S = 0.0002, 2e-9
+DISK_BYTES_PER_S, LINK_BYTES_PER_S = 32 * 2**20, 64 * 2**20  # What each may have even of a full ring.
 
 
-class Outlet(NamedTuple):
-    page_s: float
-    byte_s: float
-    reserved_bytes_per_s: float  # What it may have even of a full ring.
-
-    def beats_computing(self, page_bytes: int, row_s: float) -> bool:
-        return self.page_s + page_bytes * self.byte_s < PAGE_SLOTS * row_s
-
-
-DISK = Outlet(page_s=0.0002, byte_s=2e-9, reserved_bytes_per_s=32 * 2**20)
-LINK = Outlet(page_s=0.001, byte_s=8e-9, reserved_bytes_per_s=16 * 2**20)
+def is_worth_writing(page_bytes: int, row_s: float) -> bool:
+    return DISK_PAGE_S + page_bytes * DISK_BYTE_S < PAGE_SLOTS * row_s
 
 
 def idle_bytes_per_s(spare: float) -> float:
@@ -52,6 +44,16 @@ class Outbox:
 
     def __contains__(self, key: bytes) -> bool:
         return key in self._fresh or key in self._backlog
+
+    @property
+    def fresh_pages(self) -> int:
+        return len(self._fresh)
+
+    def first_waiting(self, keys: Sequence[bytes]) -> int:
+        """The index of the first of these that has yet to leave, or else their number."""
+        if not self:
+            return len(keys)
+        return next((index for index, key in enumerate(keys) if key in self), len(keys))
 
     def add(self, keys: Iterable[bytes], *, can_wait: bool = False) -> None:
         queue = self._backlog if can_wait else self._fresh

@@ -1,6 +1,7 @@
 """The store of one range of layers. It lasts as long as they are loaded, through every generation."""
 
 import math
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -10,15 +11,21 @@ from itertools import filterfalse
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Layers
-from relay.store.copies import MAX_CHAINS_A_MESSAGE, Copies, Keys, Pages, Text
+from relay.ring.messages import Backup, Cost
+from relay.store.copies import MAX_CHAINS_A_MESSAGE, Copies, KeyChain, Keys, Pages, Receipt, Text
 from relay.store.files import FileIndex, Stored, Update
 from relay.store.loads import Loads
-from relay.store.outlets import DISK, LEAST_WRITTEN_S, LINK, Outbox, idle_bytes_per_s
+from relay.store.outlets import (
+    DISK_BYTES_PER_S,
+    LEAST_WRITTEN_S,
+    LINK_BYTES_PER_S,
+    Outbox,
+    idle_bytes_per_s,
+    is_worth_writing,
+)
 
 TICK_S = 0.1
-# A ring that has long been full is still clearing its backlog when it first has time to spare. Copying that
-# backlog's cheap pages would cost more than computing them, so it must have had the time for about this long.
-SPARE_MEMORY_S = 30.0
+COUNT_STORED_S = 1.0  # How often the open streams' pages are looked for in the disk's index.
 MAX_ENDED_TEXTS = 64  # A new partner is offered the latest so many, since their next turns may yet come.
 OFFERED_FOR_S = 300.0  # The partner keeps them for a whole term, so old ones would outlive their expiry.
 
@@ -30,46 +37,32 @@ class PageStore:
         self.blank = Pages(span.start, span.stop, scope)  # Each message to or from a partner is one of these.
         self.loads = Loads(layers, self._stored)
         self.spare = 1.0  # See `RingStatus`.
-        self._usual_spare = 1.0
         self.partner_is_behind = False  # Set from any thread. Pages then wait in the cache.
         self._unwritten = Outbox(layers, -math.inf)
         self._copies: Copies | None = None
         self._sealed: list[bytes] = []
         self._used: list[Sequence[bytes]] = []
         self._ended: deque[tuple[float, Keys]] = deque(maxlen=MAX_ENDED_TEXTS)
-        self._ticked_s = -math.inf
+        self._ticked_s = self._counted_s = -math.inf
+        self.price(Cost(0, 0), Cost(0, 0))
         self.serve(None)
 
-    def serve(self, row_s: float | None, dearest_row_s: float = math.inf, slot_s: float = 0) -> None:
-        """As a stage on which a row takes this long, or as a spare, which is sent only what is worth it.
+    def price(self, own: Cost, dearest: Cost) -> None:
+        """What these layers cost, and the ring's slowest stage, so that all stages keep the same texts."""
+        self.loads.row_s, self.loads.slot_s = dearest.row_s, dearest.far_slot_s
+        self._is_worth_writing = is_worth_writing(self._layers.page_bytes, own.row_s)
 
-        A text's length is judged by the ring's dearest stage, so that all stages keep the same texts.
-        `slot_s` is what attention adds to a row there, for each slot before it.
-        """
-        self._dearest_row_s = dearest_row_s
-        page_bytes, own_s = self._layers.page_bytes, math.inf if row_s is None else row_s
-        self.loads.row_s, self.loads.slot_s = own_s if dearest_row_s == math.inf else dearest_row_s, slot_s
-        self._is_worth_writing = DISK.beats_computing(page_bytes, own_s)
-        self._is_worth_sending = LINK.beats_computing(page_bytes, own_s)
-        self._copies, self._is_spare, self._has_twin, self.spare = None, row_s is None, False, 1.0
+    def serve(self, texts: Mapping[int, Text] | None) -> None:
+        """As the stage that has these streams open, so far with no partner. With None, as a spare."""
+        self._texts, self._copies, self._partner = {} if texts is None else texts, None, 0
+        self._takes_pages, self._stored_pages, self.spare = texts is None, 0, 1.0
+        self.backup = Backup()  # Safe to read from another thread.
 
-    def supply(self, texts: Mapping[int, Text], now_s: float, *, is_twin: bool) -> None:
-        """Begin on a new partner. A twin must take over at once, so it gets even cheap pages in idle time."""
-        recent = [keys for at_s, keys in self._ended if now_s - at_s < OFFERED_FOR_S]
-        ended = recent if self._is_worth_sending else []
-        self._copies, self._has_twin = Copies(self._layers, self.blank, texts, ended, now_s), is_twin
-        self._usual_spare, self._ticked_s = 1.0, now_s
-
-    @property
-    def owes_twin_pages(self) -> bool:
-        """Safe to read from another thread."""
-        copies = self._copies
-        return self._has_twin and copies is not None and copies.owes_pages
-
-    @property
-    def copies_pages(self) -> bool:
-        """Whether a partner gets them even from a full ring. Safe to read from another thread."""
-        return self._copies is not None and self._is_worth_sending
+    def supply(self, partner: int, now_s: float, *, is_twin: bool) -> None:
+        """Begin on the partner of this incarnation. Only a twin is trusted to send pages back."""
+        ended = [keys for at_s, keys in self._ended if now_s - at_s < OFFERED_FOR_S]
+        self._copies = Copies(self._layers, self.blank, self._texts, ended, now_s)
+        self._partner, self._takes_pages = partner, is_twin
 
     def on_sealed(self, keys: Sequence[bytes], text_pages: int) -> None:
         """They are written even if the disk has them, since they were computed for want of a sound copy."""
@@ -77,6 +70,8 @@ class PageStore:
             self._sealed += keys
         if self._keeps(text_pages):
             self._unwritten.add(keys)
+            if self._copies:
+                self._copies.to_store.update(keys)
 
     def _on_used(self, keys: Sequence[bytes]) -> None:
         if self._keeps(len(keys)):
@@ -99,31 +94,35 @@ class PageStore:
         return self._is_long(text_pages) and self._is_worth_writing and self._files.limit_bytes > 0
 
     def _is_long(self, text_pages: int) -> bool:
-        return text_pages * PAGE_SLOTS * self._dearest_row_s >= LEAST_WRITTEN_S
+        return text_pages * PAGE_SLOTS * self.loads.row_s >= LEAST_WRITTEN_S
 
-    def receive(self, pages: Pages) -> list[Pages]:
-        """Pages are named by their tokens, so they are right whichever generation sent them.
+    def receive(self, pages: Pages, now_s: float) -> list[Pages]:
+        """Returns the replies. Pages are named by their tokens, so they are right whoever's they were.
 
         But another version may lay them out differently in as many bytes, and those are computed again.
         """
-        if pages.scope != self.blank.scope:
+        if (pages.first_layer, pages.stop_layer) != (self.blank.first_layer, self.blank.stop_layer):
             return []
-        if pages.keys and (self._is_spare or self._has_twin):  # A stage takes nothing from its spare.
+        is_alike = pages.scope == self.blank.scope
+        if pages.keys and is_alike and self._takes_pages:
             with suppress(ValueError):  # They are of another size, so they will be recomputed.
                 self._layers.import_pages(pages.keys, pages.contents)
-            if self._is_worth_sending and self._files.limit_bytes:
-                self._unwritten.add(pages.keys)
-        if self._copies:
-            self._copies.outbox.add(pages.wanted, can_wait=True)
-        wanted: list[bytes] = []
-        for chain in pages.in_use[:MAX_CHAINS_A_MESSAGE]:
-            lacking = self._layers.refresh(chain.keys[: self._layers.context // PAGE_SLOTS])
-            if chain.may_ask and self._is_worth_sending:
-                self._on_used(chain.keys[: self._layers.context // PAGE_SLOTS])
-                wanted += filterfalse(self._stored.has, lacking)
-            elif chain.may_ask:
-                wanted += lacking
-        return [replace(self.blank, wanted=tuple(wanted))] if wanted else []
+            if self._files.limit_bytes:
+                self._unwritten.add(pages.to_store)
+        if self._copies and pages.receipts:
+            self._copies.on_receipts(pages, now_s)
+        chains = pages.in_use[:MAX_CHAINS_A_MESSAGE] if self._takes_pages else ()
+        receipts = tuple(self._receipt(each) if is_alike else Receipt(len(each.keys)) for each in chains)
+        return [replace(self.blank, receipts=receipts, serial=pages.serial)] if receipts else []
+
+    def _receipt(self, chain: KeyChain) -> Receipt:
+        keys = chain.keys[: self._layers.context // PAGE_SLOTS]
+        lacking = self._layers.refresh(keys)
+        if self._keeps(len(keys)):
+            lacking = list(filterfalse(self._stored.has, lacking))
+            if chain.is_first:
+                self._used.append(keys)
+        return Receipt(len(lacking), tuple(lacking) if chain.may_ask else (), self._keeps(len(keys)))
 
     @property
     def wake_s(self) -> float:
@@ -139,17 +138,36 @@ class PageStore:
         if self._copies:
             self._copies.add(self._sealed, serials)
             if not self.partner_is_behind:
-                cheap = 0.0, min(idle_per_s, idle_bytes_per_s(self._usual_spare))
-                rates = (LINK.reserved_bytes_per_s, idle_per_s) if self._is_worth_sending else cheap
-                effects += self._copies.outgoing(*rates, now_s)
+                effects += self._copies.parcels(LINK_BYTES_PER_S, idle_per_s, now_s)
         self._sealed = []
         if now_s >= self._ticked_s + TICK_S:
-            kept, self._ticked_s = math.exp((self._ticked_s - now_s) / SPARE_MEMORY_S), now_s
-            self._usual_spare = kept * self._usual_spare + (1 - kept) * self.spare
+            if self._copies and not self.partner_is_behind:
+                effects += self._copies.chains(now_s)
+            self._ticked_s, self.backup = now_s, self._backup(now_s)
             while self._used:
                 self._renew(self._used.pop(), now_s)
             effects += [] if self._files.is_busy else self._write(idle_per_s, now_s)
         return effects
+
+    def _backup(self, now_s: float) -> Backup:
+        pages = sum([text.sealed_slots for text in self._texts.values()]) // PAGE_SLOTS
+        if now_s >= self._counted_s + COUNT_STORED_S:
+            self._stored_pages = sum(self._count_stored(text.sealed_keys) for text in self._texts.values())
+            self._counted_s = now_s
+        stored = min(self._stored_pages, pages)
+        if not (copies := self._copies):
+            return Backup(pages, stored)
+        copied = max(pages - copies.lacking_pages, 0)
+        is_synced = copies.is_synced(now_s) and not self.partner_is_behind
+        return Backup(pages, stored, copied, self._partner, is_synced)
+
+    def _count_stored(self, keys: Sequence[bytes]) -> int:
+        """A text is written from its start and deleted from its end, so a few of its pages tell."""
+        if not self._keeps(len(keys)):
+            return 0
+        if self._stored.has(keys[0]):
+            return bisect_left(keys, True, key=lambda key: not self._stored.has(key))
+        return 0
 
     def _renew(self, keys: Sequence[bytes], now_s: float) -> None:
         """A text is useless without its first pages and its last attachments, so those are deleted last."""
@@ -161,7 +179,7 @@ class PageStore:
         size = self._layers.page_bytes
         pages = [
             (self._stored.address(key), memoryview(contents)[index * size : (index + 1) * size])
-            for keys, contents in self._unwritten.take(DISK.reserved_bytes_per_s, idle_per_s, now_s)
+            for keys, contents in self._unwritten.take(DISK_BYTES_PER_S, idle_per_s, now_s)
             for index, key in enumerate(keys)
         ]
         return self._files.update(pages, now_s)

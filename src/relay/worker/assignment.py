@@ -5,11 +5,12 @@ that wakes from a pause still believes in its old stage, but the others' generat
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.footprint import Footprint
+from relay.ring.messages import Cost
 from relay.worker.failure_detector import FailureDetector
 
 MAX_EARLY_SPARES = 2  # Links are opened to this many, since the first may have died unnoticed.
@@ -23,6 +24,7 @@ class Shard(NamedTuple):
     layers: range
     capacity_pages: int
     grammar_bytes: float = math.inf  # What they leave of its memory.
+    costs: tuple[Cost, Cost] = Cost(0, 0), Cost(0, 0)  # Of their stage, and of its ring's slowest.
 
     def serves(self, wanted: "Shard") -> bool:
         return self.layers == wanted.layers and self.capacity_pages >= wanted.capacity_pages
@@ -38,7 +40,8 @@ class Assignment(NamedTuple):
 
     @property
     def shard(self) -> Shard:
-        return Shard(self.spec.layers, self.plan.capacity_pages)
+        slowest = max((spec.cost for spec in self.plan.stages), key=lambda cost: cost.row_s)
+        return Shard(self.spec.layers, self.plan.capacity_pages, costs=(self.spec.cost, slowest))
 
     def neighbour(self, offset: int) -> StageSpec | None:
         specs = self.plan.stages
@@ -48,7 +51,7 @@ class Assignment(NamedTuple):
 class Assignments:
     def __init__(self, me: Member, footprints: Footprints, suspect_after_s: float) -> None:
         self.assignment: Assignment | None = None
-        self._covered: Assignment | None = None  # As a spare, the stage whose pages it is sent.
+        self._covered: list[Assignment] = []  # As a spare, the stages whose pages it is sent.
         self.detector = FailureDetector(suspect_after_s)
         self.workers: Sequence[Peer] = ()  # Who was registered when we last looked. Only a hint.
         self._me, self._memory_bytes, self._footprints = me.peer, me.memory_bytes, footprints
@@ -60,7 +63,7 @@ class Assignments:
             return False
         self._plans[plan.ring] = plan
         before, self.assignment = self.assignment, self._find(lambda spec: spec.worker)
-        self._covered = self._find(lambda spec: spec.spare)
+        self._covered = [*self._find_all(lambda spec: None if spec.twin else spec.partner)]
         if self.assignment == before:
             return False
         generation = self.assignment.plan.generation if self.assignment else 0
@@ -71,7 +74,7 @@ class Assignments:
         """The layers to keep loaded. A spare preloads those of a stage in its city, to take over sooner."""
         if self.assignment:
             return self._shard_of(self.assignment, self.assignment.plan.capacity_pages)
-        expected = self._find(lambda spec: spec.successor) or self._covered
+        expected = self._find(lambda spec: spec.successor) or self._find(lambda spec: spec.spare)
         if expected and (shard := self._affordable(expected)):
             return shard
         stages = (
@@ -92,9 +95,8 @@ class Assignments:
 
     def _shard_of(self, stage: Assignment, pages: int) -> Shard:
         footprint, layers = self._footprints(len(stage.plan.stages)), stage.spec.layers
-        return Shard(
-            layers, pages, footprint.left_for_grammars(self._memory_bytes or math.inf, layers, pages)
-        )
+        grammar_bytes = footprint.left_for_grammars(self._memory_bytes or math.inf, layers, pages)
+        return stage.shard._replace(capacity_pages=pages, grammar_bytes=grammar_bytes)
 
     def is_in_ring(self, peer: Peer, ring: int) -> bool:
         """By the latest plan that we hold."""
@@ -104,11 +106,13 @@ class Assignments:
         return peer == self.previous_stage
 
     def _find(self, named: Callable[[StageSpec], Peer | None]) -> Assignment | None:
+        return next(self._find_all(named), None)
+
+    def _find_all(self, named: Callable[[StageSpec], Peer | None]) -> Iterator[Assignment]:
         for plan in sorted(self._plans.values(), key=lambda plan: -plan.version):
-            for stage, spec in enumerate(plan.stages):
-                if named(spec) == self._me:
-                    return Assignment(plan, stage)
-        return None
+            yield from (
+                Assignment(plan, at) for at, spec in enumerate(plan.stages) if named(spec) == self._me
+            )
 
     @property
     def previous_stage(self) -> Peer | None:
@@ -126,10 +130,15 @@ class Assignments:
 
     @property
     def partner(self) -> Peer | None:
-        """With whom it exchanges pages: a stage's twin or spare, or a spare's stage."""
+        """To whom its stage sends its pages."""
+        return self.assignment.spec.partner if self.assignment else None
+
+    @property
+    def partners(self) -> list[Peer]:
+        """With whom it exchanges pages and receipts: a stage's partner, or the stages that a spare covers."""
         if self.assignment:
-            return self.assignment.spec.partner
-        return self._covered.spec.worker if self._covered else None
+            return [self.partner] if self.partner else []
+        return [each.spec.worker for each in self._covered]
 
     @property
     def downstream(self) -> list[Peer]:
@@ -161,4 +170,4 @@ class Assignments:
     @property
     def peers(self) -> list[Peer]:
         """Whom to keep a link to. The link to the stage before us is only for its heartbeats."""
-        return list(filter(None, (*self.downstream, self.partner, self.previous_stage)))
+        return list(filter(None, (*self.downstream, *self.partners, self.previous_stage)))

@@ -113,6 +113,9 @@ class Callers:
             self._turns, self._latest = self._turns + (number != self._latest), number
             caller.send(wire.encode(message), hold=can_wait and self._turns > MAX_TURNS)
 
+    def peer_of(self, number: int) -> Peer | None:
+        return caller.hello.peer if (caller := self._by_number.get(number)) else None
+
     def tell_gateways(self, message: wire.Message) -> None:
         frame = wire.encode(message)
         for caller in self._by_number.values():

@@ -16,7 +16,7 @@ from relay.control.plan import MAX_VERSION_LEAP, Member, Peer, Plan, Suspicion, 
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Respond
-from relay.ring.messages import Batch, Cancel, Commits, Lookup, ProtocolError, Submit, Verdicts
+from relay.ring.messages import Backup, Batch, Cancel, Commits, Lookup, ProtocolError, Submit, Verdicts
 from relay.store.copies import Pages
 from relay.store.files import DiskAnswer, DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
@@ -92,7 +92,7 @@ class Dispatcher:
         if kind in (Batch, Verdicts):
             return self._assignments.sends_windows(hello.peer)
         if kind is Pages:
-            return hello.peer == self._assignments.partner
+            return hello.peer in self._assignments.partners
         if kind in (Submit, Cancel, Lookup):
             return hello.role == "gateway"
         if kind in (Plan, wire.Ping, wire.Heartbeat):
@@ -100,7 +100,10 @@ class Dispatcher:
         raise ProtocolError(f"a worker takes no {kind.__name__}")
 
     def _is_our_spare(self, peer: Peer) -> bool:
-        return (ours := self._assignments.assignment) is not None and peer == ours.spec.spare
+        return (ours := self._assignments.assignment) is not None and peer in (
+            ours.spec.spare,
+            ours.spec.successor,
+        )
 
     def _take_peers_plan(self, plan: Plan, now_s: float) -> None:
         """A peer may bring a plan sooner than etcd does."""
@@ -171,6 +174,8 @@ class Dispatcher:
                     self._throttle_pages()
                 case Read() | Update():
                     self._ask_disk(effect)
+                case Respond(caller, Pages() as receipts):
+                    self.links.send(self.callers.peer_of(caller), receipts)
                 case Respond(gateway, reply):
                     self.callers.send(gateway, reply, can_wait=self._can_wait(reply))
                 case Announce(status):
@@ -185,12 +190,12 @@ class Dispatcher:
         """Add to this stage's `Load` what the stage itself does not know: its links and its store."""
         link = self.links.report(self._assignments.next_stage)
         # A partner that has died stays in the plan until its lease lapses.
-        store, has_partner = self._runner.store, self.links.hears(self._assignments.partner)
+        backup = store.backup if (store := self._runner.store) else Backup()
+        has_partner = self.links.hears(self._assignments.partner)
         ours = replace(
             message.loads[-1],
             link=link,
-            owes_pages=store is not None and store.owes_twin_pages,
-            copies_pages=store is not None and store.copies_pages and has_partner,
+            backup=backup if has_partner else Backup(backup.pages, backup.stored),
             stored_bytes=self._runner.files.held_bytes,
             next_detour_s=self._paths.detour_s(self._assignments.next_stage),
             previous_detour_s=self._paths.detour_s(self._assignments.previous_stage),
@@ -198,10 +203,10 @@ class Dispatcher:
         return replace(message, loads=(*message.loads[:-1], ours))
 
     def _learn(self, plans: Sequence[Plan], now_s: float) -> None:
-        partner = self._assignments.partner
+        partners = self._assignments.partners
         moves, held = [self._assignments.learn(plan, now_s) for plan in plans], self._shard
         self._shard = self._assignments.shard_to_hold(held)
-        if any(moves) or self._shard != held or partner != self._assignments.partner:
+        if any(moves) or self._shard != held or partners != self._assignments.partners:
             self._keep_links()
             self.engine.assign(self._assignments.assignment, self._shard)
             self._on_assigned(self._assignments.assignment, self._shard)

@@ -80,6 +80,8 @@ class StageRunner:
             self.loaded, self._shard = self._load(shard.layers, shard.capacity_pages), shard
             self.store = PageStore(self.loaded.layers, shard.layers, self.files, self._fingerprint)
             return_freed_memory()
+        if shard and self.store:
+            self.store.price(*shard.costs)
 
     def assign(self, assignment: Assignment | None, now_s: float) -> None:
         """Call after `prepare`. A new generation starts with no sequences: the gateways place them again."""
@@ -90,13 +92,12 @@ class StageRunner:
         if not self._stage or not before or before.plan.generation != assignment.plan.generation:
             self._leave()
             self._start_stage(assignment, now_s)
-        elif (before.spec.twin, before.spec.spare) == (assignment.spec.twin, assignment.spec.spare):
+        elif (before.spec.partner, before.spec.twin) == (assignment.spec.partner, assignment.spec.twin):
             return
         assert self._cache and self.store
-        dearest = max((spec.cost for spec in assignment.plan.stages), key=lambda cost: cost.row_s)
-        self.store.serve(assignment.spec.cost.row_s, dearest.row_s, dearest.far_slot_s)
-        if assignment.spec.partner:
-            self.store.supply(self._cache.sequences, now_s, is_twin=assignment.spec.twin is not None)
+        self.store.serve(self._cache.sequences)
+        if partner := assignment.spec.partner:
+            self.store.supply(partner.incarnation, now_s, is_twin=partner == assignment.spec.twin)
 
     def change_drafter(self, loaded: Loaded) -> None:
         """`loaded` is a new drafter with the layers that it was made for, which we may no longer have."""
@@ -164,7 +165,7 @@ class StageRunner:
                 pages = self.store.held_pages(message.keys) if self.store else 0
                 return [Respond(source, Cached(message.name, pages))]
             case Pages() if self.store:
-                return [*self.store.receive(message)]
+                return [Respond(source, reply) for reply in self.store.receive(message, now_s)]
         return []
 
     def on_disk(self, answer: DiskAnswer, now_s: float) -> list[Effect]:
