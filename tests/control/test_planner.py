@@ -310,7 +310,8 @@ def test_a_stage_does_not_go_home_while_streams_are_still_on_its_ring():
 def test_the_dead_of_a_lost_city_are_not_passed_from_ring_to_ring():
     cluster = Cluster(7, rings=6)
     cluster.lose_perth()
-    mended = cluster.decide() + cluster.decide(after_s=1)
+    changed = cluster.decide() + cluster.decide(after_s=1)
+    mended = [plan for plan in changed if plan.generation == plan.version]  # Others only lose their spares.
     assert sorted(plan.stages[2].worker.name for plan in mended) == ["bri6", "mel6", "syd6"]
     assert cluster.decide(after_s=1) == []
 

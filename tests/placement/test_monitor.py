@@ -7,7 +7,8 @@ from relay.control.plan import Peer, Plan, StageSpec
 from relay.placement.monitor import Monitor
 from relay.placement.stragglers import Stragglers
 from relay.placement.timing import Timing
-from relay.ring.messages import Backup, Cost, Load, Work
+from relay.ring.messages import Cost, Load, Work
+from relay.store.copies import Backup
 
 COST = Cost(0.005, 0.001)
 STAGES = tuple(

@@ -11,11 +11,10 @@ from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.layers import LayerRange
-from relay.ring.messages import Cost
 from relay.store.copies import KeyChain
 from relay.store.files import Address, FileIndex, Found, Listed, Read, Stored, Update, Updated
 from relay.store.loads import PATIENCE_S, Loading, Loads
-from relay.store.outlets import LINK_BYTES_PER_S, PARCEL_BYTES
+from relay.store.outlets import LINK_BYTES_PER_S, PARCEL_BYTES, Prices
 from relay.store.page_store import PageStore
 from relay.worker.loading import time_one_layer
 from relay.worker.page_files import Folder, answer
@@ -36,7 +35,7 @@ def stage(row_s: float | None, *, is_twin: bool = True, pages: int = PAGES) -> t
     layers.import_pages(KEYS[:pages], bytes(pages * layers.page_bytes))
     store = PageStore(layers, SPAN, FileIndex(0), "")
     if row_s:
-        store.price(Cost(0, row_s), Cost(0, row_s))
+        store.price(Prices(row_s, row_s))
         store.serve({0: Text()})
         store.supply(1, 0, is_twin=is_twin)
         store.on_sealed(KEYS[:pages], pages)

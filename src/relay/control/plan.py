@@ -60,6 +60,16 @@ class Member(Struct, frozen=True):
             raise ValueError(f"no layer takes more than {MAX_LAYER_S:g} s")
 
 
+# Why a worker lost its stage. A `silent` one was reported by those who listen to it, and may yet be alive.
+# One that is `gone` has restarted or lost its lease. `home` and `moved` find no fault with it.
+Why = Literal["silent", "gone", "slow", "drained", "home", "moved"]
+
+
+class Replaced(Struct, frozen=True):
+    name: Name
+    why: Why
+
+
 class StageSpec(Struct, frozen=True):
     """One stage of a ring."""
 
@@ -70,11 +80,13 @@ class StageSpec(Struct, frozen=True):
     twin: Peer | None = None  # The same stage of the twin ring. Each keeps the other's pages.
     home: Name = ""  # The city that the ring was formed with, to which the stage returns when it can.
     spare: Peer | None = None  # With no twin, the worker that would replace it, and keeps its pages.
-    successor: Peer | None = None  # A worker that is to take the stage over, once it has loaded the layers.
+    successor: Peer | None = None  # It is to take the stage over, once it has the layers and pages.
+    replaced: Replaced | None = None  # Who had the stage before.
 
     @property
     def partner(self) -> Peer | None:
-        return self.twin or self.spare
+        """Who is sent its pages."""
+        return self.twin or self.successor or self.spare
 
     @property
     def layers(self) -> range:

@@ -3,7 +3,8 @@
 from collections.abc import Mapping
 
 from relay.control.plan import Plan, StageSpec
-from relay.ring.messages import Backup, RingStatus
+from relay.ring.messages import RingStatus
+from relay.store.copies import Backup
 
 FILLED_SHARE = 0.75  # Streams that have only just opened are not yet vouched for, so it is never quite all.
 MAX_ANCESTORS = 4  # A stream that has sat out more generations than this is charged in full.

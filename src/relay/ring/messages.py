@@ -14,6 +14,7 @@ from msgspec import Meta, Struct, field
 from relay.backend.interface import Logprobs, Sampling
 from relay.fields import Count, Id, PageKeys, Seconds, Share, Tokens
 from relay.speculation.windows import Halt, Verdict, Verified, Window
+from relay.store.copies import Backup
 
 
 class ProtocolError(Exception):
@@ -98,16 +99,6 @@ class Work(Struct, frozen=True, array_like=True):
 
     def rated_s(self, cost: Cost) -> float:
         return self.steps * cost.step_s + self.rows * cost.row_s
-
-
-class Backup(Struct, frozen=True, array_like=True):
-    """What would outlast a stage, of its open streams' committed pages."""
-
-    pages: Count = 0
-    stored: Count = 0  # So many are on its own disk.
-    copied: Count = 0  # Its partner has said that it holds so many.
-    partner: Id | None = None  # That worker's incarnation, while it is heard.
-    is_synced: bool = False  # The partner has all that it can take, ended texts included.
 
 
 class Load(Struct, frozen=True, array_like=True):

@@ -62,6 +62,16 @@ class Pages(Struct, frozen=True, tag=True, omit_defaults=True):
     serial: Id = 0  # ...in the message of this number.
 
 
+class Backup(Struct, frozen=True, array_like=True):
+    """What would outlast a stage, of its open streams' committed pages."""
+
+    pages: Count = 0
+    stored: Count = 0  # So many are on its own disk.
+    copied: Count = 0  # Its partner has said that it holds so many.
+    partner: Id | None = None  # That worker's incarnation, while it is heard.
+    is_synced: bool = False  # The partner has all that it can take, ended texts included.
+
+
 class Text(Protocol):
     sealed_slots: int
 

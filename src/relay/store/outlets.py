@@ -5,6 +5,7 @@ The figures are a core's time, rounded up: see journal/page-store.md.
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
+from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS, Layers
 
@@ -20,6 +21,14 @@ PARCEL_BYTES = 2**20  # Or one page, if that is more.
 MAX_WAITING_PAGES = 2**17
 DISK_PAGE_S, DISK_BYTE_S = 0.0002, 2e-9
 DISK_BYTES_PER_S, LINK_BYTES_PER_S = 32 * 2**20, 64 * 2**20  # What each may have even of a full ring.
+
+
+class Prices(NamedTuple):
+    """What computing costs. A text is judged by the ring's slowest stage, so that all keep the same texts."""
+
+    row_s: float = 0  # In these layers.
+    slowest_row_s: float = 0
+    slowest_slot_s: float = 0  # What attention adds to a row there, for each slot before it.
 
 
 def is_worth_writing(page_bytes: int, row_s: float) -> bool:

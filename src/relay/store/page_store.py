@@ -11,8 +11,7 @@ from itertools import filterfalse
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Layers
-from relay.ring.messages import Backup, Cost
-from relay.store.copies import MAX_CHAINS_A_MESSAGE, Copies, KeyChain, Keys, Pages, Receipt, Text
+from relay.store.copies import MAX_CHAINS_A_MESSAGE, Backup, Copies, KeyChain, Keys, Pages, Receipt, Text
 from relay.store.files import FileIndex, Stored, Update
 from relay.store.loads import Loads
 from relay.store.outlets import (
@@ -20,6 +19,7 @@ from relay.store.outlets import (
     LEAST_WRITTEN_S,
     LINK_BYTES_PER_S,
     Outbox,
+    Prices,
     idle_bytes_per_s,
     is_worth_writing,
 )
@@ -44,13 +44,12 @@ class PageStore:
         self._used: list[Sequence[bytes]] = []
         self._ended: deque[tuple[float, Keys]] = deque(maxlen=MAX_ENDED_TEXTS)
         self._ticked_s = self._counted_s = -math.inf
-        self.price(Cost(0, 0), Cost(0, 0))
+        self.price(Prices())
         self.serve(None)
 
-    def price(self, own: Cost, dearest: Cost) -> None:
-        """What these layers cost, and the ring's slowest stage, so that all stages keep the same texts."""
-        self.loads.row_s, self.loads.slot_s = dearest.row_s, dearest.far_slot_s
-        self._is_worth_writing = is_worth_writing(self._layers.page_bytes, own.row_s)
+    def price(self, prices: Prices) -> None:
+        self.loads.row_s, self.loads.slot_s = prices.slowest_row_s, prices.slowest_slot_s
+        self._is_worth_writing = is_worth_writing(self._layers.page_bytes, prices.row_s)
 
     def serve(self, texts: Mapping[int, Text] | None) -> None:
         """As the stage that has these streams open, so far with no partner. With None, as a spare."""

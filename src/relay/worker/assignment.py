@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.footprint import Footprint
-from relay.ring.messages import Cost
+from relay.store.outlets import Prices
 from relay.worker.failure_detector import FailureDetector
 
 MAX_EARLY_SPARES = 2  # Links are opened to this many, since the first may have died unnoticed.
@@ -24,7 +24,7 @@ class Shard(NamedTuple):
     layers: range
     capacity_pages: int
     grammar_bytes: float = math.inf  # What they leave of its memory.
-    costs: tuple[Cost, Cost] = Cost(0, 0), Cost(0, 0)  # Of their stage, and of its ring's slowest.
+    prices: Prices = Prices()
 
     def serves(self, wanted: "Shard") -> bool:
         return self.layers == wanted.layers and self.capacity_pages >= wanted.capacity_pages
@@ -41,7 +41,8 @@ class Assignment(NamedTuple):
     @property
     def shard(self) -> Shard:
         slowest = max((spec.cost for spec in self.plan.stages), key=lambda cost: cost.row_s)
-        return Shard(self.spec.layers, self.plan.capacity_pages, costs=(self.spec.cost, slowest))
+        prices = Prices(self.spec.cost.row_s, slowest.row_s, slowest.far_slot_s)
+        return Shard(self.spec.layers, self.plan.capacity_pages, prices=prices)
 
     def neighbour(self, offset: int) -> StageSpec | None:
         specs = self.plan.stages

@@ -16,8 +16,8 @@ from relay.control.plan import MAX_VERSION_LEAP, Member, Peer, Plan, Suspicion, 
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Respond
-from relay.ring.messages import Backup, Batch, Cancel, Commits, Lookup, ProtocolError, Submit, Verdicts
-from relay.store.copies import Pages
+from relay.ring.messages import Batch, Cancel, Commits, Lookup, ProtocolError, Submit, Verdicts
+from relay.store.copies import Backup, Pages
 from relay.store.files import DiskAnswer, DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers

@@ -81,7 +81,7 @@ class StageRunner:
             self.store = PageStore(self.loaded.layers, shard.layers, self.files, self._fingerprint)
             return_freed_memory()
         if shard and self.store:
-            self.store.price(*shard.costs)
+            self.store.price(shard.prices)
 
     def assign(self, assignment: Assignment | None, now_s: float) -> None:
         """Call after `prepare`. A new generation starts with no sequences: the gateways place them again."""

@@ -1,13 +1,14 @@
 """What earlier replacements turned out to be worth, so that one which did not help is not made again.
 
 Nothing here puts off the first replacement for any fault, and every wait that it asks for has a bound.
+Each plan says why its workers were replaced, so every gateway learns the same, whichever of them wrote it.
 """
 
 import math
 from collections.abc import Iterator, Set
 from typing import NamedTuple
 
-from relay.control.plan import Peer, Plan, Suspicion, View
+from relay.control.plan import Peer, Plan, Suspicion, View, Why
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
 from relay.placement.states import State
@@ -52,8 +53,8 @@ class Hindsight:
         for peer in self._seen.unheard_s.keys() - seen.unheard_s.keys():
             if self._seen.unheard_s[peer] < self._timing.confirm_s:
                 self._woke_s[peer] = self._alarmed_s = now_s
-        for plan, stage in self._replaced(view):
-            self._note_replacement(plan, stage, view, seen)
+        for plan, stage, why in self._replaced(view):
+            self._note_replacement(plan, stage, why, seen)
         for peer in [peer for peer, at_s in self._ousted_s.items() if self._woke_since(peer, at_s)]:
             self._note_false_alarm(peer)
         generations = {plan.generation for plan in view.plans.values()}
@@ -100,19 +101,20 @@ class Hindsight:
                 if spec.worker in self._seen.stragglers and not is_banned:
                     yield spec.worker
 
-    def _replaced(self, view: View) -> Iterator[tuple[Plan, int]]:
+    def _replaced(self, view: View) -> Iterator[tuple[Plan, int, Why]]:
         for ring, old in self._view.plans.items():
             if (new := view.plans.get(ring)) and new.generation != old.generation:
-                pairs = enumerate(zip(old.stages, new.stages, strict=False))
-                yield from ((old, stage) for stage, (was, now) in pairs if was.worker != now.worker)
+                for stage, (was, now) in enumerate(zip(old.stages, new.stages, strict=False)):
+                    if was.worker != now.worker and now.replaced and now.replaced.name == was.worker.name:
+                        yield old, stage, now.replaced.why
 
-    def _note_replacement(self, plan: Plan, stage: int, view: View, seen: Observation) -> None:
+    def _note_replacement(self, plan: Plan, stage: int, why: Why, seen: Observation) -> None:
         peer, place, now_s = plan.stages[stage].worker, (plan.ring, stage), self._now_s
-        if Suspicion(plan.generation, peer) in self._suspicions:
+        if why == "silent":
             self._ousted_s[peer] = now_s
             if plan.generation in self._served and peer not in seen.unheard_s:
                 self._note_false_alarm(peer)
-        elif peer in self._seen.stragglers or _was_passed_over(plan, stage, view, seen):
+        elif why == "slow":
             self._workers[peer] = self._workers.get(peer, _Ban()).again(STRAGGLERS_BAN_S, now_s)
             self._stages[place] = self._stages.get(place, _Ban()).again(self._timing.trial_s, now_s)
 
@@ -142,12 +144,3 @@ class Hindsight:
             for (ring, stage), ban in self._stages.items()
             if ring not in cured and ban.holds(now_s - LONGEST_BAN_S)
         }
-
-
-def _was_passed_over(plan: Plan, stage: int, view: View, seen: Observation) -> bool:
-    """Whether a working ring has lost a worker that seems sound, as another gateway's straggler."""
-    spec = plan.stages[stage]
-    member = view.members.get(spec.worker.name)
-    is_fit = member and member.peer == spec.worker and not (member.draining or member.suspicions)
-    is_spare = spec.worker not in seen.unheard_s and not view.generation_of(spec.worker)
-    return bool(is_fit) and is_spare and spec.worker.site == spec.home and seen.is_answering(plan)

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.plan import Member, Peer, Plan, Suspicion, View, Why
 from relay.control.planner.hindsight import Hindsight
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
@@ -124,6 +124,16 @@ class Liveness:
         # etcd was in trouble. Then many lapse at once, and their owners are about to register again.
         restarted = peer.name in self._view.members and not self.member(peer)
         return restarted or self._absent.seconds.get(peer, 0) >= self._timing.lease_s or peer in self._blamed
+
+    def fault_of(self, peer: Peer) -> Why | None:
+        """Why an assigned worker should lose its stage, if it should."""
+        if not self.member(peer):
+            return "gone"
+        if peer in self._blamed or self.fell_with_its_site(peer):
+            return "silent"
+        if self.is_draining(peer):
+            return "drained"
+        return "slow" if self.is_straggler(peer) else None
 
     def may_be_gone(self, peer: Peer) -> bool:
         """Whether it is unheard, unless its lease has lasted for long enough to show that it lives."""

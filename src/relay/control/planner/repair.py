@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Plan, StageSpec
+from relay.control.plan import Member, Plan, Replaced, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import split_again
 from relay.control.planner.sizing import (
@@ -158,7 +158,10 @@ def _ranked(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[M
 
 def with_worker(decision: Decision, plan: Plan, stage: int, worker: Member) -> Plan:
     specs = list(plan.stages)
-    layers = specs[stage].layers
-    specs[stage] = replace(spec_for(worker, layers), twin=specs[stage].twin, home=specs[stage].home)
+    old, layers = specs[stage], specs[stage].layers
+    is_way_home = old.worker.site != old.home == worker.peer.site
+    why = decision.liveness.fault_of(old.worker) or ("home" if is_way_home else "moved")
+    replaced = Replaced(old.worker.name, why)
+    specs[stage] = replace(spec_for(worker, layers), twin=old.twin, home=old.home, replaced=replaced)
     capacity_pages = min(plan.capacity_pages, affordable_pages(worker, layers, decision.settings))
     return replace(plan, stages=tuple(specs), capacity_pages=capacity_pages)

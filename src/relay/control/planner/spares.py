@@ -35,6 +35,9 @@ def introduce_spares(decision: Decision) -> None:
             if able and (spare := replacement(decision, plan, spec, able) if may_change else able[0]):
                 chosen[spec.worker] = spare.peer
                 covered[spare.peer].append(spec.layers)
+    for _, spec in stages:  # A lease that has lapsed may be etcd's trouble, and the pages are still there.
+        if spec.spare and spec.spare.name not in decision.view.members:
+            chosen.setdefault(spec.worker, spec.spare)
     for plan in plans:
         if not decision.is_full:
             specs = (replace(spec, spare=chosen.get(spec.worker)) for spec in plan.stages)
