@@ -25,6 +25,7 @@ class Cluster:
         self.planner = Planner(Settings(**defaults | settings))
         self.members: dict[str, Member] = {}
         self.plans: dict[int, Plan] = {}
+        self.removed: set[str] = set()
         self.now_s = 0.0
         self.seen = Observation()
         self._incarnations = count()
@@ -49,7 +50,9 @@ class Cluster:
 
     def decide(self, after_s: float = 0.0) -> list[Plan]:
         self.now_s += after_s
-        changes = self.planner.decide(View(dict(self.members), dict(self.plans)), self.seen, self.now_s)
+        changes = self.planner.decide(
+            View(dict(self.members), dict(self.plans)), self.seen, self.now_s, self.removed
+        )
         self.plans |= {plan.ring: plan for plan in changes}
         return changes
 

@@ -49,7 +49,7 @@ def test_measurements_are_awaited_only_briefly():
     cluster.join(*FIRST, round_trips_ms={})
     assert cluster.decide() == []
     cluster.decide(after_s=2)
-    assert cluster.workers() == ["syd0", "bri0", "mel0", "per0"]
+    assert cluster.workers() == ["syd0", "bri0", "per0", "mel0"]
 
 
 def test_a_clearly_longer_order_is_not_kept_and_the_first_stage_is_with_the_gateway():

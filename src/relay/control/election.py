@@ -7,7 +7,7 @@ planner saw them, so two planners that commit at once can do no harm.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from typing import Literal
 
@@ -42,12 +42,14 @@ class Candidacy:
         self._unrepaired = Stopwatch[int]()  # By generation.
         self._memory = PlanMemory(planner.settings.version_horizon)
 
-    def proposal(self, view: View, holder: Holder, now_s: float) -> list[Plan] | None:
+    def proposal(
+        self, view: View, holder: Holder, now_s: float, removed: Container[str] = ()
+    ) -> list[Plan] | None:
         """What to commit, if anything. Committing takes the election, even with no plans."""
         seen = self._observe()
         if corrections := self._memory.corrections(view, seen.unheard_s):
             return corrections  # Whoever holds the election may not remember.
-        plans = self._planner.decide(view, seen, now_s)
+        plans = self._planner.decide(view, seen, now_s, removed)
         overdue = self._is_repair_overdue(view, plans, now_s)
         if holder == "us":
             return plans or None
@@ -68,8 +70,8 @@ async def run_planner(membership: Membership, candidacy: Candidacy) -> None:
     """Plan on every tick and every new view. Never returns. `membership` must be running."""
     while True:
         membership.changed.clear()
-        seen = membership.snapshot
-        plans = candidacy.proposal(membership.view, _holder(membership, seen), membership.host.now_s())
+        seen, host = membership.snapshot, membership.host
+        plans = candidacy.proposal(membership.view, _holder(membership, seen), host.now_s(), host.removed())
         if plans is not None:
             with suppress(EtcdError):
                 await commit(membership, seen, plans)

@@ -9,7 +9,7 @@ from itertools import count
 from msgspec.structs import replace
 
 from relay.control.plan import Member, Plan, View, twin_of
-from relay.control.planner.geography import Geography
+from relay.control.planner.geography import Geography, geography_of
 from relay.control.planner.liveness import Liveness
 from relay.control.planner.settings import Settings
 
@@ -32,7 +32,7 @@ class Decision:
 
     @cached_property
     def geography(self) -> Geography:
-        return Geography(self.view.members.values())
+        return geography_of(self.view.members.values())
 
     @property
     def rings(self) -> list[int]:

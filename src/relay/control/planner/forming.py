@@ -1,15 +1,18 @@
-"""Makes new rings of the workers that have joined: one to a city where that can be done."""
+"""Makes new rings of the workers that have joined: through the cities of `--sites`, or else the shortest."""
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from functools import partial
+from statistics import harmonic_mean
 
 from msgspec import structs
 
-from relay.control.plan import Member, Plan
+from relay.control.plan import Member, Plan, View
 from relay.control.planner.decision import Decision
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import (
+    CLEARLY_SLOWER,
     affordable_pages,
     can_hold,
     fitting_order,
@@ -18,24 +21,28 @@ from relay.control.planner.sizing import (
     split,
     split_with_drafting_machine,
 )
+from relay.control.planner.tours import Tour, next_ring
 
 # After the latest worker has arrived, a ring waits this long for what it still lacks:
-SETTLE_S = 2.0  # Round trips, a drafting machine, or more cities if the operator has named none.
+SETTLE_S = 2.0  # Round trips, a drafting machine, or nearer workers if no cities are named.
 AWAIT_SITES_S = 10.0  # Cities that the operator has named. A later one gets its stage once the ring is idle.
 MAX_WAIT_S = 30.0  # Since there were enough workers, however often another arrives.
+CLEARLY_LARGER = 1.1  # Like machines differ a little in the memory that they offer.
 HEAVY_DRAFTING_SHARE = 0.5  # Of a stage's work. A sibling takes that, and a head does not.
 
 
-def form_ring(decision: Decision) -> bool:
+def form_ring(decision: Decision, *, is_one_moving: bool) -> bool:
     """Add one ring, if there are workers for it and nothing better is worth waiting for."""
     available = _available(decision)
-    if len(available) < decision.settings.stages:
+    if not (rings := _rings_to_come(decision, available)):
         return False
-    chosen = _spread(decision, available)
+    choose = _spread if decision.settings.sites else partial(_quickest, rings=rings)
+    chosen = choose(decision, available)
     present_s = sorted((decision.liveness.present_for_s(worker.peer) for worker in available), reverse=True)
-    if present_s[-1] < _wait_s(decision, chosen) and present_s[len(chosen) - 1] < MAX_WAIT_S:
+    wait_s = math.inf if is_one_moving else _wait_s(decision, chosen)  # A move changes which are free.
+    if present_s[-1] < wait_s and present_s[len(chosen) - 1] < MAX_WAIT_S:
         return False
-    workers, settings = _fitting(decision, _in_ring_order(decision, chosen), available), decision.settings
+    workers, settings = _fitting(decision, chosen, available), decision.settings
     if workers is None:
         return False
     drafting = _drafting_machine(decision, workers)
@@ -119,16 +126,86 @@ def _drafting_machine(decision: Decision, workers: Sequence[Member]) -> Member |
 
 
 def _available(decision: Decision) -> list[Member]:
-    """The workers that a new ring may take, best first. Without `--rings`, each city keeps a spare."""
+    """The workers that a new ring may take, largest first."""
     settings = decision.settings
-    workers = sorted(decision.spares(), key=lambda w: -affordable_pages(w, range(settings.layers), settings))
-    if settings.rings is not None or not decision.rings:
-        return workers
-    by_site = defaultdict(list)
-    for worker in workers:
-        by_site[worker.peer.site].append(worker)
-    per_stage = 2 if settings.standby else 1
-    return [worker for local in by_site.values() for worker in local[: (len(local) - 1) // per_stage]]
+    successors = {spec.successor for plan in decision.plans.values() for spec in plan.stages}
+    workers = (each for each in decision.spares() if each.peer not in successors)
+    return sorted(workers, key=lambda each: -affordable_pages(each, range(settings.layers), settings))
+
+
+def _places(workers: Iterable[Member], settings: Settings, kept: int) -> Counter[str]:
+    """How many stages each city can run, with their twins, if it keeps so many spares."""
+    counts = Counter(worker.peer.site for worker in workers)
+    return +Counter({site: (count - kept) // (1 + settings.standby) for site, count in counts.items()})
+
+
+def why_no_new_ring(view: View, settings: Settings) -> str | None:
+    """For an operator who has added a ring's worth of machines, and sees them all idle."""
+    assigned = {spec.worker for plan in view.plans.values() for spec in plan.stages}
+    free = [each for each in view.members.values() if each.role == "worker" and each.peer not in assigned]
+    lacking = (settings.stages - _places(free, settings, kept=1).total()) * (1 + settings.standby)
+    if settings.rings is not None or not assigned or len(free) < max(settings.stages, 2) or lacking <= 0:
+        return None
+    return (
+        f"{len(free)} machines are spares, since each city keeps one. Another ring waits for {lacking} "
+        "more in their cities, or for a number in --rings."
+    )
+
+
+def _rings_to_come(decision: Decision, available: Sequence[Member]) -> int:
+    """Without `--rings`, only the first may leave fewer spares than there are cities."""
+    settings, possible = decision.settings, len(available) // decision.settings.stages
+    if settings.rings is not None:
+        return min(possible, max(settings.rings - len(decision.rings) // (1 + settings.standby), 1))
+    with_spares = _places(available, settings, kept=1).total() // settings.stages
+    return with_spares or min(possible, int(not decision.rings))
+
+
+def _quickest(decision: Decision, available: Sequence[Member], rings: int) -> list[Member]:
+    """The nearest workers, unless they are too small, or so slow that a longer way round is quicker."""
+    settings, fitting = decision.settings, list[list[Member]]()
+
+    def trip_s(workers: Sequence[Member]) -> float:
+        wire_s = decision.geography.trip_ms([each.peer.site for each in workers]) / 1000
+        return wire_s + settings.layers * harmonic_mean([each.rated_layer_s for each in workers])
+
+    nearest = workers = _nearest(decision, available, rings)
+    while True:
+        if fitting_order(workers, settings):
+            fitting.append(workers)
+            slowest_s = max(each.rated_layer_s for each in workers)
+            available = [each for each in available if CLEARLY_SLOWER * each.rated_layer_s < slowest_s]
+        else:
+            least_bytes = min(map(offered_bytes, workers))
+            available = [each for each in available if offered_bytes(each) > CLEARLY_LARGER * least_bytes]
+        if len(available) < settings.stages:
+            return min(fitting, key=trip_s, default=nearest)
+        workers = _nearest(decision, available, rings)
+
+
+def _nearest(decision: Decision, available: Sequence[Member], rings: int) -> list[Member]:
+    """In ring order. A ring across cities takes their last spares only for a clearly shorter trip."""
+    settings, geography = decision.settings, decision.geography
+    sparing, every = (_places(available, settings, kept) for kept in (1, 0))
+    if every.total() < settings.stages:  # Too few for twins.
+        every = Counter(worker.peer.site for worker in available)
+    tour = _tour_of(decision, every, rings)
+    if rings == 1 and len(set(tour)) > 1 and sparing.total() >= settings.stages:
+        with_spares = _tour_of(decision, sparing, rings)
+        tour = tour if geography.is_clearly_shorter(tour, with_spares) else with_spares
+    left = list(available)
+    sites = _from_a_gateway(decision, tour)
+    return [left.pop(next(at for at, each in enumerate(left) if each.peer.site == site)) for site in sites]
+
+
+def _tour_of(decision: Decision, free: Counter[str], rings: int) -> Tour:
+    """Cities that can hold a whole ring take turns, so that the loss of one stops few."""
+    stages = decision.settings.stages
+    if whole := [site for site, count in free.items() if count >= stages]:
+        held = Counter(spec.worker.site for plan in decision.plans.values() for spec in plan.stages)
+        gateways = _gateway_sites(decision)
+        return (min(whole, key=lambda site: (held[site], site not in gateways, -free[site], site)),) * stages
+    return next_ring(decision.geography, stages, free, min(rings, free.total() // stages))
 
 
 def _preference(decision: Decision, site: str) -> tuple[int, str]:
@@ -137,21 +214,27 @@ def _preference(decision: Decision, site: str) -> tuple[int, str]:
 
 
 def _spread(decision: Decision, available: Sequence[Member]) -> list[Member]:
-    """A worker from each city in turn, until there is one for each stage."""
-    taken: Counter[str] = Counter()
+    """A worker from each city in turn, in ring order. Without `--rings`, a later ring leaves each a spare."""
+    settings, taken = decision.settings, Counter[str]()
+    places = _places(available, settings, kept=1)
     turns = {}
     for worker in available:
-        turns[worker.peer] = taken[worker.peer.site], _preference(decision, worker.peer.site)
-        taken[worker.peer.site] += 1
-    return sorted(available, key=lambda worker: turns[worker.peer])[: decision.settings.stages]
+        site = worker.peer.site
+        if settings.rings is not None or not decision.rings or taken[site] < places[site]:
+            turns[worker.peer] = taken[site], _preference(decision, site)
+        taken[site] += 1
+    in_turn = sorted((each for each in available if each.peer in turns), key=lambda each: turns[each.peer])
+    return _in_ring_order(decision, in_turn[: settings.stages])
 
 
 def _wait_s(decision: Decision, chosen: Sequence[Member]) -> float:
     stages, named = decision.settings.stages, decision.settings.sites
     per_site = Counter(worker.peer.site for worker in chosen)
-    fair_share = math.ceil(stages / (len(named) or stages))
+    if not named:
+        return SETTLE_S if len(per_site) > 1 or _wants_drafting_machine(decision.settings) else 0.0
+    fair_share = math.ceil(stages / len(named))
     if max(per_site.values()) > fair_share or any(site not in per_site for site in named[:stages]):
-        return AWAIT_SITES_S if named else SETTLE_S
+        return AWAIT_SITES_S
     if _wants_drafting_machine(decision.settings):
         return SETTLE_S
     has_one_tour = len(per_site) <= 3 or set(per_site) <= set(named)
@@ -159,13 +242,18 @@ def _wait_s(decision: Decision, chosen: Sequence[Member]) -> float:
 
 
 def _in_ring_order(decision: Decision, chosen: Sequence[Member]) -> list[Member]:
+    sites: Sequence[str] = sorted({each.peer.site for each in chosen}, key=partial(_preference, decision))
+    if not set(sites) <= set(decision.settings.sites):  # Otherwise the operator has fixed the order.
+        sites = decision.geography.order(_from_a_gateway(decision, sites))
+    return sorted(chosen, key=lambda worker: sites.index(worker.peer.site))
+
+
+def _from_a_gateway(decision: Decision, tour: Sequence[str]) -> Tour:
     """The first stage goes where a gateway is, because every token passes from one to the other."""
-    sites = sorted({worker.peer.site for worker in chosen}, key=lambda site: _preference(decision, site))
-    if set(sites) <= set(decision.settings.sites):  # The operator has fixed the order.
-        return sorted(chosen, key=lambda worker: sites.index(worker.peer.site))
-    gateway_sites = {
-        member.peer.site for member in decision.view.members.values() if member.role == "gateway"
-    }
-    first = next((i for i, site in enumerate(sites) if site in gateway_sites), 0)
-    tour = decision.geography.order(sites[first:] + sites[:first])
-    return sorted(chosen, key=lambda worker: tour.index(worker.peer.site))
+    gateways = _gateway_sites(decision)
+    first = next((at for at, site in enumerate(tour) if site in gateways and site != tour[at - 1]), 0)
+    return *tour[first:], *tour[:first]
+
+
+def _gateway_sites(decision: Decision) -> set[str]:
+    return {member.peer.site for member in decision.view.members.values() if member.role == "gateway"}

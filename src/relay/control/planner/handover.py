@@ -149,8 +149,8 @@ def _is_better(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -
     is_as_quick = spare_s <= SLOW_RATIO * own_s
     if decision.liveness.is_straggler(spec.worker):
         has_more_than_the_ring = affordable_pages(spare, spec.layers, decision.settings) > plan.capacity_pages
-        return is_as_quick and (has_more_than_the_ring or _is_as_large(decision, spare, plan, spec))
-    if _limits_context(decision, plan, spec) and is_as_quick and _is_settled(decision, spare):
+        return is_as_quick and (has_more_than_the_ring or is_as_large(decision, spare, plan, spec))
+    if _limits_context(decision, plan, spec) and is_as_quick and is_settled(decision, spare):
         pages = affordable_pages(spare, spec.layers, decision.settings)
         if pages >= min(_whole_context_pages(decision), plan.capacity_pages / ABOUT_AS_LARGE):
             return True
@@ -159,10 +159,10 @@ def _is_better(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -
 
 def _is_better_placed(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
     is_way_home = spec.worker.site != spec.home == spare.peer.site
-    return is_way_home and _is_settled(decision, spare) and _is_as_large(decision, spare, plan, spec)
+    return is_way_home and is_settled(decision, spare) and is_as_large(decision, spare, plan, spec)
 
 
-def _is_as_large(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
+def is_as_large(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
     """It holds as long a context as the stage's own worker, and about as many."""
     context_pages = min(_own_pages(decision, plan, spec), _whole_context_pages(decision))
     pages = affordable_pages(spare, spec.layers, decision.settings)
@@ -189,7 +189,7 @@ def _with_largest_cache(decision: Decision, plan: Plan) -> Plan:
     return replace(plan, capacity_pages=max(pages, plan.capacity_pages))
 
 
-def _is_settled(decision: Decision, spare: Member) -> bool:
+def is_settled(decision: Decision, spare: Member) -> bool:
     """Whether the spare, and its city, have been healthy for a while."""
     peer, liveness = spare.peer, decision.liveness
     is_new = liveness.present_for_s(peer) < decision.settings.timing.distrust_s

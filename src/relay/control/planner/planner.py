@@ -1,5 +1,8 @@
 """The planner's main loop, in order of urgency: repairs, then handovers, then new rings and their twins."""
 
+from collections.abc import Callable, Container
+from functools import partial
+
 from msgspec.structs import replace
 
 from relay.control.plan import Plan, View
@@ -10,6 +13,7 @@ from relay.control.planner.handover import hand_over, lacks_a_worker
 from relay.control.planner.liveness import Liveness
 from relay.control.planner.repair import is_broken, is_restarting, merge, repair, reshape
 from relay.control.planner.settings import Settings
+from relay.control.planner.shortening import shorten_rings
 from relay.control.planner.spares import introduce_spares
 from relay.control.planner.twins import form_twins, introduce_twins
 from relay.control.stopwatch import Stopwatch
@@ -25,14 +29,19 @@ class Planner:
         self._draining = Stopwatch[int]()
         self._lacking = Stopwatch[int]()
 
-    def decide(self, view: View, seen: Observation, now_s: float) -> list[Plan]:
-        """The plans that should change, to be committed together. Call on every view, and as time passes."""
+    def decide(self, view: View, seen: Observation, now_s: float, removed: Container[str] = ()) -> list[Plan]:
+        """The plans that should change, to be committed together. Call on every view, and as time passes.
+
+        `removed` names the nodes that an operator has put out of the cluster.
+        """
         view = self._audit.vet(view)
         self._liveness.observe(view, seen, now_s)
         decision = Decision(view, self._liveness, self.settings)
         self._repair(decision, now_s)
+        _retire(decision, removed)
+        is_one_moving = shorten_rings(decision)
         self._drain(decision, now_s)
-        self._form(decision)
+        self._form(decision, partial(form_ring, decision, is_one_moving=is_one_moving))
         introduce_twins(decision)
         introduce_spares(decision)
         return decision.changes()
@@ -93,20 +102,23 @@ class Planner:
             else:
                 decision.put(replace(decision.plans[ring], draining=True))
 
-    def _form(self, decision: Decision) -> None:
+    def _form(self, decision: Decision, add_ring: Callable[[], bool]) -> None:
         asked = self.settings.rings
-        while (
-            asked
-            and len(set(self._groups(decision))) < asked
-            and not decision.is_full
-            and form_ring(decision)
-        ):
+        while asked and len(set(self._groups(decision))) < asked and not decision.is_full and add_ring():
             pass
         while not decision.is_full:
             if self.settings.standby:
                 form_twins(decision, self._wanted(decision))
-            if asked is not None or not form_ring(decision):
+            if asked is not None or not add_ring():
                 return
+
+
+def _retire(decision: Decision, removed: Container[str]) -> None:
+    """Dissolve the rings that wait for a removed machine. The last stays, so that its stages stay loaded."""
+    for ring in reversed(decision.rings):
+        is_waiting = any(spec.worker.name in removed for spec in decision.plans[ring].stages)
+        if is_waiting and is_broken(decision, ring) and len(decision.rings) > 1 and not decision.is_full:
+            decision.dissolve(ring)
 
 
 def _lost_city(decision: Decision, plan: Plan) -> bool:
