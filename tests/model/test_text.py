@@ -4,7 +4,7 @@ import json
 
 import pytest
 import transformers
-from tokenizers import AddedToken, Tokenizer, decoders, models, normalizers
+from tokenizers import AddedToken, Tokenizer, decoders, models
 
 from relay.agent.preflight import check_serving
 from relay.errors import UserError
@@ -15,47 +15,13 @@ from relay.model.token_bytes import token_bytes_of
 from relay.options import ServingOptions
 from tests.model.checkpoints import CONFIGS, CONVERTED, change_config, random_model
 from tests.model.gguf_writer import PLAIN_TOKENIZER, copy_gguf
+from tests.model.vocabularies import byte_level, sentencepiece
 from tools.random_model import write_random_checkpoint
 
 CODE = "\ndef f(x):\n    if x:\n        return 'café ☃ 漢字 🦀'  # <think>\r\n\t\tpass\n" + " " * 40 + "end"
 SPACE = "\u2581"
 VOCABULARY = 4128  # The toy's, and room for a few more.
 LLAMA = CONVERTED.parents[1] / "speculation/converted/model.gguf"
-
-
-def byte_level():
-    tokenizer = Tokenizer.from_file(str(TOY / "tokenizer.json"))
-    tokenizer.add_tokens(["<think>", "é ☃"])
-    return tokenizer
-
-
-def sentencepiece(*, is_gemmas):
-    """Gemma's lists its runs of spaces, tabs and newlines as added tokens. Llama's adds a leading space."""
-    runs = [SPACE * 2, SPACE * 4, "\t\t", "\n"]
-    pieces = [
-        "<unk>",
-        "<eos>",
-        *(f"<0x{byte:02X}>" for byte in range(256)),
-        SPACE,
-        *runs,
-        *"abcdefghijklmnopé",
-    ]
-    merges = [(SPACE, SPACE), (SPACE * 2, SPACE * 2)]
-    tokenizer = Tokenizer(
-        models.BPE({piece: at for at, piece in enumerate(pieces)}, merges, byte_fallback=True)
-    )
-    steps = [decoders.Replace(SPACE, " "), decoders.ByteFallback(), decoders.Fuse()]
-    tokenizer.add_special_tokens(pieces[:2])
-    if is_gemmas:
-        tokenizer.normalizer = normalizers.Replace(" ", SPACE)
-        tokenizer.add_tokens([AddedToken(run, normalized=False) for run in runs])
-    else:
-        tokenizer.normalizer = normalizers.Sequence(
-            [normalizers.Prepend(SPACE), normalizers.Replace(" ", SPACE)]
-        )
-        steps.append(decoders.Strip(" ", 1))
-    tokenizer.decoder = decoders.Sequence(steps)
-    return tokenizer
 
 
 def write_json(file, **fields):

@@ -5,8 +5,6 @@ import time
 from collections.abc import Callable, Sequence
 from weakref import WeakValueDictionary
 
-from tokenizers import Tokenizer
-
 from relay.grammar import forms
 from relay.grammar.interface import GrammarState
 from relay.grammar.lark.grammars import REPLAY_TOKENS, grammars_of, next_run
@@ -16,7 +14,7 @@ from relay.grammar.states import GrammarError
 from relay.grammar.tokens import Tokens
 from relay.grammar.trials import EitherState, Form
 from relay.model.checkpoint import Checkpoint
-from relay.model.token_bytes import hidden_tokens, token_bytes_of
+from relay.model.token_table import token_table_of
 
 MAX_REPLAY_S = 2.0
 
@@ -24,12 +22,8 @@ MAX_REPLAY_S = 2.0
 class Engines:
     def __init__(self, checkpoint: Checkpoint) -> None:
         """Reading a large vocabulary takes seconds."""
-        tokenizer, config = Tokenizer.from_str(checkpoint.tokenizer_json()), checkpoint.config
-        texts = token_bytes_of(tokenizer, config.vocabulary)
-        self._checkpoint, self._tokens = (
-            checkpoint,
-            Tokens(texts, hidden_tokens(tokenizer), config.end_of_text),
-        )
+        self._checkpoint, table = checkpoint, token_table_of(checkpoint)
+        self._tokens = Tokens(table.texts, table.hidden, checkpoint.config.end_of_text)
         self._forms: WeakValueDictionary[tuple[str, bytes], Form] = WeakValueDictionary()
 
     def start(

@@ -305,6 +305,10 @@ class SamplingBody(ModelBody):
     prediction: Prediction | None = None
     speculation: Literal["on", "off"] = "on"
 
+    def tenant(self, of_key: str | None) -> str:
+        """Without API keys, the request names its own."""
+        return self.user if of_key is None else of_key
+
 
 class GenerationBody(SamplingBody):
     """What completions and chat completions have in common. The other dialects are turned into those."""

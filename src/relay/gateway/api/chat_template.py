@@ -12,7 +12,7 @@ import re
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
-from functools import cached_property, partial, wraps
+from functools import cached_property, lru_cache, partial, wraps
 from typing import Any, NoReturn
 
 import jinja2
@@ -31,6 +31,8 @@ from relay.grammar.calls.formats import format_of, reasoning_of
 
 DEFAULT_NOW = "2024-07-26"  # The day that Llama 3's templates assume when they have no clock.
 MAX_TEMPLATE_CHARS = 2**19  # Three times the longest that llama.cpp ships.
+MAX_KEPT_LITERALS = 4096
+_DICTS_OWN = frozenset(dir(dict))
 _UNLESS_GIVEN = {"tools": None, "documents": None}  # To Jinja, an undefined name "is not none".
 
 Turn = dict[str, Any]  # A message, in the form that templates expect.
@@ -91,11 +93,14 @@ class _Sandbox(ImmutableSandboxedEnvironment):
         super().__init__(
             trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _GenerationTags]
         )
+        # Kimi's templates keep a queue of calls.
+        self._is_safe: dict[tuple[type, str], bool] = {(list, "append"): True, (list, "pop"): True}
         self.filters["tojson"] = _to_json  # Jinja's own escapes for HTML.
         self.filters["safe"] = str  # And its own makes `+` escape the other side, whose length would change.
         self.filters = {name: _traced_filter(function) for name, function in self.filters.items()}
         # Taking the context keeps Jinja from folding these into plain strings as it compiles.
-        self.filters["_own"] = jinja2.pass_context(lambda _, text: own(text))
+        literal = lru_cache(MAX_KEPT_LITERALS)(own)
+        self.filters["_own"] = jinja2.pass_context(lambda _, text: literal(text))
         self.filters["_joined"] = jinja2.pass_context(lambda _, parts: joined(map(str, parts)))
 
     def call_binop(self, context: Context, operator: str, left: Any, right: Any) -> Any:
@@ -106,6 +111,10 @@ class _Sandbox(ImmutableSandboxedEnvironment):
         return traced(self.binop_table[operator], left, right)
 
     def getattr(self, obj: Any, attribute: str) -> Any:
+        if (
+            type(obj) is dict and attribute not in _DICTS_OWN
+        ):  # As Jinja would, but for two exceptions raised.
+            return obj[attribute] if attribute in obj else self.undefined(obj=obj, name=attribute)
         look_up = super().getattr
         if not isinstance(obj, Authored):
             return look_up(obj, attribute)
@@ -116,10 +125,10 @@ class _Sandbox(ImmutableSandboxedEnvironment):
         )
 
     def is_safe_attribute(self, obj: object, attr: str, value: object) -> bool:
-        """Kimi's templates keep a queue of calls."""
-        return (type(obj) is list and attr in ("append", "pop")) or super().is_safe_attribute(
-            obj, attr, value
-        )
+        """Jinja's own answer goes by the type, and is slow."""
+        if (asked := (type(obj), attr)) not in self._is_safe:
+            self._is_safe[asked] = super().is_safe_attribute(obj, attr, value)
+        return self._is_safe[asked]
 
 
 class ChatTemplate:

@@ -2,13 +2,14 @@
 
 import json
 import re
+from collections.abc import Sequence
 from contextlib import suppress
-from itertools import pairwise
+from itertools import accumulate, pairwise, takewhile
 from typing import NamedTuple
 
 import pydantic_core
 
-from relay.gateway.api.authorship import joined
+from relay.gateway.api.authorship import joined, plain
 from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, Thinking, ToolCall
 from relay.gateway.api.chat_template import Turn
 from relay.gateway.api.rewording import fit, in_own_style
@@ -29,9 +30,10 @@ class Rendered(NamedTuple):
     reasoning: Reasoning  # What the model may do. Some think whatever they are asked.
     before_forced: Reasoning  # What a grammar that forces a reply leaves room for.
     call_format: CallFormat
+    opening: int = 0  # See `Job`.
 
 
-def render(chat: Conversation, model: ServedModel) -> Rendered:
+def render(chat: Conversation, model: ServedModel, tenant: str | None = None) -> Rendered:
     template = model.tools_template if chat.offered else model.chat_template
     if template is None:
         problem = (
@@ -51,11 +53,25 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
     text = _unhidden(text) if hidden else text
     if chat.continue_final_message:
         text = _cut(text)
-    tokens = model.encode(model.escaped(text), add_special_tokens=chat.add_special_tokens)
+    tokens = model.encode(model.escaped(text), add_special_tokens=chat.add_special_tokens, tenant=tenant)
     reply = chat.messages[-1].text if chat.continue_final_message else None
     reasoning = _reasoning(text, reply, template.reasoning)
     is_spared = reasoning in OPENED and not variables.get("enable_thinking", True)
-    return Rendered(tokens, reasoning, "none" if is_spared else reasoning, wording.call_format)
+    opening = _opening_tokens(chat.messages, text, tokens, model)
+    return Rendered(tokens, reasoning, "none" if is_spared else reasoning, wording.call_format, opening)
+
+
+def _opening_tokens(messages: Sequence[Message], text: str, tokens: list[int], model: ServedModel) -> int:
+    """About where the last message before the first reply ends. It need only be the same in every turn."""
+    asked = [each.text for each in takewhile(lambda each: each.role != "assistant", messages)]
+    stop = 0
+    for said in filter(None, map(str.strip, asked)):
+        if (start := text.find(said, stop)) < 0:  # The template has moved it, or escaped it.
+            break
+        stop = start + len(said)
+    stop_bytes = len(plain(text)[:stop].encode())
+    ends = accumulate(map(len, map(model.token_bytes.__getitem__, tokens)))
+    return len(list(takewhile(stop_bytes.__ge__, ends)))
 
 
 def _variables(chat: Conversation) -> JsonObject:

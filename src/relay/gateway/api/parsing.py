@@ -33,6 +33,7 @@ class DialectFields:
     echoes_logprobs: bool = False
     cuts_to_fit: bool = False  # A limit on output that passes the context is lowered, not refused.
     ends: frozenset[int] = frozenset()  # Tokens that end this kind of output, besides the model's own.
+    opening: int = 0  # See `Job`.
 
 
 def parse_generation(
@@ -54,13 +55,14 @@ def parse_generation(
             limit = min(limit, max(model.default_max_tokens, body.min_tokens))
         stop_criteria = _stop_criteria(body, dialect.ends, limit, model)
         job = Job(
-            tenant=body.user if tenant is None else tenant,
+            tenant=body.tenant(tenant),
             prompt=tokens,
             max_tokens=max(stop_criteria.max_tokens, 1),  # A prompt's scores come with the first token.
             sampling=_sampling(body, dialect, seed, stop_criteria, len(tokens)),
             prediction=tuple(prediction),
             speculate=body.speculation == "on",
             trace=body.trace,
+            opening=dialect.opening,
         )
         prompts.append(Prompt(job, stop_criteria))
     scored = body.resume.scored_tokens if body.resume and body.prompt_logprobs is None else 0

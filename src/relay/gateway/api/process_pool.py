@@ -21,7 +21,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import psutil
 
@@ -198,8 +198,13 @@ def _be_helper(work: Work, allowance: Callable[[int], _Allowance], gateway: sock
             signal.setitimer(signal.ITIMER_PROF, allowance(length).cpu_s)
             answer = work(questions.read(length))
             signal.setitimer(signal.ITIMER_PROF, 0)  # That text must not fall within an answer.
-            stays = memory().rss - at_birth.rss < MAX_GROWTH_BYTES
+            stays = _private_bytes(memory()) - _private_bytes(at_birth) < MAX_GROWTH_BYTES
             gateway.sendall(bytes([stays]) + len(answer).to_bytes(_LENGTH_BYTES) + answer)
+
+
+def _private_bytes(memory: Any) -> int:
+    """Without the cache that all helpers share. Only Linux tells them apart."""
+    return int(memory.rss - getattr(memory, "shared", 0))
 
 
 def _limit_memory(limit_bytes: int) -> None:

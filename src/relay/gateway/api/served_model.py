@@ -5,6 +5,7 @@ from pathlib import Path
 
 from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
 from relay.gateway.api.chat_template import ChatTemplate
+from relay.gateway.api.prompt_encoder import PromptEncoder
 from relay.gateway.api.sampling_defaults import generation_defaults
 from relay.gateway.api.special_tokens import SpecialTokens
 from relay.gateway.errors import ApiError, bad_field, context_exceeded
@@ -12,7 +13,8 @@ from relay.grammar.engines import engines_of
 from relay.grammar.lark.grammars import grammars_of
 from relay.model.chat_templates import DEFAULT, TOOL_USE, templates_in
 from relay.model.checkpoint import Checkpoint
-from relay.model.token_bytes import hidden_tokens, token_bytes_of
+from relay.model.token_bytes import hidden_tokens
+from relay.model.token_table import token_table_of
 
 MIN_TOKENIZED_LIMIT = 2**16
 COUNTED_CHARS = 2**14
@@ -30,17 +32,18 @@ class ServedModel:
         self.names = names or [checkpoint.name]
         self.name = self.names[0]
         self.context = context or checkpoint.config.context
+        self._most_tokens = max(2 * self.context, MIN_TOKENIZED_LIMIT)
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
         self._tokenizer = checkpoint.tokenizer()
-        self.token_bytes = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
+        self.token_bytes = token_table_of(checkpoint).texts
         sources = templates_in(template) if template else checkpoint.chat_templates
         templates = {name: ChatTemplate(each, checkpoint.special_tokens) for name, each in sources.items()}
         self.chat_template = templates.get(DEFAULT)
         self.tools_template = templates.get(TOOL_USE, self.chat_template)  # For a chat that has tools.
         literals = [literal for each in templates.values() for literal in each.literals]
-        self.escaped = SpecialTokens(
-            self._tokenizer, " ".join([*sources.values(), *checkpoint.special_tokens.values()]), literals
-        ).escaped
+        written = " ".join([*sources.values(), *checkpoint.special_tokens.values()])
+        self.escaped = SpecialTokens(self._tokenizer, written, literals).escaped
+        self._encoder = PromptEncoder(self._tokenizer, written, self.context)
         hidden = hidden_tokens(self._tokenizer)
         self.plain_token_bytes = [
             b"" if token in hidden else each for token, each in enumerate(self.token_bytes)
@@ -61,18 +64,22 @@ class ServedModel:
         if max(tokens, default=0) >= len(self.token_bytes):
             raise bad_field(field, f"token ids must be below {len(self.token_bytes)}")
 
-    def encode(self, text: str, *, add_special_tokens: bool = False) -> list[int]:
-        self._check_length(text)
-        (encoding,) = self._tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)
-        return list(encoding.ids)
+    def encode(self, text: str, *, add_special_tokens: bool = False, tenant: str | None = None) -> list[int]:
+        """What a `tenant` has sent before is not tokenized again."""
+        tokens = self._encoder.encode(text, tenant, self._check_length, add_special_tokens=add_special_tokens)
+        self._check_count(len(tokens))
+        return tokens
 
     def _check_length(self, text: str) -> None:
         """Count a long text's tokens a part at a time. All at once, they could take hundreds of megabytes."""
-        most, count = max(2 * self.context, MIN_TOKENIZED_LIMIT), 0
-        for start in range(0, len(text) if len(text.encode()) > most else 0, COUNTED_CHARS):
+        count = 0
+        for start in range(0, len(text) if len(text.encode()) > self._most_tokens else 0, COUNTED_CHARS):
             (encoding,) = self._tokenizer.encode_batch_fast([text[start : start + COUNTED_CHARS]])
-            if (count := count + len(encoding)) > most:
-                raise context_exceeded("prompt", self.context, f"over {most}")
+            self._check_count(count := count + len(encoding))
+
+    def _check_count(self, tokens: int) -> None:
+        if tokens > self._most_tokens:
+            raise context_exceeded("prompt", self.context, f"over {self._most_tokens}")
 
     def decode(self, tokens: Sequence[int]) -> str:
         return str(self._tokenizer.decode(tokens, skip_special_tokens=False))

@@ -16,6 +16,7 @@ from relay.gateway.api.authorship import plain, shadow_of
 from relay.gateway.errors import ApiError
 
 _BREAK = "\ufdd0\ufdd1"  # Noncharacters, which Unicode keeps for a program's own use.
+UNBREAKING = normalizers.Replace(_BREAK, "")
 _SPACE_MARK = "\N{LOWER ONE EIGHTH BLOCK}"
 _IN_TERMS = "-\u2010\u2011\u2013'\u2019.,/+&#@%$\u00b7\u00b0"
 _PIECE = re.compile(r"[^\W\d_]+|[^\s\d]")  # A word, or a sign.
@@ -65,7 +66,7 @@ class SpecialTokens:
         # The tokenizer would look for these after normalizing, when the mark has gone.
         tokenizer.add_tokens([_unnormalized(entry) for entry in control.values() if entry.normalized])
         own = [tokenizer.normalizer] if tokenizer.normalizer is not None else []
-        tokenizer.normalizer = normalizers.Sequence([normalizers.Replace(_BREAK, ""), *own])
+        tokenizer.normalizer = normalizers.Sequence([UNBREAKING, *own])
         self._tokenizer, self._ids = tokenizer, {entry.content: token for token, entry in control.items()}
         self._lengths = sorted({*map(len, self._ids)})
         by_first = groupby(sorted(self._ids), lambda text: text[0])

@@ -27,6 +27,7 @@ from relay.grammar.lark.states import REVIEWED, LarkState, NotAllowed
 from relay.grammar.states import GrammarError as GrammarError
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
+from relay.model.token_table import token_table_of
 
 MAX_GRAMMAR_BYTES = 128 * 2**10
 MAX_COMPILE_S = 0.25  # Of processor time, with the first mask. Each end of a ring does the same work.
@@ -111,11 +112,12 @@ class Vocabulary(NamedTuple):
 class Grammars:
     """Compiles grammars for one model's tokens, and keeps the latest."""
 
-    def __init__(self, vocabulary: Vocabulary) -> None:
+    def __init__(self, vocabulary: Vocabulary, token_bytes: Sequence[bytes] = ()) -> None:
+        """Give `token_bytes` if this process has them already."""
         self._end_tokens = frozenset(vocabulary.end_tokens)
         self.start = functools.lru_cache(_COMPILED_GRAMMARS)(self._start)
         if self._end_tokens:
-            tokens = _TokenizerForGrammars(vocabulary)
+            tokens = _TokenizerForGrammars(vocabulary, token_bytes)
             self._tokenizer = LLTokenizer(TokenizerWrapper(tokens), eos_token=sorted(self._end_tokens))
             self._alphabet = Alphabet(tokens.tokens, tokens.special_token_ids, tokens.eos_token_id)
 
@@ -165,7 +167,7 @@ def _check_numbers(grammar: str, schema_start: int) -> None:
 @functools.lru_cache(maxsize=2)
 def grammars_of(checkpoint: Checkpoint) -> Grammars:
     """The first call takes up to a second."""
-    return Grammars(Vocabulary.of(checkpoint))
+    return Grammars(Vocabulary.of(checkpoint), token_table_of(checkpoint).texts)
 
 
 class _TokenizerForGrammars:
@@ -176,11 +178,11 @@ class _TokenizerForGrammars:
 
     bos_token_id = None
 
-    def __init__(self, vocabulary: Vocabulary) -> None:
+    def __init__(self, vocabulary: Vocabulary, token_bytes: Sequence[bytes]) -> None:
         self._tokenizer = Tokenizer.from_str(vocabulary.tokenizer_json)
         self._tokenizer.encode_special_tokens = True  # As plain text.
         ends = vocabulary.end_tokens
-        self.tokens = token_bytes_of(self._tokenizer, vocabulary.size)
+        self.tokens = list(token_bytes) or token_bytes_of(self._tokenizer, vocabulary.size)
         special = {*ends, *hidden_tokens(self._tokenizer)}
         self.special_token_ids = sorted(token for token in special if token < len(self.tokens))
         self.eos_token_id = ends[0]

@@ -96,7 +96,7 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
     if body.top_logprobs and not body.logprobs:
         raise bad_field("top_logprobs", "needs logprobs to be true")
     model.check_name(body.model)
-    use, rendered = _tool_use(body), render(body, model)
+    use, rendered = _tool_use(body), render(body, model, body.tenant(tenant))
     constraint = constraint_of_chat(body, use, rendered)
     if constraint and body.continue_final_message and body.messages[-1].text:
         raise bad_field("continue_final_message", f"cannot go with the constraint in {constraint.field}")
@@ -107,6 +107,7 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
         logprobs=body.top_logprobs if body.logprobs else None,
         constraint=constraint,
         cuts_to_fit=True,
+        opening=rendered.opening,
     )
     request = parse_generation(body, dialect, model, tenant)
     last = body.messages[-1]

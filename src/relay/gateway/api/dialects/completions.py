@@ -41,7 +41,7 @@ class CompletionBody(GenerationBody):
 def parse_completion(body: CompletionBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
     is_batch = isinstance(body.prompt, list) and body.prompt and not isinstance(body.prompt[0], int)
     prompts = cast(list[str | list[int]], body.prompt if is_batch else [body.prompt])
-    encoded = [_encode_prompt(prompt, body, model) for prompt in prompts]
+    encoded = [_encode_prompt(prompt, body, model, body.tenant(tenant)) for prompt in prompts]
     echoes_logprobs = body.echo and body.logprobs is not None
     fim_tokens = fim.fim_tokens_of(model) if any(_has_gap(each, body, model) for each in prompts) else None
     ends = fim.ends_of_gap(fim_tokens, model) if fim_tokens else frozenset()
@@ -81,7 +81,9 @@ def _has_gap(prompt: str | list[int], body: CompletionBody, model: ServedModel) 
     return bool(body.suffix or (body.suffix == "" and isinstance(prompt, str) and fim.fim_tokens_of(model)))
 
 
-def _encode_prompt(prompt: str | list[int], body: CompletionBody, model: ServedModel) -> Sequence[int]:
+def _encode_prompt(
+    prompt: str | list[int], body: CompletionBody, model: ServedModel, tenant: str
+) -> Sequence[int]:
     if body.suffix is not None and _has_gap(prompt, body, model):
         if not isinstance(prompt, str):
             raise bad_field("suffix", "needs the prompt as text, not as token ids")
@@ -89,7 +91,7 @@ def _encode_prompt(prompt: str | list[int], body: CompletionBody, model: ServedM
             fim.required_fim_tokens(model, "suffix"), model.escaped(prompt), model.escaped(body.suffix)
         )
     return (
-        model.encode(prompt, add_special_tokens=body.add_special_tokens)
+        model.encode(prompt, add_special_tokens=body.add_special_tokens, tenant=tenant)
         if isinstance(prompt, str)
         else prompt
     )

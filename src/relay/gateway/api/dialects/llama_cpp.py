@@ -98,7 +98,11 @@ def _parse(
     }
     completion = CompletionBody.of(body.given(SamplingBody) | fields)
     limit = body.max_tokens if body.n_predict < 0 else body.n_predict
-    prompt = model.encode(text, add_special_tokens=True) if isinstance(text, str) else text
+    prompt = (
+        model.encode(text, add_special_tokens=True, tenant=body.tenant(tenant))
+        if isinstance(text, str)
+        else text
+    )
     dialect = DialectFields(
         [prompt], field, limit, None, constraint_of(completion), cuts_to_fit=True, ends=ends
     )

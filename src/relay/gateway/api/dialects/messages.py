@@ -210,10 +210,10 @@ class MessagesBody(CountTokensBody, SamplingBody):
     metadata: Metadata = Metadata()
 
 
-def count_tokens(body: CountTokensBody, model: ServedModel, _tenant: str | None) -> DirectReply:
+def count_tokens(body: CountTokensBody, model: ServedModel, tenant: str | None) -> DirectReply:
     model.check_name(body.model)
     return DirectReply(
-        encode({"input_tokens": len(render(Conversation.of(_conversation(body)), model).tokens)})
+        encode({"input_tokens": len(render(Conversation.of(_conversation(body)), model, tenant).tokens)})
     )
 
 

@@ -114,9 +114,9 @@ class _Offered(NamedTuple):
         return self.name == _name_in(reference)
 
 
-def count_input_tokens(body: InputTokensBody, model: ServedModel, _tenant: str | None) -> DirectReply:
+def count_input_tokens(body: InputTokensBody, model: ServedModel, tenant: str | None) -> DirectReply:
     model.check_name(body.model)
-    count = len(render(Conversation.of(_conversation(body, _offered(body))), model).tokens)
+    count = len(render(Conversation.of(_conversation(body, _offered(body))), model, tenant).tokens)
     return DirectReply(encode({"object": "response.input_tokens", "input_tokens": count}))
 
 

@@ -27,7 +27,7 @@ class DetokenizeBody(ModelBody):
     tokens: TokenIds
 
 
-def tokenize(body: TokenizeBody, model: ServedModel, _tenant: str | None) -> DirectReply:
+def tokenize(body: TokenizeBody, model: ServedModel, tenant: str | None) -> DirectReply:
     model.check_name(body.model)
     if (body.prompt is not None) + (body.content is not None) + bool(body.messages) != 1:
         raise bad_field("prompt", "send one of this, messages or content")
@@ -35,7 +35,7 @@ def tokenize(body: TokenizeBody, model: ServedModel, _tenant: str | None) -> Dir
         text = body.content if body.parse_special else model.escaped(body.content)
         tokens = model.encode(text, add_special_tokens=body.add_special)
     elif body.prompt is None:
-        tokens = render(body, model).tokens
+        tokens = render(body, model, tenant).tokens
     else:
         adds = body.add_special_tokens or "add_special_tokens" not in body.model_fields_set
         tokens = model.encode(body.prompt, add_special_tokens=adds)
