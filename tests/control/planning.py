@@ -1,5 +1,6 @@
 """A cluster whose planner's every decision is committed at once."""
 
+import dataclasses
 from itertools import count
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation
 from relay.placement.states import State
+from relay.store.copies import Backup
 
 SITES = ("syd", "mel", "per", "bri")
 ONE_WAY_MS = {"syd mel": 20, "mel per": 50, "per bri": 60, "bri syd": 30, "syd per": 60, "mel bri": 60}
@@ -28,6 +30,7 @@ class Cluster:
         self.removed: set[str] = set()
         self.now_s = 0.0
         self.seen = Observation()
+        self.fills_at_once = True  # Every stage says that its partner has its pages.
         self._incarnations = count()
         self.join("syd-gateway", role="gateway")
         self.join(*(f"{site}{number}" for site in SITES for number in range(each_city)))
@@ -50,9 +53,12 @@ class Cluster:
 
     def decide(self, after_s: float = 0.0) -> list[Plan]:
         self.now_s += after_s
-        changes = self.planner.decide(
-            View(dict(self.members), dict(self.plans)), self.seen, self.now_s, self.removed
-        )
+        specs = (spec for plan in self.plans.values() for spec in plan.stages if self.fills_at_once)
+        backups = {
+            s.worker: Backup(partner=s.partner.incarnation, is_synced=True) for s in specs if s.partner
+        }
+        seen = dataclasses.replace(self.seen, backups=backups)
+        changes = self.planner.decide(View(dict(self.members), dict(self.plans)), seen, self.now_s, self.removed)
         self.plans |= {plan.ring: plan for plan in changes}
         return changes
 

@@ -281,16 +281,19 @@ def test_with_no_spares_twins_that_have_lost_a_city_become_one_ring_at_once():
     assert (cluster.workers(0), cluster.workers(1)) == (["syd0", "mel0", "mel1", "bri0"], [])
 
 
-def test_a_stage_with_no_twin_goes_home_only_while_its_ring_is_idle():
+def test_a_stage_with_no_twin_goes_home_once_its_successor_is_filled_and_not_before():
     cluster = Cluster(2)
     cluster.lose_perth()
     cluster.decide()
     cluster.join("per0", "per1")
     cluster.see(answering=[0])
-    assert cluster.decide() == cluster.decide(after_s=100) == []
-    cluster.see(idle=[0])
+    cluster.fills_at_once, generation = False, cluster.plans[0].generation
+    for after_s in (0, 100, 100):
+        cluster.decide(after_s)
+    assert (cluster.plans[0].generation, cluster.plans[0].stages[2].successor.name) == (generation, "per0")
+    cluster.fills_at_once = True
     cluster.decide()
-    assert cluster.workers() == FIRST
+    assert cluster.workers() == FIRST and cluster.plans[0].stages[2].replaced.why == "home"
 
 
 def test_a_stage_does_not_go_home_while_streams_are_still_on_its_ring():

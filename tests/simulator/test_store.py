@@ -101,9 +101,7 @@ def test_a_spare_that_came_after_a_turn_has_its_pages_for_the_next(stage, kinds)
 
 @pytest.mark.parametrize("kinds", ["attention", "hybrid"])
 @pytest.mark.parametrize("stage", [0, 2])
-@pytest.mark.parametrize(
-    "site", ["its own", pytest.param("another", marks=known_issue("T2: going home leaves pages behind"))]
-)
+@pytest.mark.parametrize("site", ["its own", "another"])
 def test_a_ring_that_a_failover_has_moved_comes_back_warm(site, stage, kinds):
     """The lost machine is back too, so the planner has the choice."""
     sim = after_a_turn(kinds)
@@ -123,7 +121,6 @@ def test_a_ring_that_a_failover_has_moved_comes_back_warm(site, stage, kinds):
     assert max(rows_computed(sim)) < 3 * PAGE_SLOTS
 
 
-@known_issue("T2")
 def test_a_restarted_cluster_finds_pages_that_are_older_than_its_spare():
     sim = after_a_turn()
     sim.run_for(OFFERED_FOR_S)

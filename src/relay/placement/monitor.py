@@ -10,6 +10,7 @@ from relay.placement.ring import Ring
 from relay.placement.states import POLICIES, Policy, Seen, State
 from relay.placement.stragglers import remote_stages
 from relay.placement.timing import Timing
+from relay.store.copies import Backup
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,7 +22,8 @@ class Observation:
     unheard_s: Mapping[Peer, float] = field(default_factory=dict)  # Workers that no longer answer...
     deaf: Set[Peer] = frozenset()  # ...and those of them that still send.
     stragglers: Set[Peer] = frozenset()
-    unmet: Set[Peer] = frozenset()  # Never yet heard. To a gateway that has just started, the dead are these.
+    unmet: Set[Peer] = frozenset()  # Not heard on their present links. Those that have just died are these.
+    backups: Mapping[Peer, Backup] = field(default_factory=dict)  # Each stage's last word on its pages.
 
     def policy(self, plan: Plan) -> Policy:
         return POLICIES[self.states.get(plan.generation, State.DOWN)]
@@ -130,4 +132,9 @@ class Monitor:
             {peer for peer, contact in contacts if contact.deaf_s >= limit_s},
             {plan.stages[stage].worker for plan, stage in culprits if stage is not None},
             {peer for peer, contact in contacts if not contact.was_heard},
+            {
+                spec.worker: load.backup
+                for ring in rings
+                for spec, load in zip(ring.plan.stages, ring.status.loads, strict=False)
+            },
         )

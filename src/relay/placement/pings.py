@@ -22,7 +22,7 @@ class Contact:
         self._timed_s = -math.inf
         self._round_trips_s: deque[float] = deque(maxlen=_RECENT_ECHOES)
         self._baseline: deque[tuple[float, float]] = deque()  # When each came, and its round trip.
-        self.was_heard = False
+        self.was_heard = False  # On its present link.
 
     def silent_s(self, now_s: float) -> float:
         return now_s - self._heard_s
@@ -52,6 +52,10 @@ class Contact:
         if self.silent_s(now_s) > self._timing.unheard_s:
             self._echoed_s = now_s  # Our pings were cut off too.
         self._heard_s, self.was_heard = now_s, True
+
+    def on_link_lost(self) -> None:
+        """It may have died with the stage that it would replace."""
+        self.was_heard = False
 
     def on_echo(self, sent_s: float, now_s: float) -> None:
         self._echoed_s = now_s

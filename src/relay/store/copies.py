@@ -128,10 +128,6 @@ class Copies:
         is_behind = any(now_s - account.owed_from_s > MAX_LAG_S for account in self._open.values())
         return not (is_behind or self._ended)
 
-    @property
-    def has_work(self) -> bool:
-        return bool(self.outbox or self._held_back or self._ended or self._open)
-
     def add(self, keys: Iterable[bytes], serials: tuple[int, int] | None) -> None:
         """A first stage gives the `serials` of the latest batches to have left and to have come back.
 

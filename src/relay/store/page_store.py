@@ -126,7 +126,7 @@ class PageStore:
     @property
     def wake_s(self) -> float:
         due_s = math.inf if self._files.is_busy else -math.inf if self._unwritten else self._files.due_s
-        if self._used or (self._copies and self._copies.has_work):
+        if self._used or self._copies:
             due_s = -math.inf
         return max(due_s, self._ticked_s + TICK_S)
 

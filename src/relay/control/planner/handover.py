@@ -1,10 +1,11 @@
 """Replaces stages that still work: those that are draining, stragglers, too small, or away from their city.
 
-A stage that works goes only to a worker that has loaded its layers. One that has not is first named as its
-successor, which makes it load them. Unless the stage's own worker is leaving, the other is no smaller, or in
-place of a straggler, at least has room for more than the ring's KV cache.
+A planned move fills its successor first, and then switches. The worker is named as the stage's *successor*,
+so that it loads the layers and is sent the pages, and gets the stage once the stage says that it has them.
+Unless the stage's own worker is leaving, the other is no smaller, or in place of a straggler, at least has
+room for more than the ring's KV cache. To move a stage to another city, change its `home`.
 
-A new generation ends every sequence on its ring. So a ring with a twin is first marked as draining,
+A ring's twin is filled already, and a ring that has one switches to that: it is marked as draining,
 which has the gateways move its streams across, and the two twins take turns. A turn lasts until the ring is
 whole again, so a worker that is leaving serves on while the twin waits for one of its own.
 """
@@ -17,7 +18,9 @@ from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.repair import is_broken, is_ready, replacement, with_worker
 from relay.control.planner.sizing import affordable_pages, lacks_grammars, spec_for
+from relay.placement.backups import is_filled
 from relay.placement.stragglers import SLOW_RATIO, TYPICAL_STEP_ROWS
+from relay.store.copies import Backup
 
 ABOUT_AS_LARGE = 0.9  # Of a KV cache. Like machines differ a little in the memory that they offer.
 
@@ -40,10 +43,14 @@ def hand_over(decision: Decision, ring: int, draining_for_s: float, awaited: Con
     if is_leaving and plan.twin in awaited and not lacks_a_worker(decision, plan):
         return False
     is_idle = plan.generation in seen.idle
+    if plan.twin is None:
+        moved = _reassigned(decision, plan, _due(decision, plan, heirs))
+        decision.put(_with_largest_cache(decision, moved) if is_idle else moved)
+        return _has_draining_worker(decision, moved)
     wanted = _with_largest_cache(decision, _reassigned(decision, plan, heirs))
-    # Going home is never worth a gap in the streams, so only an idle ring does it.
+    # Its pages go to its twin, so its stages go home only once its streams have.
     urgent = wanted if is_idle else _reassigned(decision, plan, _heirs(decision, plan, may_go_home=False))
-    twin = decision.plans[plan.twin] if plan.twin in decision.rings and plan.twin is not None else None
+    twin = decision.plans[plan.twin] if plan.twin in decision.rings else None
     if twin is None or is_broken(decision, twin.ring):
         decision.put(urgent)
         return _has_draining_worker(decision, decision.plans[ring])
@@ -88,7 +95,7 @@ def _regroup(decision: Decision, plan: Plan, twin: Plan) -> bool:
 
 
 def _has_draining_worker(decision: Decision, plan: Plan) -> bool:
-    """One whose successor is loading goes on serving meanwhile."""
+    """One whose successor is being filled goes on serving meanwhile."""
     return any(decision.liveness.is_draining(spec.worker) and not spec.successor for spec in plan.stages)
 
 
@@ -97,9 +104,35 @@ def _name_successors(decision: Decision, ring: int, heirs: list[Member | None]) 
     plan = decision.plans[ring]
     specs = []
     for spec, worker in zip(plan.stages, heirs, strict=True):
-        is_named = worker and (worker.peer == spec.successor or not is_ready(worker, spec))
+        is_named = worker and (not spec.twin or worker.peer == spec.successor or not is_ready(worker, spec))
         specs.append(replace(spec, successor=worker.peer if worker and is_named else None))
     decision.put(replace(plan, stages=tuple(specs)))
+
+
+def _due(decision: Decision, plan: Plan, heirs: list[Member | None]) -> list[Member | None]:
+    """Those that should take over now. Every switch is a gap, so moves that can wait are made together."""
+    pairs = list(zip(plan.stages, heirs, strict=True))
+    is_due = {spec.worker: _is_due(decision, plan, spec, heir) for spec, heir in pairs if heir}
+    can_wait = [worker for worker in is_due if not decision.liveness.fault_of(worker)]
+    is_due |= dict.fromkeys(can_wait, all(is_due[worker] for worker in can_wait))
+    return [heir if is_due.get(spec.worker) else None for spec, heir in pairs]
+
+
+def _is_due(decision: Decision, plan: Plan, spec: StageSpec, heir: Member) -> bool:
+    liveness, seen, timing = decision.liveness, decision.liveness.seen, decision.settings.timing
+    if not is_ready(heir, spec):
+        return False
+    if liveness.is_straggler(spec.worker):
+        return True  # It would be as slow to send its pages, and its spare has them anyway.
+    backup, is_idle = seen.backups.get(spec.worker, Backup()), plan.generation in seen.idle
+    has_its_streams_back = is_idle or liveness.age_s(plan) >= timing.confirm_s
+    is_synced = backup.partner == heir.peer.incarnation and backup.is_synced and has_its_streams_back
+    if liveness.is_draining(spec.worker):
+        is_down = seen.policy(plan).left_by == "recover"
+        return is_synced or is_down or liveness.draining_for_s(spec.worker) >= timing.drain_s
+    # Only an idle ring can use a larger worker's memory, since its other stages may have to load again.
+    gains_now = is_idle or spec.worker.site != spec.home == heir.peer.site
+    return is_synced and is_filled(backup) and gains_now
 
 
 def _reassigned(decision: Decision, plan: Plan, heirs: list[Member | None]) -> Plan:

@@ -76,6 +76,7 @@ class Liveness:
         self._outage, self.hindsight = Outage(timing), Hindsight(timing)
         self._arrived_s: dict[Peer, float] = {}
         self._absent = Stopwatch[Peer]()
+        self._draining = Stopwatch[Peer]()
         self._generations = Stopwatch[int]()
         self._standing = Stopwatch[_Accusation]()
         self._believed_s: dict[_Accusation, float] = {}  # When each accusation was last acted on.
@@ -97,6 +98,7 @@ class Liveness:
         self._live_sites = {peer.site for peer in workers if peer not in seen.unheard_s}
         self._gateways = [member.peer for member in view.members.values() if member.role == "gateway"]
         self._generations.observe((plan.generation for plan in view.plans.values()), now_s)
+        self._draining.observe((member.peer for member in view.members.values() if member.draining), now_s)
         excused = self._outage.is_on(view, seen.unheard_s, now_s)
         silent = [plan for plan in view.plans.values() if not seen.is_answering(plan)]
         silent = [plan for plan in silent if not (excused and self._outage.explains(plan))]
@@ -144,6 +146,9 @@ class Liveness:
         member = self.member(peer)
         return member is not None and member.draining
 
+    def draining_for_s(self, peer: Peer) -> float:
+        return self._draining.seconds.get(peer, 0)
+
     def is_hidden_from_a_gateway(self, plan: Plan) -> bool:
         """Whether one suspects a ring that we hear answering. It can tell neither idleness nor stragglers."""
         gateways = filter(None, map(self.member, self._gateways))
@@ -182,7 +187,8 @@ class Liveness:
         held_against = blame and (blame.was_heard or not self.is_trusted(peer))
         blamed_s = blame.at_s if blame and held_against else -math.inf
         may_never_load = peer.name in self._died_loading_s
-        return peer in self.seen.unheard_s, may_never_load, blamed_s, self.live_culprits(peer.site) > 1
+        is_unheard = peer in self.seen.unheard_s or peer in self.seen.unmet
+        return is_unheard, may_never_load, blamed_s, self.live_culprits(peer.site) > 1
 
     def present_for_s(self, peer: Peer) -> float:
         return self._now_s - self._arrived_s[peer]

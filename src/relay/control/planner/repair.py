@@ -1,6 +1,7 @@
 """Replaces the lost workers of a ring. The layers are split again only if nothing else will make it whole."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from relay.control.planner.sizing import (
     lacks_grammars,
     spec_for,
 )
+from relay.store.copies import Backup
 
 
 def is_broken(decision: Decision, ring: int) -> bool:
@@ -136,20 +138,37 @@ def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequen
     return next(iter(_ranked(decision, plan, spec, workers)), None)
 
 
+class _Drawbacks(NamedTuple):
+    """What counts against giving a stage to a worker, gravest first."""
+
+    doubt: tuple[float, ...]
+    lacks_grammars: bool
+    lacking_context_pages: int
+    must_fetch_layers: bool
+    lacks_open_streams: bool
+    distance_ms: float
+    is_not_its_spare: bool
+    is_not_its_machine: bool
+    has_other_layers: bool
+
+
 def _ranked(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> list[Member]:
-    """The likeliest to work; then keeps grammars and the context, is ready, is nearest, has its pages."""
-    settings = decision.settings
+    settings, backup = decision.settings, decision.liveness.seen.backups.get(spec.worker, Backup())
     needed_pages = min(plan.capacity_pages, settings.context_pages)
 
-    def rank(worker: Member) -> tuple[tuple[float, ...], tuple[bool, int], bool, float, bool, bool, bool]:
-        lacking_pages = max(needed_pages - affordable_pages(worker, spec.layers, settings), 0)
-        lacking = lacks_grammars(worker, spec.layers, settings), lacking_pages
-        distance_ms = decision.geography.round_trip_ms(spec.home, worker.peer.site)
-        doubt = decision.liveness.doubt(worker.peer)
-        is_its_spare, is_its_machine = worker.peer == spec.spare, worker.peer.name == spec.worker.name
-        has_layers = worker.first_layer == spec.first_layer
-        is_late = not (is_ready(worker, spec) or is_its_machine)  # That one has only to read its own disk.
-        return doubt, lacking, is_late, distance_ms, not is_its_spare, not is_its_machine, not has_layers
+    def rank(worker: Member) -> _Drawbacks:
+        peer, is_its_machine = worker.peer, worker.peer.name == spec.worker.name
+        return _Drawbacks(
+            doubt=decision.liveness.doubt(peer),
+            lacks_grammars=lacks_grammars(worker, spec.layers, settings),
+            lacking_context_pages=max(needed_pages - affordable_pages(worker, spec.layers, settings), 0),
+            must_fetch_layers=not (is_ready(worker, spec) or is_its_machine),
+            lacks_open_streams=not (backup.copied and backup.partner == peer.incarnation),
+            distance_ms=decision.geography.round_trip_ms(spec.home, peer.site),
+            is_not_its_spare=peer != spec.spare,
+            is_not_its_machine=not is_its_machine,
+            has_other_layers=worker.first_layer != spec.first_layer,
+        )
 
     able = (worker for worker in workers if can_hold(worker, spec.layers, decision.settings))
     hopeful = (worker for worker in able if not decision.liveness.is_hopeless(worker.peer))
