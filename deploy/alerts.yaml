@@ -33,6 +33,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Ring {{ $labels.ring }} has not been mended. It may need a spare.
+      - alert: RelayStageHasNoCopy
+        expr: max by (ring, stage) (relay:stage_recompute_seconds) > 3
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >
+            Losing stage {{ $labels.stage }} of ring {{ $labels.ring }} would stall streams for about {{ $value | humanizeDuration }},
+            since no partner has its pages. Join a spare in its city.
+      - alert: RelayLostCityWouldStall
+        expr: max by (ring) (relay:city_recompute_seconds) > 60
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: >
+            Losing one of ring {{ $labels.ring }}'s cities would stall streams for about {{ $value | humanizeDuration }}.
+            More rings would each hold fewer rows.
       - alert: RelayRingKeepsChanging
         expr: max by (ring) (changes(relay:ring_generation[15m])) > 4
         labels: {severity: warning}

@@ -132,6 +132,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Opening links before a failover needs them](warm-links.md). TCP's slow start was a third of a failover, so stages
   keep warm links to spares.
 - [Twin rings](twins.md). The standby machines form a second ring that also serves, and a stalled stream is hedged on both.
+- [Every stage has a partner](partners.md), which always has its pages and says so. A planned move fills its successor first.
 - [One store of pages](page-store.md). Pages go to the stage's disk and to the machine that would replace it, when that is
   cheaper than computing them again.
 - [A busy ring is not a broken one](busy-ring.md). Requests wait at the gateway until a ring can serve them well, and every

@@ -43,11 +43,12 @@ AFTERMATH_S = 4.0
 REST_S = 12.0  # Between drills on one cluster, for its twins to even out again.
 
 
-def play(name: str, rig: RealRig | VirtualRig) -> Played:
+def play(name: str, rig: RealRig | VirtualRig, ask: argparse.Namespace) -> Played:
     before, began_s = set(rig.stages().values()), rig.now_s
     note = DRILLS[name].play(rig)
     rig.wait(AFTERMATH_S)
-    return Played(name, began_s, rig.now_s, len(before - set(rig.stages().values())), note)
+    limit_s = ask.limit_s or (not ask.standby and DRILLS[name].spares_limit_s) or DRILLS[name].limit_s
+    return Played(name, began_s, rig.now_s, len(before - set(rig.stages().values())), note, limit_s)
 
 
 def tell(played: Played, streams: Sequence[Arrivals], keep: Path | None) -> None:
@@ -66,7 +67,7 @@ def in_virtual_time(
     rig.wait(RAMP_S)
 
     def branch(name: str) -> None:
-        before, played = rig.counts(), play(name, rig)
+        before, played = rig.counts(), play(name, rig, ask)
         played = played._replace(note=f"{played.note or ''} {dict(rig.counts() - before)}".strip())
         tell(played, rig.streams(oracle), ask.keep)
 
@@ -90,11 +91,12 @@ def for_real(names: list[str], requests: list[Request], oracle: Oracle, ask: arg
         rig, load = RealRig(cluster, wan), Load(requests, len(requests), repeat_for_s=float("inf"))
         traffic = stack.enter_context(start_traffic(Gateways((cluster.url,)), load))
         rig.wait(RAMP_S - REST_S)
+        wait_until(rig, lambda: traffic.started >= len(requests))
         history = []
         for name in names:
             wait_until(rig, rig.is_whole)
             rig.wait(REST_S)
-            history.append(play(name, rig))
+            history.append(play(name, rig, ask))
         traffic.wind_down()
         records = traffic.records()
     if ask.keep:
@@ -119,6 +121,7 @@ def main() -> None:
     parser.add_argument("--spares", type=int, default=1)
     parser.add_argument("--profile", default=DEFAULT_PROFILE, help="for real processes")
     parser.add_argument("--workload", default="steady")
+    parser.add_argument("--limit-s", type=float, help="the longest gap allowed, in place of each drill's own")
     parser.add_argument("--streams", type=int)
     parser.add_argument("--jobs", type=int, default=3, help="drills at once, in virtual time")
     parser.add_argument("--threads", type=int)

@@ -17,6 +17,7 @@ class Rig(Protocol):
     def stages(self) -> dict[tuple[int, int], tuple[str, str, int]]:
         """By ring and stage: the worker's name, its city and which life of it this is."""
 
+    def workers(self) -> list[str]: ...
     def is_whole(self) -> bool: ...
     def stop(self, name: str) -> None: ...
     def drain(self, name: str) -> None:
@@ -40,6 +41,7 @@ class Drill(NamedTuple):
     limit_s: float | None
     may_replace: bool = True
     needs_packets: bool = False
+    spares_limit_s: float | None = None  # In place of `limit_s`, for a ring with spares and no twin.
 
 
 def wait_until(rig: Rig, condition: Callable[[], bool], limit_s: float = 120) -> float:
@@ -73,7 +75,7 @@ def _without_etcd(play: Callable[[Rig], object], rig: Rig) -> None:
 
 
 def _restart_all(rig: Rig, *, gently: bool) -> None:
-    for name in [name for name, _, _ in rig.stages().values()]:
+    for name in rig.workers():
         (rig.drain if gently else rig.stop)(name)
         rig.resume(name)
         wait_until(rig, rig.is_whole)
@@ -137,7 +139,7 @@ def all_drills() -> dict[str, Drill]:
     for stage, city in enumerate(CITIES):
         for kind, fault in _STAGE_FAULTS.items():
             play = partial(_lose_stage, fault, stage)
-            drills[f"{kind}:{stage}"] = Drill(play, 1.0)
+            drills[f"{kind}:{stage}"] = Drill(play, 1.0, spares_limit_s=13 if kind == "hang" else 2.5)
             if kind in ("kill", "pause", "hang"):  # Only the emulator cuts one node: use `--profile lossy`.
                 drills[f"lossy-{kind}:{stage}"] = Drill(partial(_with_loss, play), 1.2, needs_packets=True)
             drills[f"no-etcd-{kind}:{stage}"] = Drill(partial(_without_etcd, play), 1.2)
@@ -152,6 +154,6 @@ def all_drills() -> dict[str, Drill]:
     for outage_s in (1, 2, 3, 5, 8):
         outage = partial(_outage, outage_s)
         drills[f"outage:{outage_s}"] = Drill(outage, outage_s + 1.5, may_replace=False, needs_packets=True)
-    drills["restart:drain"] = Drill(partial(_restart_all, gently=True), 1.0)
-    drills["restart:kill"] = Drill(partial(_restart_all, gently=False), 1.0)
+    drills["restart:drain"] = Drill(partial(_restart_all, gently=True), 1.0, spares_limit_s=1.5)
+    drills["restart:kill"] = Drill(partial(_restart_all, gently=False), 1.0, spares_limit_s=2.5)
     return drills

@@ -27,6 +27,9 @@ class RealRig:
         nodes = (node for node in self._cluster.status() if node["ring"] is not None)
         return {(node["ring"], node["stage"]): (node["name"], node["site"], node["pid"]) for node in nodes}
 
+    def workers(self) -> list[str]:
+        return [node.name for node in self._cluster.nodes() if node.kind == "worker"]
+
     def is_whole(self) -> bool:
         return self._cluster.is_whole()
 

@@ -77,6 +77,9 @@ class VirtualRig:
             for stage, spec in enumerate(plan.stages)
         }
 
+    def workers(self) -> list[str]:
+        return list(self.sim.workers)
+
     def is_whole(self) -> bool:
         living = all(
             self.sim.workers[name].membership.member.peer.incarnation == n

@@ -58,7 +58,9 @@ class Cluster:
             s.worker: Backup(partner=s.partner.incarnation, is_synced=True) for s in specs if s.partner
         }
         seen = dataclasses.replace(self.seen, backups=backups)
-        changes = self.planner.decide(View(dict(self.members), dict(self.plans)), seen, self.now_s, self.removed)
+        changes = self.planner.decide(
+            View(dict(self.members), dict(self.plans)), seen, self.now_s, self.removed
+        )
         self.plans |= {plan.ring: plan for plan in changes}
         return changes
 

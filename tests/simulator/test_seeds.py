@@ -10,7 +10,7 @@ import pytest
 
 import relay
 from relay.worker.warm import warm
-from tools.simulator.random_run import FIRST_SCARCE_SEED
+from tools.simulator.random_run import FIRST_MOVING_SEED, FIRST_SCARCE_SEED
 from tools.simulator.seeds import try_seed
 
 pytestmark = pytest.mark.long
@@ -53,7 +53,9 @@ def python(*arguments: str, source: Path, hash_seed: int = 0) -> str:
     return subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
-@pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_A_TEST))
+@pytest.mark.parametrize(
+    "first", [*range(0, SEEDS, SEEDS_A_TEST), FIRST_MOVING_SEED, FIRST_MOVING_SEED + SEEDS_A_TEST]
+)
 def test_random_faults_break_no_promise(first):
     outcomes = map(try_seed, range(first, first + SEEDS_A_TEST))
     if failures := [outcome for outcome in outcomes if isinstance(outcome, str)]:

@@ -77,7 +77,10 @@ class Etcd:
 
     def overwrite(self, plan: Plan) -> None:
         """As an operator or an intruder might, with no planner's checks."""
-        self._write([put(keys.plan_key(plan.ring), keys.encode(plan))["request_put"]])
+        self.put(keys.plan_key(plan.ring), keys.encode(plan))
+
+    def put(self, key: bytes, value: bytes) -> None:
+        self._write([put(key, value)["request_put"]])
 
     def snapshot(self, prefix: bytes) -> Snapshot:
         return Snapshot(

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
+from msgspec.structs import replace
+
 from relay.backend.interface import Floats, Layers, Rows
 from relay.testbed.emulator.network import Impairment
 from tools.simulator.etcd import ETCD
@@ -204,6 +206,20 @@ def drain(sim: Simulation) -> str:
         return f"end the streams of {name}"
     sim.drain(name)
     return f"drain {name} {_later(sim, partial(sim.restart, name))}"
+
+
+def plan_a_move(sim: Simulation, rng: Random) -> str:
+    """As `relay drain` does, or a planner that has found a better city for a stage."""
+    if not (sim.plans and sim.etcd.up):
+        return "no stage to move"
+    plan = rng.choice(list(sim.plans.values()))
+    moved, home = rng.choice(plan.stages), rng.choice(sim.profile.sites)
+    if home == moved.home or rng.random() < 0.3:
+        sim.ask_to_drain(moved.worker.name)
+        return f"ask {moved.worker.name} to drain"
+    specs = tuple(replace(spec, home=home) if spec == moved else spec for spec in plan.stages)
+    sim.etcd.overwrite(replace(plan, stages=specs, version=sim.etcd.view.written_version + 1))
+    return f"make {home} the home of the stage of {moved.worker.name}"
 
 
 def cancel(sim: Simulation) -> str:

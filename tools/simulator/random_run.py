@@ -18,7 +18,7 @@ from relay.testbed.profile import CITIES, Profile
 from relay.worker.loading import Loaded
 from tools.random_model import LayerKinds
 from tools.simulator.client import NO_ROOM, Stream
-from tools.simulator.faults import EXTRA_FAULTS, FAULTS, heal, spoil_disk
+from tools.simulator.faults import EXTRA_FAULTS, FAULTS, heal, plan_a_move, spoil_disk
 from tools.simulator.jobs import Jobs
 from tools.simulator.models import tiny_checkpoint, toy_checkpoint
 from tools.simulator.oracle_drafter import Answers, OracleDrafter
@@ -29,6 +29,7 @@ TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real drafters, whose memor
 # From this seed on, half the runs are short of compute: machines differ in memory and speed, rows may
 # be dear, and a flood is offered. Earlier seeds are named by tests, and stay as they are.
 FIRST_SCARCE_SEED = 200
+FIRST_MOVING_SEED, MAX_MOVES = 20_000, 3  # From this one on, stages are also drained and moved on purpose.
 FLOOD_STREAMS, FLOOD_TOKENS = 60, 6
 FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
@@ -284,6 +285,8 @@ class RandomRun:
         own = Random(sim.seed)
         for _ in range(own.randint(0, MAX_FAULTS)):  # Disks fail on top of all that, and are never healed.
             sim.clock.after(own.uniform(0, FAULTY_S), partial(self._inject, partial(spoil_disk, rng=own)))
+        for _ in range(own.randint(1, MAX_MOVES) if sim.seed >= FIRST_MOVING_SEED else 0):
+            sim.clock.after(own.uniform(0, FAULTY_S), partial(self._inject, partial(plan_a_move, rng=own)))
         sim.run_for(FAULTY_S + rng.choice([0, 0, FAULTY_S]))
 
     def _inject(self, fault: Callable[[Simulation], str]) -> None:

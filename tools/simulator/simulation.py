@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from structlog.typing import EventDict
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.control.keys import drain_key
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
@@ -180,6 +181,10 @@ class Simulation:
             process.after(0, handler)
         else:
             self.crash(name)
+
+    def ask_to_drain(self, name: str) -> None:
+        """As `relay drain` does. The worker stays."""
+        self.etcd.put(drain_key(self.workers[name].membership.member.peer), b"")
 
     def start_worker(self, name: str, site: str, *, mismatched: bool = False) -> None:
         def load_layers(layers: range, capacity_pages: int) -> Loaded:

@@ -15,7 +15,8 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from relay.agent import admin, gossip
+from relay.agent import admin, draining, gossip
+from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
 from relay.control.joining import key_commands
@@ -33,8 +34,15 @@ Body = TypeVar("Body")
 Route = Callable[[web.Request], Awaitable[object]]  # It returns what is to be sent as JSON.
 
 
+class _Drain(msgspec.Struct, forbid_unknown_fields=True):
+    node: str
+
+
 class AdminApi:
-    def __init__(self, folder: StateFolder, gossiper: Gossiper, own_file: Path | None) -> None:
+    def __init__(
+        self, folder: StateFolder, gossiper: Gossiper, own_file: Path | None, etcd: EtcdInUse
+    ) -> None:
+        self._etcd = etcd
         self._folder, self._gossiper, self._own_file = folder, gossiper, own_file
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
@@ -45,6 +53,7 @@ class AdminApi:
             ("POST", "keys/import", self._import_keys),
             ("POST", "keys/revoke", self._revoke_keys),
             ("DELETE", "keys/{id}", self._revoke_key),
+            ("POST", "drain", self._drain),
             ("*", "{rest:.*}", _no_such_route),
         ]
         return [
@@ -72,6 +81,10 @@ class AdminApi:
             with suppress(OSError):  # It holds, and is saved later.
                 self._gossiper.merge(Roster(confirmed_contexts=frozenset({context})))
             await self._gossiper.spread()
+
+    async def _drain(self, request: web.Request) -> object:
+        await draining.drain(self._etcd, (body := await _body(request, _Drain)).node)
+        return body
 
     async def _list_keys(self, _: web.Request) -> object:
         await self._sync()

@@ -111,7 +111,7 @@ class GatewayServices:
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
-        admin = AdminApi(folder, self.gossiper, self._api.options.api_keys)
+        admin = AdminApi(folder, self.gossiper, self._api.options.api_keys, self._etcd_in_use)
         registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin)
         context = folder.registrar.server_context(clients=folder.worker.authority)
         await stack.enter_async_context(registrar.listening(listeners.bind, registrar_port, context))

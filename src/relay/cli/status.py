@@ -10,6 +10,7 @@ from relay.errors import UserError
 if TYPE_CHECKING:
     from rich.table import Table
 
+    from relay.control.plan import Why
     from relay.gateway.monitoring.status import Node, RingSummary, Status
     from relay.ring.messages import DraftLimit
 
@@ -28,6 +29,14 @@ DRAFT_LIMITS: "dict[DraftLimit, str]" = {
     "links": "its slowest link",
     "slow_start": "its slow start, while it measures its links",
     "takeover": "a takeover: another ring's streams are resuming on it",
+}
+WHY_REPLACED: "dict[Why, str]" = {
+    "silent": "which had fallen silent",
+    "gone": "which had stopped or restarted",
+    "slow": "which was a straggler",
+    "drained": "which was draining",
+    "home": "to be in the city that its ring was planned with",
+    "moved": "to have more memory",
 }
 _COLOURS = {"healthy": "green", "serving": "green", "draining": "yellow", "suspected": "yellow"}
 
@@ -64,6 +73,7 @@ def status(
     console.print(_ring_table(cluster))
     console.print(_draft_limits(cluster), end="", soft_wrap=True)
     console.print(_node_table(cluster))
+    console.print(_replacements(cluster), end="", markup=False, soft_wrap=True)
     if (prompts := _prompt_table(cluster)).row_count:
         console.print(prompts)
     if cluster.links:
@@ -126,6 +136,13 @@ def _ring_figures(ring: "RingSummary") -> list[str]:
 def _draft_limits(cluster: "Status") -> str:
     limits = {ring.ring: DRAFT_LIMITS[ring.report["draft_limit"]] for ring in cluster.rings if ring.report}
     return "".join(f"Drafts on ring {ring} are limited by {limit}.\n" for ring, limit in limits.items())
+
+
+def _replacements(cluster: "Status") -> str:
+    moves = ((node.name, node.replaced) for node in cluster.nodes if node.replaced)
+    return "".join(
+        f"{name} took its stage from {was.name}, {WHY_REPLACED[was.why]}.\n" for name, was in moves
+    )
 
 
 def _prompt_table(cluster: "Status") -> "Table":

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from relay.control.etcd.bodies import Snapshot
-from relay.control.plan import Member, Plan, View
+from relay.control.plan import Member, Peer, Plan, View
 
 ROOT = b"relay/"
 MEMBERS = ROOT + b"members/"
@@ -37,6 +37,11 @@ def ballot_key(name: str) -> bytes:
 
 def plan_key(ring: int) -> bytes:
     return PLANS + str(ring).encode()
+
+
+def drain_key(peer: Peer) -> bytes:
+    """It asks one life of a node to drain. It lies among the plans, which every node watches."""
+    return PLANS + f"drain/{peer.name}/{peer.incarnation}".encode()
 
 
 def encode(record: Registration | Plan) -> bytes:

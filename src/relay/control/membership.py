@@ -158,6 +158,9 @@ class Membership:
         if self.view.generation_of(self.member.peer) > self._version_seen:
             self._unwritten.set()  # This tells the planner that the worker it assigned is alive.
         self._version_seen = max(self._version_seen, written)
+        if keys.drain_key(self.member.peer) in snapshot.entries and not self.member.draining:
+            log.info("asked to drain")
+            self.publish(draining=True, has_streams=self.member.role == "gateway")
         self.changed.set()
         self._on_view(self.view)
 

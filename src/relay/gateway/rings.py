@@ -255,6 +255,7 @@ class Rings:
             if (suspicions := tuple(monitor.suspicions())) != self.membership.member.suspicions:
                 log.warning("stages", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
+            self.membership.publish(has_streams=self.membership.member.draining and bool(self._readers))
             await asyncio.sleep(HEARTBEAT_S)
 
     async def _ping(self) -> None:

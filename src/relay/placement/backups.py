@@ -2,8 +2,10 @@
 
 from collections.abc import Mapping
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Plan, StageSpec
-from relay.ring.messages import RingStatus
+from relay.ring.messages import Load, RingStatus
+from relay.speculation.row_weight import NEAR_SLOTS
 from relay.store.copies import Backup
 
 FILLED_SHARE = 0.75  # Streams that have only just opened are not yet vouched for, so it is never quite all.
@@ -13,6 +15,13 @@ MAX_ANCESTORS = 4  # A stream that has sat out more generations than this is cha
 def is_filled(backup: Backup) -> bool:
     """Whether the stage's partner could take its streams over with next to nothing to compute."""
     return backup.is_synced and backup.copied >= FILLED_SHARE * backup.pages
+
+
+def recompute_s(load: Load, *, with_its_city: bool = False) -> float:
+    """How long its replacement would compute, if the stage were lost now. Its partner is in its city."""
+    backup = load.backup
+    rows = PAGE_SLOTS * max(backup.pages - (0 if with_its_city else backup.copied), 0)
+    return rows * (load.cost.row_s + max(backup.mean_slot - NEAR_SLOTS, 0) * load.cost.far_slot_s)
 
 
 def inherited(plan: Plan, before: Plan, last: RingStatus, earlier: Mapping[int, float]) -> dict[int, float]:

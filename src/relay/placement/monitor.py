@@ -20,7 +20,7 @@ class Observation:
     states: Mapping[int, State] = field(default_factory=dict)  # By generation.
     idle: Set[int] = frozenset()  # Generations that serve, and hold no sequence.
     unheard_s: Mapping[Peer, float] = field(default_factory=dict)  # Workers that no longer answer...
-    deaf: Set[Peer] = frozenset()  # ...and those of them that still send.
+    deaf: Set[Peer] = frozenset()  # ...and those of them that went on sending.
     stragglers: Set[Peer] = frozenset()
     unmet: Set[Peer] = frozenset()  # Not heard on their present links. Those that have just died are these.
     backups: Mapping[Peer, Backup] = field(default_factory=dict)  # Each stage's last word on its pages.
@@ -118,18 +118,20 @@ class Monitor:
             for spec in ring.plan.stages:
                 contact = self.contacts[spec.worker]
                 silent_s = contact.silent_s(self._now_s) if spec.worker == ring.first_stage else 0
-                if max(silent_s, contact.deaf_s) >= self._timing.suspect_s:
+                if max(silent_s, contact.deaf_s(self._now_s)) >= self._timing.suspect_s:
                     yield Suspicion(ring.plan.generation, spec.worker)
 
     def observe(self) -> Observation:
         rings, contacts, limit_s = self.rings.values(), self.contacts.items(), self._timing.unheard_s
-        unheard_s = {peer: max(each.silent_s(self._now_s), each.deaf_s) for peer, each in contacts}
+        unheard_s = {
+            peer: max(each.silent_s(self._now_s), each.deaf_s(self._now_s)) for peer, each in contacts
+        }
         culprits = ((ring.plan, ring.stragglers.culprit) for ring in rings)
         return Observation(
             {ring.plan.generation: ring.state for ring in rings},
             {r.plan.generation for r in rings if POLICIES[r.state].is_blameless and not r.status.sequences},
             {peer: seconds for peer, seconds in unheard_s.items() if seconds >= limit_s},
-            {peer for peer, contact in contacts if contact.deaf_s >= limit_s},
+            {peer for peer, contact in contacts if contact.is_deaf},
             {plan.stages[stage].worker for plan, stage in culprits if stage is not None},
             {peer for peer, contact in contacts if not contact.was_heard},
             {

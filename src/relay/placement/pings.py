@@ -27,10 +27,13 @@ class Contact:
     def silent_s(self, now_s: float) -> float:
         return now_s - self._heard_s
 
+    def deaf_s(self, now_s: float) -> float:
+        """How long it has answered no ping, if it went on sending. Unacknowledged, its link soon stops."""
+        return now_s - self._echoed_s - self._timing.ping_s / 2 if self.is_deaf else 0
+
     @property
-    def deaf_s(self) -> float:
-        """How long it has gone on sending while it answered no ping."""
-        return self._heard_s - self._echoed_s - self._timing.ping_s / 2
+    def is_deaf(self) -> bool:
+        return self._heard_s - self._echoed_s - self._timing.ping_s / 2 >= self._timing.unheard_s
 
     @property
     def late_s(self) -> float:
@@ -49,7 +52,7 @@ class Contact:
         return len(self._round_trips_s) > _FLUKES
 
     def hear(self, now_s: float) -> None:
-        if self.silent_s(now_s) > self._timing.unheard_s:
+        if self.silent_s(now_s) > self._timing.unheard_s and not self.is_deaf:
             self._echoed_s = now_s  # Our pings were cut off too.
         self._heard_s, self.was_heard = now_s, True
 

@@ -70,6 +70,7 @@ class Backup(Struct, frozen=True, array_like=True):
     copied: Count = 0  # Its partner has said that it holds so many.
     partner: Id | None = None  # That worker's incarnation, while it is heard.
     is_synced: bool = False  # The partner has all that it can take, ended texts included.
+    mean_slot: Count = 0  # How far into their texts the pages lie, which makes them costlier to compute.
 
 
 class Text(Protocol):

@@ -149,16 +149,20 @@ class PageStore:
         return effects
 
     def _backup(self, now_s: float) -> Backup:
-        pages = sum([text.sealed_slots for text in self._texts.values()]) // PAGE_SLOTS
+        slots = [text.sealed_slots for text in self._texts.values()]
+        pages, mean_slot = (
+            sum(slots) // PAGE_SLOTS,
+            sum([each**2 for each in slots]) // max(2 * sum(slots), 1),
+        )
         if now_s >= self._counted_s + COUNT_STORED_S:
             self._stored_pages = sum(self._count_stored(text.sealed_keys) for text in self._texts.values())
             self._counted_s = now_s
         stored = min(self._stored_pages, pages)
         if not (copies := self._copies):
-            return Backup(pages, stored)
+            return Backup(pages, stored, mean_slot=mean_slot)
         copied = max(pages - copies.lacking_pages, 0)
         is_synced = copies.is_synced(now_s) and not self.partner_is_behind
-        return Backup(pages, stored, copied, self._partner, is_synced)
+        return Backup(pages, stored, copied, self._partner, is_synced, mean_slot)
 
     def _count_stored(self, keys: Sequence[bytes]) -> int:
         """A text is written from its start and deleted from its end, so a few of its pages tell."""

@@ -16,7 +16,7 @@ from relay.control.plan import MAX_VERSION_LEAP, Member, Peer, Plan, Suspicion, 
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Respond
-from relay.ring.messages import Batch, Cancel, Commits, Lookup, ProtocolError, Submit, Verdicts
+from relay.ring.messages import Batch, Cancel, Commits, Load, Lookup, ProtocolError, Submit, Verdicts
 from relay.store.copies import Backup, Pages
 from relay.store.files import DiskAnswer, DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
@@ -178,8 +178,9 @@ class Dispatcher:
                     self.links.send(self.callers.peer_of(caller), receipts)
                 case Respond(gateway, reply):
                     self.callers.send(gateway, reply, can_wait=self._can_wait(reply))
-                case Announce(status):
-                    self.callers.tell_gateways(status)
+                case Announce(status):  # A lone stage forwards nothing, so its store speaks here.
+                    ours = [self._with_our_store(load) for load in status.loads[:1]]
+                    self.callers.tell_gateways(replace(status, loads=(*ours, *status.loads[1:])))
 
     def _can_wait(self, reply: wire.Message) -> bool:
         """Whether a reply may be batched. First tokens may not, nor any that a twin would hedge if late."""
@@ -189,18 +190,21 @@ class Dispatcher:
     def _with_our_links(self, message: Batch | Verdicts) -> Batch | Verdicts:
         """Add to this stage's `Load` what the stage itself does not know: its links and its store."""
         link = self.links.report(self._assignments.next_stage)
-        # A partner that has died stays in the plan until its lease lapses.
-        backup = store.backup if (store := self._runner.store) else Backup()
-        has_partner = self.links.hears(self._assignments.partner)
         ours = replace(
-            message.loads[-1],
+            self._with_our_store(message.loads[-1]),
             link=link,
-            backup=backup if has_partner else Backup(backup.pages, backup.stored),
-            stored_bytes=self._runner.files.held_bytes,
             next_detour_s=self._paths.detour_s(self._assignments.next_stage),
             previous_detour_s=self._paths.detour_s(self._assignments.previous_stage),
         )
         return replace(message, loads=(*message.loads[:-1], ours))
+
+    def _with_our_store(self, load: Load) -> Load:
+        backup = store.backup if (store := self._runner.store) else Backup()
+        if not self.links.hears(
+            self._assignments.partner
+        ):  # One that has died stays in the plan for a while.
+            backup = replace(backup, copied=0, partner=None, is_synced=False)
+        return replace(load, backup=backup, stored_bytes=self._runner.files.held_bytes)
 
     def _learn(self, plans: Sequence[Plan], now_s: float) -> None:
         partners = self._assignments.partners

@@ -90,6 +90,11 @@ class Hindsight:
 
     def may_return(self, peer: Peer) -> bool:
         """Whether a stage that works may be given to it. One that is lost goes to anyone."""
+        banned_there = [
+            p for p, ban in self._workers.items() if p.site == peer.site and ban.holds(self._now_s)
+        ]
+        if len(banned_there) > 1:
+            return False  # The fault may be the city's.
         ban = self._workers.get(peer, _Ban())
         return not ban._replace(from_s=max(ban.from_s, self._woke_s.get(peer, -math.inf))).holds(self._now_s)
 

@@ -7,12 +7,14 @@ A first stage's totals start again with each generation. Those given here never 
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from relay.gateway.monitoring.links import link_metrics
 from relay.gateway.rings import Rings
+from relay.placement.backups import recompute_s
 from relay.placement.states import POLICIES
 from relay.ring.messages import Load, RingStatus
 
@@ -74,6 +76,14 @@ _STAGE_GAUGES: dict[str, tuple[str, Callable[[Load], float]]] = {
     "relay:stage_held_seconds": ("The latest batch's time at a stage.", lambda load: load.held_s),
     "relay:stage_used_pages": ("KV cache pages that open requests hold.", lambda load: load.used_pages),
     "relay:stage_stored_bytes": ("KV cache pages on its disk.", lambda load: load.stored_bytes),
+    "relay:stage_recompute_seconds": (
+        "The work that losing it would cost: what its partner lacks.",
+        recompute_s,
+    ),
+    "relay:city_recompute_seconds": (
+        "The work that losing its whole city would cost.",
+        partial(recompute_s, with_its_city=True),
+    ),
     "relay:stage_loading_requests": ("Waiting for pages from its disk.", lambda load: len(load.loading)),
     "relay:stage_non_finite_steps": (
         "Steps that gave a NaN on this worker.",

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, Literal
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.plan import Member, Peer, Plan, Replaced, Suspicion, View
 from relay.gateway.monitoring.links import LinkSummary, list_links
 from relay.placement.states import POLICIES, State
 from relay.ring.messages import RingStatus
@@ -32,6 +32,8 @@ class Node(Struct, frozen=True):
     pid: int | None = None
     url: str | None = None  # A gateway's.
     round_trips_ms: dict[str, float] = {}
+    partner: str | None = None  # Who is sent a stage's pages.
+    replaced: Replaced | None = None  # Who had the stage before, and why it was moved.
 
 
 class RingSummary(Struct, frozen=True):
@@ -87,9 +89,9 @@ def list_nodes(view: View, unheard: Container[Peer] = ()) -> list[Node]:
                 is_suspected = Suspicion(plan.generation, peer) in suspicions
                 node = replace(node, role="stage", health="suspected" if is_suspected else node.health)
             node = node or Node(peer.name, "lost", peer.site, peer.address, "lost")
-            assigned.append(
-                replace(node, ring=plan.ring, stage=stage, layers=(spec.first_layer, spec.stop_layer))
-            )
+            node = replace(node, ring=plan.ring, stage=stage, layers=(spec.first_layer, spec.stop_layer))
+            partner = spec.partner.name if spec.partner else None
+            assigned.append(replace(node, partner=partner, replaced=spec.replaced))
     gateways = [node for node in nodes.values() if node.role == "gateway"]
     return [*gateways, *assigned, *(node for node in nodes.values() if node.role == "spare")]
 
@@ -113,7 +115,12 @@ def _ring(plan: Plan, report: RingStatus | None, state: State | None) -> RingSum
         return RingSummary(plan.ring, plan.generation, "down", None, plan.twin)
     figures = asdict(report) | {
         "loads": [
-            asdict(load) | {"cost": asdict(load.cost), "link": load.link and asdict(load.link)}
+            asdict(load)
+            | {
+                "cost": asdict(load.cost),
+                "backup": asdict(load.backup),
+                "link": load.link and asdict(load.link),
+            }
             for load in report.loads
         ],
         "prompts": [asdict(prompt) for prompt in report.prompts],

@@ -134,6 +134,12 @@ def _long(source: Corpus, count: int = 20) -> Iterator[_Ask]:
         yield _Ask("long", ARRIVALS_S + second, source.code(LONG_PROMPT_TOKENS), 0.9, 200)
 
 
+def _contexts(source: Corpus, count: int = 60) -> Iterator[_Ask]:
+    """Long prompts, all at once: what a ring would take longest to compute again."""
+    for _ in range(count):
+        yield _Ask("long", 0, source.code(LONG_PROMPT_TOKENS), 0.9, 1500)
+
+
 def _schemas(source: Corpus) -> Iterator[_Ask]:
     """Structured output: each request has a schema of its own, which its prompt shows."""
     for _ in range(SCHEMAS):
@@ -150,6 +156,7 @@ WORKLOADS: dict[str, Callable[[Corpus], Iterator[_Ask]]] = {
     "starve": _starve,
     "burst": _burst,
     "long": _long,
+    "contexts": _contexts,
     "schemas": _schemas,
     "tenth-schemas": _steady,
 }

@@ -1,0 +1,58 @@
+"""`relay drain` returns once a node holds nothing, and refuses what would stop the service."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import httpx
+import pytest
+
+from relay.backend.interface import Sampling
+from relay.backend.reference import decode, whole_model
+from relay.model.checkpoint import open_checkpoint
+from tests.agent.machines import relay
+from tools.machines import Machine, Machines
+
+pytestmark = pytest.mark.long
+
+PROMPT, TOKENS = list(range(5, 105)), 300
+
+
+def complete(machine: Machine) -> list[int]:
+    body = {"prompt": PROMPT, "seed": 1, "max_tokens": TOKENS, "ignore_eos": True, "return_token_ids": True}
+    reply = httpx.post(f"{machine.url}/v1/completions", json=body, timeout=120, trust_env=False)
+    return reply.raise_for_status().json()["choices"][0]["token_ids"]
+
+
+def open_streams(machine: Machine) -> int:
+    rings = httpx.get(f"{machine.url}/status", trust_env=False).json()["rings"]
+    return sum(ring["report"]["sequences"] for ring in rings if ring["report"])
+
+
+def refusal(machine: Machine, node: str) -> str:
+    ended = machine.operate("drain", node)
+    assert ended.returncode == 1
+    return ended.stderr
+
+
+def test_a_stage_and_then_a_gateway_are_drained_under_a_stream(tmp_path: Path) -> None:
+    with closing(Machines(tmp_path)) as machines, ThreadPoolExecutor() as threads:
+        slow = "--layer-step-ms=6", "--speculation=off", "--suspect-after-s=5"
+        first = machines.serve("toy", "--stages=1", "--rings=1", *slow)
+        machines.wait_until(first.is_serving)
+        assert "no running node is called nobody" in refusal(first, "nobody")
+        assert "no spare could take its stage" in refusal(first, first.name)
+        assert "no other gateway serves" in refusal(first, f"{first.name}-gateway")
+        second = machines.join("second", first.token("--gateway"), "--gateway", slow[0])
+        machines.wait_until(lambda: second.is_serving() and second.name in first.nodes())
+        answer = threads.submit(complete, first)
+        machines.wait_until(lambda: open_streams(first))
+
+        assert second.operate("drain", first.name).returncode == 0
+        drained = second.nodes()[first.name]
+        assert (drained.role, drained.health) == ("spare", "draining") and not answer.done()
+        assert f"from {first.name}, which was draining" in relay("status", f"--url={second.url}")
+
+        assert second.operate("drain", f"{first.name}-gateway").returncode == 0
+        assert answer.result(timeout=1) == decode(whole_model(open_checkpoint()), PROMPT, Sampling(1), TOKENS)
+        assert second.is_serving() and not first.is_serving()

@@ -1,0 +1,150 @@
+"""What a lost stage and a planned move cost, with a partner that has the pages and without one."""
+
+import pytest
+
+from relay.backend.interface import PAGE_SLOTS
+from relay.placement.backups import recompute_s
+from tests.simulator.load import cluster, job, longest_gap_s
+from tests.simulator.stored_pages import rows_computed
+from tools.simulator import Simulation
+
+pytestmark = [pytest.mark.long, pytest.mark.untimed]
+
+STREAMS, PROMPT_TOKENS, ROW_S = 12, 300, 0.002
+COLD_S = STREAMS * PROMPT_TOKENS * ROW_S
+
+
+def busy(row_s: float = ROW_S, max_tokens: int = 200, **settings) -> Simulation:
+    sim = cluster(row_s, **{"poison": False} | settings)
+    sim.run_for(2)
+    for number in range(STREAMS):
+        sim.submit_job(job(sim.rng, f"t{number}", PROMPT_TOKENS, max_tokens), retries=False)
+    sim.run_until(lambda: all(each.tokens for each in sim.streams))
+    sim.run_for(4)
+    forget_gaps(sim)
+    return sim
+
+
+def forget_gaps(sim: Simulation) -> None:
+    for stream in sim.streams:
+        del stream.arrivals_s[:-1]
+
+
+def assert_exact(sim: Simulation) -> None:
+    sim.finish()
+    assert all(each.tokens == sim.unsplit(each.job) and not each.failures for each in sim.streams)
+
+
+def assert_moved_warm(sim: Simulation, within_s: float) -> None:
+    sim.run_for(1.5)
+    assert not any(each.ended() for each in sim.streams)
+    assert max(rows_computed(sim)) < 3 * PAGE_SLOTS * STREAMS
+    assert_exact(sim)
+    assert longest_gap_s(sim.streams) <= within_s
+
+
+def foreseen_s(sim: Simulation, stage: int) -> float:
+    return recompute_s(sim.gateways["gateway-0"].rings[0].loads[stage])
+
+
+@pytest.mark.parametrize("row_s", [20e-6, ROW_S])
+@pytest.mark.parametrize("stage", [0, 2, 3])
+def test_a_spare_has_the_pages_of_a_lost_stage_however_cheap_they_are(stage, row_s):
+    sim = busy(row_s)
+    assert foreseen_s(sim, stage) < 0.1
+
+    sim.crash(lost := sim.stage(stage), power_loss=True)
+    sim.run_until(lambda: sim.stage(stage) != lost)
+
+    assert sim.plans[0].stages[stage].replaced.why == "silent"
+    assert_moved_warm(sim, within_s=2.5)
+
+
+@pytest.mark.parametrize("ring", [0, 1])
+def test_one_spare_has_the_pages_of_several_rings(ring):
+    sim = busy(rings=2)
+    assert sim.plans[0].stages[2].spare == sim.plans[1].stages[2].spare is not None
+
+    sim.crash(lost := sim.stage(2, ring), power_loss=True)
+    sim.run_until(lambda: sim.stage(2, ring) != lost)
+
+    assert_moved_warm(sim, within_s=2.5)
+
+
+@pytest.mark.parametrize("site", ["perth", "sydney"])
+@pytest.mark.parametrize("exits", [True, False])
+def test_a_leaving_stage_fills_a_successor_that_has_only_just_come(exits, site):
+    sim = busy(spares=0)
+    sim.start_worker("late-9", site)
+    sim.run_until(lambda: "late-9" in sim.etcd.view.members)
+
+    (sim.drain if exits else sim.ask_to_drain)(leaving := sim.stage(2))
+    sim.run_until(lambda: sim.stage(2) == "late-9", limit_s=10)
+
+    assert sim.plans[0].stages[2].replaced.why == "drained"
+    assert_moved_warm(sim, within_s=1.5)
+    assert sim.workers[leaving].process.alive != exits
+
+
+@pytest.mark.parametrize("stage", [0, 2])
+def test_a_stage_goes_home_while_its_ring_is_busy(stage):
+    sim = busy(spares=0)
+    sim.start_worker("melbourne-9", "melbourne")
+    sim.crash(lost := sim.stage(stage), power_loss=True)
+    sim.run_for(COLD_S + 5)
+    assert sim.stage(stage) == "melbourne-9"
+    forget_gaps(sim)
+
+    sim.disks[lost].files.clear()
+    sim.restart(lost)
+    sim.run_until(lambda: sim.stage(stage) == lost, limit_s=60)
+
+    assert_moved_warm(sim, within_s=1.5)
+
+
+def test_a_lone_stage_is_moved_as_soon_as_any_other():
+    sim = busy(ROW_S / 4, max_tokens=200, stages=1, slowness_of=lambda _: 4)
+    sim.drain(leaving := sim.stage(0))
+    sim.run_until(lambda: sim.stage(0) != leaving, limit_s=2)
+    assert_exact(sim)
+
+
+def test_a_successor_that_dies_while_it_is_filled_costs_no_gap():
+    sim = busy(spares=0)
+    generation = sim.plans[0].generation
+    sim.start_worker("late-9", "sydney")
+    sim.run_for(1)
+    sim.drain(sim.stage(2))
+    sim.run_until(lambda: sim.plans[0].stages[2].successor)
+
+    sim.crash("late-9", power_loss=True)
+
+    assert_exact(sim)
+    assert longest_gap_s(sim.streams) < 1 and sim.plans[0].generation == generation
+
+
+def test_with_no_partner_the_stall_is_foreseen_and_ends_no_stream_however_long_it_is():
+    sim = busy(0.02, max_tokens=180, spares=0, disk_bytes=0, stall_s=10)
+    work_s = foreseen_s(sim, 2)
+    assert work_s > 3 * sim.stall_s
+
+    sim.crash(lost := sim.stage(2))
+    sim.restart(lost)
+
+    assert_exact(sim)
+    assert 0.7 * work_s < longest_gap_s(sim.streams) < 5 + 1.3 * work_s
+
+
+@pytest.mark.parametrize("heard_for_s", [0.6, 0.7, 0.8])
+def test_a_deaf_stage_is_replaced_though_its_link_to_the_gateway_soon_falls_silent(heard_for_s):
+    """As a real link does when nothing is acknowledged. The next stage still hears it."""
+    sim = busy(20e-6)
+    deaf = sim.stage(1)
+
+    sim.network.cut(sim.between_cities(None, "melbourne"))
+    sim.run_for(heard_for_s)
+    sim.network.cut([(name, "gateway-0") for name in sim.workers if name.startswith("melbourne")])
+    sim.run_for(3 - heard_for_s)
+
+    assert sim.stage(1) != deaf
+    assert max(each.arrivals_s[-1] for each in sim.streams) > sim.clock.now_s - 1
