@@ -180,7 +180,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F8](f8-one-stage-overhead.md) | A small model on one stage was slower with speculation | mended | yes |
 | [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens are sometimes much later with speculation | **partly mended** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
-| [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | **partly mended** | yes |
+| [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | mended | yes |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | **partly mended** |  |
 | [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalled streams for up to a minute | **partly mended** |  |
 | [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
@@ -203,6 +203,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T21](t21-tokens-wait-behind-refusals.md) | One tenant's flood of requests with many choices held back every stream's tokens | mended | yes |
 | [T22](t22-chats-wait-behind-a-large-prompt.md) | Where the KV cache is small, chats can wait over 15 s behind a large prompt | **open** |  |
 | [T23](t23-each-session-a-tenant.md) | Without keys, each Claude Code session computed its system prompt again | mended |  |
+| [T24](t24-deaf-stage-falls-silent.md) | A city that heard nothing was replaced only after three seconds | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -1,7 +1,7 @@
 # T2: Stored pages were passed over, and a well-guessed answer was not cached
 
-State: partly mended. A load goes on while it beats what computing would really cost, a store is read before it is listed, and accepted drafts are cached.
-A stage that returns from another city still leaves its pages there.
+State: mended. A load goes on while it beats what computing would really cost, a store is read before it is listed, and accepted drafts are cached.
+A stage that goes home [fills its successor first](../partners.md).
 
 ## How it showed
 
@@ -26,7 +26,11 @@ which is when streams resume. A hybrid's next turn recomputed all of an answer o
 
 Both restarts then found every page, the full store's turn in 0.3 s where a cold one takes 4.3. The hybrid recomputes 63 tokens, as it does without speculation.
 
-## What is left
+## Going home
+
+Two cases were left at first, and are told of below. Both now pass. A stage that goes home names its successor as its partner only for the time of the move, so pages cross
+between cities once. And a spare whose link to the gateway has closed is doubted at once, so it is no longer given the stage that it died with.
+A successor gets the open streams and the last five minutes' long texts. An older text is computed once more by that one stage: its files cannot be read without the text.
 
 A ring restarts warm after a failover within a city, since the spare was sent the pages. But a stage whose city had no spare goes to another, and returns when
 it can, as it may at a restart. The texts of that time stay on the other machine's disk, and the stage computes its own layers of them once more. Having the
@@ -34,14 +38,14 @@ stage supply its successor would bring only the last five minutes' texts that ar
 
 Copying stored pages from disk to disk was built, and brought the ring back warm (`7327bed`). **We took it out again.** The old machine is a spare by then, perhaps
 because it computed wrongly, and it holds all that is needed to forge a page. So a spare could have changed tokens, which is far worse than computing a text twice.
-Nothing but computing a page can check it. The restart after a failover in `tests/simulator/test_store.py` has this case as an expected failure.
+Nothing but computing a page can check it.
 
 **A second attempt was left out too.** It named the machine at home as the stage's spare, so that it was sent pages by a stage that is still trusted. That is one line of `planner/spares.py`.
 In virtual time the four expected failures passed, but a text that had ended 310 s before was computed again as before. And for as long as a busy stage is away, all its pages would cross between cities:
 by their sizes, several times the ring's own traffic. Admission would count on their arriving, too. The simulator showed no slowing down to 0.3 Mbit/s, but it gives each pair of cities a link of its own, and real cities have one uplink.
 
 A relative was found meanwhile. If a stage and its spare die together, the dead spare may be given the stage before it is missed, and its machine then keeps it.
-Texts that ended over five minutes before that spare came are on the other's disk alone. It is expected to fail in the same file.
+Texts that ended over five minutes before that spare came are on the other's disk alone.
 
 ## Test
 
