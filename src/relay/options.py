@@ -80,6 +80,16 @@ class ServingOptions:
     max_queue_s: Annotated[
         float, Option(min=0, help="Refuse or end a request that waits longer than this behind others.")
     ] = 300
+    # Leaves memory to other programs, and gains no speed. Unset because every page more may spare a prefill.
+    # Set it if workers share a machine. See journal/prefix-cache.md.
+    kv_cache_tokens: Annotated[
+        int | None,
+        Option(
+            min=8192,
+            help="The most that a ring's KV cache keeps in memory.",
+            show_default="what fits; less under `relay up`",
+        ),
+    ] = None
     kv_disk_gb: Annotated[
         float, Option(min=0, max=1e6, help="Disk for stored KV cache pages, on each machine. 0 stores none.")
     ] = 20

@@ -3,8 +3,12 @@
 import psutil
 import pytest
 
-from relay.options import MEMORY_SHARE
-from relay.worker.memory import usable_bytes
+from relay.backend.footprint import slot_bytes
+from relay.options import MEMORY_SHARE, ServingOptions
+from relay.store.files import ENTRY_BYTES, FileIndex, Listed
+from relay.testbed.cluster.shares import shared_among
+from relay.worker.memory import INDEX_IN_PROCESS_BYTES, Budget, usable_bytes
+from tests.support.toy import TOY
 
 LIMIT = 10**8
 LAYOUTS = {
@@ -27,3 +31,24 @@ def test_a_containers_limit_bounds_the_default_and_what_is_asked_for(layout, tmp
 
 def test_with_no_control_groups_the_machines_memory_counts(tmp_path):
     assert usable_bytes(None, tmp_path) == int(MEMORY_SHARE * psutil.virtual_memory().total)
+
+
+@pytest.mark.parametrize("disk_gb", [0, 20, 4000])
+def test_the_index_of_stored_pages_is_within_a_workers_memory(disk_gb):
+    budget = Budget.of(8 * 10**9, disk_gb * 10**9, TOY.config)
+    assert 7.7e9 < budget.planned_bytes <= 8e9 + INDEX_IN_PROCESS_BYTES - budget.stored_files * ENTRY_BYTES
+
+
+def test_an_index_that_has_no_memory_for_more_files_deletes_the_oldest():
+    index = FileIndex(2**40)
+    index.most_files = 3
+    index.on_answer(Listed.of([(str(age_s), 1, age_s) for age_s in range(5)], 2**40), 0)
+    assert [update.deleted for update in index.update([], 0)] == [["4", "3"]]
+
+
+def test_a_local_clusters_caches_grow_with_the_machine_and_together_take_a_quarter_of_it():
+    def tokens(memory_gb: int, **asked) -> int:
+        return shared_among(8, 4, ServingOptions(**asked), TOY.config, memory_gb * 10**9).kv_cache_tokens
+
+    assert 8 * tokens(400) * slot_bytes(TOY.config, range(2)) == pytest.approx(100e9)
+    assert (tokens(8), tokens(8, kv_cache_tokens=9000)) == (1_200_000, 9000)

@@ -7,7 +7,7 @@ import msgspec
 from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import End, Footprint
 from relay.control.planner.settings import Settings
-from relay.control.planner.sizing import default_split, shortfall, split
+from relay.control.planner.sizing import affordable_pages, default_split, shortfall, split
 from relay.ring.messages import Cost
 
 GB = 10**9
@@ -82,3 +82,9 @@ def test_a_drafter_fixes_the_first_stage_unless_memory_or_the_load_forbids():
     assert counts(split(workers(9, 9, 9, 9), fitted)) == [2, 3, 3, 3]
     assert counts(split(workers(3.1, 3.1, 3.1, 2.1), fitted)) == [3, 3, 3, 2]
     assert counts(split(workers(9, 9, 9, 9), replace(model(12), first_stage_layers=2))) == [3, 3, 3, 3]
+
+
+def test_a_rings_cache_is_as_large_as_its_machines_allow():
+    settings = model(4, stage_slot_bytes=1000)
+    small, large = (affordable_pages(worker, range(1), settings) for worker in workers(20, 36))
+    assert large - small == 1_000_000

@@ -75,6 +75,17 @@ def test_idle_pages_are_evicted_before_more_memory_is_touched():
     assert sorted(pool.take() for _ in range(6)) == [0, 1, 2, 3, 4, 5]
 
 
+def test_idle_pages_fill_the_capacity_but_only_while_the_machine_has_memory_to_spare():
+    pool, resident = PagePool(capacity=1000, soft_limit=4, may_grow=lambda: has_spare), []
+    for has_spare, pages in ((True, 300), (False, 2000), (True, 2000)):
+        for number in range(pages):
+            pool.name(page := pool.take(), f"{has_spare} {pages} {number}".encode())
+            pool.release([page])
+        resident.append(pool.resident)
+
+    assert resident[0] == 300 and resident[1] < 320 and resident[2] == 1000
+
+
 def test_sealing_a_cached_key_keeps_the_first_page(tiny):
     model = with_pages(tiny, 8)
     leave_in_cache(model, KEYS)

@@ -371,7 +371,6 @@ def test_a_text_that_is_in_use_stays_on_a_full_disk_with_its_windows_and_states(
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
 
 
-@known_issue("T12: only the last window or state is written again")
 @pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
 def test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end(kinds):
     sim = cluster(checkpoint=tiny_checkpoint(context=2048, kinds=kinds))
@@ -391,6 +390,32 @@ def test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end(kinds)
     restart(sim)
     turn((8,))
     assert max(rows_computed(sim)) < 300
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+@pytest.mark.parametrize(("kinds", "share"), [("hybrid", 0.95), ("windowed", 0.5)])
+def test_a_full_store_keeps_every_conversation_and_lets_the_latest_be_rewritten(kinds, share):
+    """It has room for their pages and last windows or states, but for only some of the earlier ones."""
+    checkpoint = tiny_checkpoint(context=2048, kinds=kinds)
+    texts = [tuple(Random(seed).choices(range(1, 60), k=800)) for seed in range(6)]
+
+    def read(sim: Simulation, *prompts: tuple[int, ...]) -> int:
+        for prompt in prompts:
+            sim.submit(prompt, 1)
+            sim.finish()
+            sim.run_for(10)
+        return rows_computed(sim)[0]
+
+    read(ample := cluster(stages=1, checkpoint=checkpoint), *texts)
+    whole_bytes = ample.workers[ample.stage(0)].runner.files.held_bytes
+    read(sim := cluster(stages=1, checkpoint=checkpoint, disk_bytes=int(share * whole_bytes)), *texts * 2)
+    restart(sim, power_loss=True)
+
+    appended = read(sim, *((*text, 8) for text in texts))
+    rewritten = read(sim, (*texts[-1][:600], 8)) - appended
+
+    assert appended < 2 * PAGE_SLOTS * len(texts) and rewritten < 300
 
 
 def test_a_disk_with_no_room_for_all_of_a_texts_windows_keeps_the_last():

@@ -17,6 +17,7 @@ import numpy as np
 
 from relay.backend.attachments import Attachments
 from relay.backend.footprint import (
+    MAX_SEQUENCES,
     STATES_A_SEQUENCE,
     kept_snapshots,
     snapshot_slots,
@@ -24,12 +25,14 @@ from relay.backend.footprint import (
     state_sizes,
 )
 from relay.backend.interface import PAGE_SLOTS, Floats, Rows
-from relay.backend.kv_cache import IDLE_SHARE, PagedCache
+from relay.backend.kv_cache import PagedCache
 from relay.backend.memory import reserve
 from relay.backend.recurrent_plan import COPY, INPUT, TARGET, Recurrence, RowTree
 
 # A next turn most often needs the last turn's newest snapshot, so that outlives the others this many times.
 NEWEST_REPRIEVES = 4
+
+IDLE_SHARE = 0.45  # Of the room for states. Snapshots are large, and most are never used.
 
 
 @dataclass(slots=True)
@@ -49,7 +52,8 @@ class HybridCache(PagedCache):
         capacity = state_capacity(config, self.capacity_slots)
         self._interval, self._kept = snapshot_slots(config) // PAGE_SLOTS, kept_snapshots(config)  # In pages.
         self._states = reserve((capacity, recurrent, *sizes.state_shape), np.float32)
-        self._log = reserve((capacity * sizes.entries, recurrent, sizes.entry_floats), np.float32)
+        entries = min(capacity, MAX_SEQUENCES * STATES_A_SEQUENCE) * sizes.entries
+        self._log = reserve((entries, recurrent, sizes.entry_floats), np.float32)
         self._free_entries = list(reversed(range(len(self._log))))
         self._idle_states = max(int(IDLE_SHARE * capacity), self._kept + 3)
         self.states = self.attachments = Attachments(self._states, self._idle_states, self.page_bytes)

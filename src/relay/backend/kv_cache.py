@@ -21,14 +21,13 @@ from relay.backend.footprint import head_bytes, number_bytes, page_heads, row_by
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.slots import KEYS, VALUES, Slots, compact
-from relay.backend.memory import reserve
+from relay.backend.memory import has_memory_to_spare, reserve
 from relay.backend.pages import PagePool
 from relay.backend.prefault import prefault_after
 from relay.model.config import Config
 
 POISON = 0xFF  # Repeated, it is a NaN in every type.
-# The prefix cache may make the process grow up to the larger of these: a share of the capacity, or a size.
-IDLE_SHARE = 0.45
+# Idle pages may take this much whatever else the machine is doing, and beyond it what memory is spare.
 IDLE_BYTES = 256 * 2**20
 
 
@@ -53,7 +52,7 @@ class PagedCache:
         config, layers, for_drafter = self.config, self.layers, self.for_drafter
         pages = self.capacity_slots // PAGE_SLOTS
         affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, layers, for_drafter))
-        self.pool = PagePool(pages, soft_limit=max(int(IDLE_SHARE * pages), affordable))
+        self.pool = PagePool(pages, affordable, has_memory_to_spare)
         heads = page_heads(
             config, sum(not (config.is_recurrent(at) or config.is_windowed(at)) for at in layers)
         )

@@ -7,10 +7,12 @@ from contextlib import suppress
 from typing import TypeVar
 
 import numpy as np
+import psutil
 from numpy.typing import NDArray
 
 Number = TypeVar("Number", bound=np.generic)
 
+LEAST_AVAILABLE_SHARE = 0.15  # Less than a worker leaves that has its machine to itself.
 HUGE_PAGE_BYTES = 2 * 2**20
 # Linux otherwise refuses an array that is larger than the machine, however little of it is used.
 _NO_RESERVE = 0x4000 if sys.platform == "linux" else 0
@@ -24,6 +26,12 @@ def reserve(shape: tuple[int, ...], number: type[Number]) -> NDArray[Number]:
     mapped = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _NO_RESERVE)
     use_huge_pages(mapped)
     return np.frombuffer(mapped, number, count).reshape(shape)
+
+
+def has_memory_to_spare() -> bool:
+    """Of the whole machine, which other workers and other programs may share."""
+    memory = psutil.virtual_memory()
+    return bool(memory.available > LEAST_AVAILABLE_SHARE * memory.total)
 
 
 def use_huge_pages(mapped: mmap.mmap) -> None:

@@ -5,14 +5,20 @@ that were never handed out are *fresh*: their memory is not resident, so they ar
 """
 
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+
+GROWTH = 1 / 32  # Each time that a pool is allowed to grow.
 
 
 class PagePool:
-    def __init__(self, capacity: int, soft_limit: int) -> None:
-        """Once `soft_limit` pages are resident, an idle page is evicted before a fresh one is taken."""
+    def __init__(self, capacity: int, soft_limit: int, may_grow: Callable[[], bool] = lambda: False) -> None:
+        """Once `soft_limit` pages are resident, an idle page is evicted before a fresh one is taken.
+
+        But first the limit is raised, if it `may_grow`.
+        """
         self.capacity = capacity
-        self.soft_limit = soft_limit
+        self.soft_limit, self._may_grow = soft_limit, may_grow
+        self._unasked_takes = 0  # Asking is slow, so a refusal stands for this many.
         self._holders: list[int] = []  # The reference count of each page that is not fresh.
         self._free: list[int] = []
         self._idle: OrderedDict[int, None] = OrderedDict()  # The next to be evicted comes first.
@@ -37,6 +43,8 @@ class PagePool:
 
     def take(self) -> int:
         """Allocate a page, with a reference count of one."""
+        if self.soft_limit <= self.resident < self.capacity:
+            self._ask_to_grow()
         if self._free:
             page = self._free.pop()
         elif self._idle and len(self._holders) >= min(self.soft_limit, self.capacity):
@@ -51,6 +59,15 @@ class PagePool:
             self._holders.append(0)
         self._holders[page] = 1
         return page
+
+    def _ask_to_grow(self) -> None:
+        more = 1 + int(GROWTH * self.resident)
+        if self._unasked_takes:
+            self._unasked_takes -= 1
+        elif self._may_grow():
+            self.soft_limit = self.resident + more
+        else:
+            self._unasked_takes = more
 
     def hold_prefix(self, keys: Iterable[bytes]) -> list[int]:
         """Hold the pages that the leading `keys` name."""

@@ -38,10 +38,19 @@ class WindowCache(PagedCache):
         heads = page_heads(self.config, sum(map(self.config.is_windowed, self.layers)))
         kv = reserve((2 * self.pool.capacity + 1, heads, *self.slots.kv.shape[2:]), np.uint8)
         self.slots = self.slots._replace(window_kv=kv)
-        planned = window_capacity(self.config, self.capacity_slots) // PAGE_SLOTS
-        self.attachments = Attachments(kv, min(self.pool.soft_limit + 1, planned), self.page_bytes)
+        self._planned = window_capacity(self.config, self.capacity_slots) // PAGE_SLOTS
+        self.attachments = Attachments(kv, self._soft_limit, self.page_bytes)
         self._nowhere = self.attachments.take()  # What a table names in place of a page that was let go.
         self._sequences: dict[int, _Sequence] = {}
+
+    @property
+    def _soft_limit(self) -> int:
+        """Window pages grow as the ordinary ones do."""
+        return min(self.pool.soft_limit + 1, self._planned)
+
+    def _take_page(self) -> int:
+        page, self.attachments.soft_limit = super()._take_page(), self._soft_limit
+        return page
 
     def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
         shared = self.pool.refresh(keys)

@@ -21,7 +21,7 @@ from relay.control.plan import LEAST_HORIZON, Asked, Member, Peer, View
 from relay.control.plan_checks import flaw
 from relay.control.planner.footprint import footprint_of
 from relay.control.planner.planner import Planner
-from relay.control.planner.settings import Settings
+from relay.control.planner.settings import MOST_PAGES, Settings
 from relay.errors import UserError
 from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
 from relay.gateway.inquiries import Inquiries
@@ -321,6 +321,7 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         serving.standby,
         speculating,
         not serving.draft_model,
+        *filter(None, [serving.kv_cache_tokens]),
     )
     return Settings(
         layers=config.layers,
@@ -332,6 +333,7 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         sites=settings.sites,
         timing=Timing(serving.suspect_after_s, serving.stall_s, serving.max_queue_s),
         version_horizon=LEAST_HORIZON + time.time_ns() // 1000,
+        capacity_pages=min(pages_for(serving.kv_cache_tokens or 0) or MOST_PAGES, MOST_PAGES),
         context_pages=pages_for(config.context),
         footprint=footprint_of(
             checkpoint, settings.stages, speculating=speculating, draft_model=draft, is_distilled=bool(fitted)

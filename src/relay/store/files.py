@@ -11,7 +11,7 @@ import heapq
 import math
 import re
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass
 from hashlib import blake2b
 from itertools import islice
@@ -25,6 +25,10 @@ NAME = re.compile(r"[0-9a-f]{32}\.page")
 NONCE_BYTES, _TAG_BYTES, _BLOCK_BYTES = 12, 16, 4096
 # A disk may hold millions of files, and no step runs while this many are sorted or chosen for deletion.
 MAX_FILES_AT_ONCE = 4096
+ENTRY_BYTES = 380  # What a file takes of memory, in the index. See journal/stage-memory-drift.md.
+# *Extras* are the windows and states that only a turn which rewrites a text's end needs. They can be several
+# times as large as the text's pages, so in a full store they get at most this share, and age so much faster.
+EXTRAS_SHARE, EXTRAS_AGEING = 0.25, 8
 MAX_UNLISTED_MISSES = 2**16  # After so many, no more files are looked for until the disk has been listed.
 
 
@@ -113,6 +117,8 @@ class FileIndex:
 
     def __init__(self, limit_bytes: int) -> None:
         self.limit_bytes, self._most_bytes, self.held_bytes = limit_bytes, 0, 0
+        self.most_files = math.inf  # For the memory that it may take.
+        self._extras, self._extras_bytes = OrderedDict[str, int](), 0  # Their sizes, oldest first.
         self.is_busy = True  # Until it has been listed, and then while an update is under way.
         self._is_listed = False
         self.is_clearing = False  # The last update left more to delete.
@@ -132,9 +138,19 @@ class FileIndex:
     @property
     def due_s(self) -> float:
         """When it next needs an update, even if nothing is to be written."""
-        if self._deleted or self._touched or self.held_bytes > self._most_bytes:
+        if self._deleted or self._touched or self._is_overfull:
             return -math.inf
         return self._first_expiry_s
+
+    @property
+    def _is_overfull(self) -> bool:
+        return self.held_bytes > self._most_bytes or len(self._files) > self.most_files
+
+    def room_for_extras(self, page_bytes: int) -> int:
+        """How many it would keep if it were full."""
+        return int(
+            EXTRAS_SHARE * min(self._most_bytes // _disk_bytes(file_bytes(page_bytes)), self.most_files)
+        )
 
     @property
     def _first_expiry_s(self) -> float:
@@ -151,42 +167,57 @@ class FileIndex:
         self._most_bytes = max(min(self.limit_bytes, self.held_bytes + answer.room_bytes), 0)
         self.is_busy = False
 
-    def touch(self, names: Iterable[str], now_s: float) -> None:
+    def touch(self, names: Iterable[str], now_s: float, *, are_extras: bool = False) -> None:
         for name in filter(self._files.__contains__, names):
-            self._add(name, self._files[name][0], now_s)
+            self._add(name, self._files[name][0], now_s, is_extra=are_extras)
             self._touched.pop(name, None)
             self._touched[name] = None
 
     def delete(self, names: Iterable[str]) -> None:
         for name in filter(self.may_have, names):
             self.held_bytes -= self._files.pop(name, (0, 0))[0]
+            self._extras_bytes -= self._extras.pop(name, 0)
             self._touched.pop(name, None)
             self._deleted[name] = None
 
-    def update(self, pages: Sequence[tuple[Address, memoryview]], now_s: float) -> list[Update]:
+    def update(
+        self, pages: Sequence[tuple[Address, memoryview]], now_s: float, extras: Container[str] = ()
+    ) -> list[Update]:
         """Make room for these pages, and ask for all that has been decided since the last update."""
         assert not self.is_busy
         for address, page in pages:
-            self._add(address.name, file_bytes(len(page)), now_s)
+            self._add(address.name, file_bytes(len(page)), now_s, is_extra=address.name in extras)
         for _ in range(len(pages) + MAX_FILES_AT_ONCE):
             if not self._must_delete(now_s):
                 break
-            self.delete([next(iter(self._files))])
+            self.delete([self._next_to_go(now_s)])
         self.is_clearing = self._must_delete(now_s)
-        if self.held_bytes > self._most_bytes:  # There is no room for them yet.
+        if self._is_overfull:  # There is no room for them yet.
             self.delete(address.name for address, _ in pages)
         written = [(address, page) for address, page in pages if address.name in self._files]
         update = Update(list(self._deleted), written, list(self._touched))
         self._deleted, self._touched, self.is_busy = {}, {}, any(update)
         return [update] if self.is_busy else []
 
-    def _must_delete(self, now_s: float) -> bool:
-        return self.held_bytes > self._most_bytes or now_s >= self._first_expiry_s
+    def _next_to_go(self, now_s: float) -> str:
+        oldest = next(iter(self._files))
+        if not (self._extras and self._is_overfull):
+            return oldest
+        extra = next(iter(self._extras))
+        age_s, extras_age_s = (now_s - self._listed_s - self._files[name][1] for name in (oldest, extra))
+        has_too_many = self._extras_bytes > EXTRAS_SHARE * self.held_bytes
+        return extra if has_too_many or EXTRAS_AGEING * extras_age_s >= age_s else oldest
 
-    def _add(self, name: str, size_bytes: int, used_s: float) -> None:
+    def _must_delete(self, now_s: float) -> bool:
+        return self._is_overfull or now_s >= self._first_expiry_s
+
+    def _add(self, name: str, size_bytes: int, used_s: float, *, is_extra: bool) -> None:
         size_bytes = _disk_bytes(size_bytes)
         self.held_bytes += size_bytes - self._files.pop(name, (0, 0))[0]
         self._files[name] = size_bytes, used_s - self._listed_s
+        self._extras_bytes += size_bytes * is_extra - self._extras.pop(name, 0)
+        if is_extra:
+            self._extras[name] = size_bytes
 
 
 class Stored(NamedTuple):

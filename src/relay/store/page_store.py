@@ -10,6 +10,7 @@ from itertools import filterfalse
 
 from msgspec.structs import replace
 
+from relay.backend.attachments import PIECE_KEY
 from relay.backend.interface import PAGE_SLOTS, Layers
 from relay.store.copies import MAX_CHAINS_A_MESSAGE, Backup, Copies, KeyChain, Keys, Pages, Receipt, Text
 from relay.store.files import FileIndex, Stored, Update
@@ -41,6 +42,7 @@ class PageStore:
         self._unwritten = Outbox(layers, -math.inf)
         self._copies: Copies | None = None
         self._sealed: list[bytes] = []
+        self._needed: set[bytes] = set()  # Unwritten pieces of texts' last attachments: no extras.
         self._used: list[Sequence[bytes]] = []
         self._ended: deque[tuple[float, Keys]] = deque(maxlen=MAX_ENDED_TEXTS)
         self._ticked_s = self._counted_s = -math.inf
@@ -175,14 +177,18 @@ class PageStore:
     def _renew(self, keys: Sequence[bytes], now_s: float) -> None:
         """A text is useless without its first pages and its last attachments, so those are deleted last."""
         earlier, needed = self._layers.attached(keys)
-        self._files.touch(self._stored.names([*earlier, *needed, *reversed(keys)]), now_s)
-        self._unwritten.add(filterfalse(self._stored.has, [*keys, *needed]), can_wait=True)
+        extras = earlier[max(len(earlier) - self._files.room_for_extras(self._layers.page_bytes), 0) :]
+        self._files.touch(self._stored.names(earlier), now_s, are_extras=True)
+        self._files.touch(self._stored.names([*needed, *reversed(keys)]), now_s)
+        self._unwritten.add(filterfalse(self._stored.has, [*keys, *needed, *extras]), can_wait=True)
+        self._needed = set(filter(self._unwritten.__contains__, [*self._needed, *needed]))
 
     def _write(self, idle_per_s: float, now_s: float) -> list[Update]:
         size = self._layers.page_bytes
-        pages = [
-            (self._stored.address(key), memoryview(contents)[index * size : (index + 1) * size])
+        pages = {
+            key: (self._stored.address(key), memoryview(contents)[index * size : (index + 1) * size])
             for keys, contents in self._unwritten.take(DISK_BYTES_PER_S, idle_per_s, now_s)
             for index, key in enumerate(keys)
-        ]
-        return self._files.update(pages, now_s)
+        }
+        extras = (key for key in pages if PIECE_KEY.fullmatch(key) and key not in self._needed)
+        return self._files.update(list(pages.values()), now_s, set(self._stored.names(extras)))

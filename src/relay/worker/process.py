@@ -44,6 +44,7 @@ from relay.worker.dispatcher import Dispatcher, StartDisk
 from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
 from relay.worker.loading import Loaded, load, rate_one_layer, time_one_layer
+from relay.worker.memory import Budget
 from relay.worker.modelled_cost import ModelledCost
 from relay.worker.page_files import start_disk
 from relay.worker.stage_runner import StageRunner
@@ -95,6 +96,8 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     warm()
     timed, least = time_one_layer(checkpoint), settings.floor.layer
     rated_s = rate_one_layer(checkpoint.config, min(settings.threads, cores()))
+    disk_bytes = int(serving.kv_disk_gb * 1e9)
+    budget = Budget.of(settings.memory_bytes, disk_bytes, checkpoint.config)
     member = Member(
         Peer(settings.name, secrets.randbits(63), settings.site, settings.advertise),
         "worker",
@@ -102,19 +105,20 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         worker_fingerprint(checkpoint),
         layer_cost=Cost(max(timed.step_s, least.step_s), max(timed.row_s, least.row_s), timed.far_slot_s),
         rated_layer_s=max(rated_s, least.of(TYPICAL_STEP_ROWS)),
-        memory_bytes=settings.memory_bytes,
+        memory_bytes=budget.planned_bytes,
     )
     constraints = Constraints(checkpoint, Clocks(time.monotonic, time.thread_time), GrammarPool(checkpoint))
     footprints = _footprints(checkpoint, serving, is_distilled=watch.file is not None)
 
     def load_layers(layers: range, capacity_pages: int) -> Loaded:
         footprint = footprints(2)  # Its memory is the same in any ring that has a drafter.
-        has_room = footprint.has_room_for_drafter(settings.memory_bytes or math.inf, layers, capacity_pages)
+        has_room = footprint.has_room_for_drafter(member.memory_bytes or math.inf, layers, capacity_pages)
         return load(checkpoint, watch.file, layers, capacity_pages, serving, has_room=has_room)
 
-    disk_bytes, scope = int(serving.kv_disk_gb * 1e9), f"{member.fingerprint} {_backend_digest()}"
+    scope = f"{member.fingerprint} {_backend_digest()}"
     stopwatch = stopwatch_for(settings.floor)
     runner = StageRunner(load_layers, speculation, settings.floor, constraints, disk_bytes, scope, stopwatch)
+    runner.files.most_files = budget.stored_files
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Otherwise each full collection would stall a step to walk Numba's heap.

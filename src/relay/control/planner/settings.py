@@ -6,6 +6,9 @@ from relay.control.plan import LEAST_HORIZON, Asked
 from relay.control.planner.footprint import LEAST_PAGES, Footprint
 from relay.placement.timing import Timing
 
+# 67 million tokens, which only a tiny model fits. A larger table of pages would stall a step as it grew.
+MOST_PAGES = 2**22
+
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Settings:
@@ -20,7 +23,7 @@ class Settings:
     footprint: Footprint = field(default_factory=Footprint)  # By default, layers take no memory.
     # Asked for by a distilled drafter, which reads the first stage's output. An even load comes first.
     first_stage_layers: int | None = None
-    capacity_pages: int = 75_000  # Less if memory demands.
+    capacity_pages: int = MOST_PAGES  # A ring has as many as its machines' memory holds, up to this.
     least_pages: int = LEAST_PAGES
     context_pages: int = 2**31  # The longest sequence's.
     version_horizon: int = LEAST_HORIZON  # See `View.seen_by_stages`.

@@ -53,10 +53,12 @@ from relay.testbed.cluster import probes
 from relay.testbed.cluster.fault_server import FaultServer, Service, serving
 from relay.testbed.cluster.layout import Places, Role, roles
 from relay.testbed.cluster.options import Options
+from relay.testbed.cluster.shares import shared_among
 from relay.testbed.emulator.network import EmulatedHost, Topology
 from relay.testbed.fault_commands import Kind, NodeState, socket_path
 from relay.testbed.profile import Profile, load_profile
 from relay.transport import certificates
+from relay.worker.memory import usable_bytes
 
 DEFAULT_PORT = 8000
 START_TIMEOUT_S = 300.0  # After the kernels are compiled.
@@ -118,10 +120,11 @@ class Supervisor:
         make_first_keys(origin, self.options, self._terminal.say)
         api, ports = _part(self.options, ApiOptions), chain(self.api_ports, iter(self._ports.reserve, None))
         layout = Layout(stages, self.options.rings, tuple(self._profile.sites[:stages]), next(ports), ())
-        share_gb = self.options.kv_disk_gb / sum(
-            role.compute is not None for role in everyone
-        )  # Of one disk.
-        shared = replace(_part(self.options, ServingOptions), kv_disk_gb=share_gb)
+        workers, serving = (
+            sum(role.compute is not None for role in everyone),
+            _part(self.options, ServingOptions),
+        )
+        shared = shared_among(workers, stages, serving, checkpoint.config, usable_bytes(None))
         serve = partial(startup.serve, checkpoint, layout, shared, api)
         self._run(first, partial(serve, etcd_credentials=None, invites=False)).result()
         join = partial(startup.join, new_token(origin, gateway=True), Replica.load(origin.replica))
