@@ -398,7 +398,7 @@ def test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end(kinds)
 def test_a_full_store_keeps_every_conversation_and_lets_the_latest_be_rewritten(kinds, share):
     """It has room for their pages and last windows or states, but for only some of the earlier ones."""
     checkpoint = tiny_checkpoint(context=2048, kinds=kinds)
-    texts = [tuple(Random(seed).choices(range(1, 60), k=800)) for seed in range(6)]
+    texts = [tuple(Random(seed).choices(range(1, 60), k=770)) for seed in range(6)]  # Just past a state.
 
     def read(sim: Simulation, *prompts: tuple[int, ...]) -> int:
         for prompt in prompts:
