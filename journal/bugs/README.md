@@ -191,7 +191,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T9](t9-floods-that-were-not-seen.md) | Some floods were never seen as overload, so a lost stage stalled their streams for 21 s | **partly mended** | yes |
 | [T10](t10-accepted-and-then-full.md) | In a flood, requests got a 200, waited 12 s and ended with `full` | **partly mended** | yes |
 | [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | **partly mended** | yes |
-| [T12](t12-windows-age-out.md) | With a windowed or hybrid model, the most used conversations were lost from a full store | **partly mended** | yes |
+| [T12](t12-windows-age-out.md) | With a windowed or hybrid model, the most used conversations were lost from a full store | mended | yes |
 | [T13](t13-chunks-taken-for-lost.md) | Under a modelled cost, a long prompt's end was computed twice | mended | yes |
 | [T14](t14-second-rewrite.md) | A hybrid's second rewrite in a row was computed from nothing | mended | yes |
 | [T15](t15-samples-pass-their-share.md) | `relay distill` passed its share of the disk, filled it, and lost the run | mended | yes |

@@ -12,7 +12,6 @@ from relay.store.files import EXPIRY_S
 from relay.store.loads import PATIENCE_S
 from relay.store.page_store import OFFERED_FOR_S
 from relay.testbed.profile import Profile
-from tests.known_issues.marks import known_issue
 from tests.simulator.stored_pages import KINDS, ROW_S, cluster, restart, rows_computed
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
 from tools.simulator import Simulation
