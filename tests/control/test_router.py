@@ -12,7 +12,7 @@ from relay.ring.messages import Cost, Job, Load, RingStatus
 
 def ring(number: int, sequences: int = 0, row_s: float = 40e-6, **status) -> Candidate:
     loads = (Load(Cost(0.005, row_s)),)
-    idle = RingStatus(number, 1, sequences, capacity_pages=75_000, trip_s=0.1, loads=loads)
+    idle = RingStatus(number, 1, sequences, capacity_pages=75_000, idle_trip_s=0.1, loads=loads)
     return Candidate(replace(idle, **status), 0)
 
 
@@ -81,13 +81,13 @@ def shares(streams: int, **slower) -> list[int]:
 
 
 def test_a_slow_ring_gets_fewer_streams():
-    assert shares(200, trip_s=0.22)[2] == 0
+    assert shares(200, idle_trip_s=0.22)[2] == 0
     fast, _, slow = shares(900, row_s=160e-6)
     assert fast / 4 <= slow <= fast / 2.5
 
 
 def test_noise_in_the_measured_speeds_moves_no_stream():
-    loads = shares(900, trip_s=0.12, row_s=34e-6)
+    loads = shares(900, idle_trip_s=0.12, row_s=34e-6)
     assert max(loads) - min(loads) <= 5
 
 

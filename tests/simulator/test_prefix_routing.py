@@ -4,12 +4,17 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.placement.inquiry import LONGEST_WAIT_S
+from relay.control import wire
+from relay.placement.affinity import ranked
+from relay.placement.inquiry import Inquiry
 from relay.ring.messages import Job
+from relay.speculation.config import SpeculationConfig
+from relay.testbed.profile import Profile
 from tests.simulator.prompts import cached_tokens, text
 from tests.simulator.stored_pages import cluster, restart
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
+from tools.simulator.conversations import Agents, hollow
 from tools.simulator.models import tiny_checkpoint
 
 
@@ -54,9 +59,75 @@ def test_their_next_turns_are_warm_after_every_machine_restarts(kinds, found):
 
 def test_a_silent_ring_keeps_a_long_prompt_waiting_only_a_moment():
     sim = Simulation(stages=1, rings=2, spares=0, checkpoint=tiny_checkpoint(context=4096))
-    sim.crash(sim.stage(0, ring=0), power_loss=True)  # The prompt's hash names the other.
+    job = Job("tenant", text("long", 800), 1, Sampling(1))
+    sim.crash(sim.stage(0, ring=ranked(job, sim.plans)[-1]), power_loss=True)
 
-    stream = sim.submit(text("long", 800), 1)
+    stream = sim.submit_job(job)
 
     assert_exact_and_freed(sim)
-    assert stream.arrivals_s[0] - stream.sent_s < LONGEST_WAIT_S
+    assert stream.arrivals_s[0] - stream.sent_s < 1
+
+
+def many_rings(rings: int, **settings) -> Simulation:
+    profile = Profile(hops_ms=(7, 24, 30, 8), layer_step_ms=50, layer_row_us=80)
+    usual = {"stages": 1, "spares": 0, "gateway_count": 2, "capacity_pages": 50_000, "disk_bytes": 0}
+    model = {"checkpoint": tiny_checkpoint(context=2**17, layers=1), "speculation": SpeculationConfig("off")}
+    return Simulation(rings=rings, profile=profile, poison=False, **usual | model | settings)
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+@pytest.mark.parametrize("are_chats", [True, False])
+@pytest.mark.parametrize("rings", [4, 14])
+def test_later_turns_compute_little_more_than_their_new_tokens(rings, are_chats):
+    sim = many_rings(rings, after_loading=hollow)
+    agents = Agents(sim, 5 * rings, system_tokens=8000, context_tokens=20_000, are_chats=are_chats)
+    agents.talk(1)
+
+    before = agents.talk(3)
+    restart_gateway(sim)
+    after = agents.talk(2)
+
+    assert all(turns.computed_rows <= 1.2 * turns.new_tokens for turns in (before, after))
+    served = [status.tally.committed for status in sim.statuses]
+    assert min(served) > 0 and max(served) < 2 * sum(served) / rings
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+def test_conversations_are_found_and_exact_after_more_rings_have_come():
+    sim = many_rings(10)
+    late = [sim.stage(0, ring) for ring in list(sim.plans)[3:]]
+    for name in late:
+        sim.crash(name)
+    sim.run_for(15)
+    agents = Agents(sim, 12, system_tokens=1000, context_tokens=3000)
+    agents.talk(1)
+
+    for name in late:
+        sim.restart(name)
+    sim.run_until(lambda: sim.is_whole)
+    turns = agents.talk(1)
+
+    assert turns.computed_rows <= 1.2 * turns.new_tokens
+    assert_exact_and_freed(sim)
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+def test_a_turn_asks_four_rings_a_kilobyte_each_and_more_only_if_they_lack_much():
+    rings = many_rings(14).gateways["gateway-0"].placer.monitor.rings
+    job = Job("team", text("long", 100_800), 1, Sampling(1), opening=20_100)
+
+    def asked(home: int | None) -> int:
+        inquiry = Inquiry.about(job, rings.values())
+        assert len(wire.encode(inquiry.lookup)) < 1200
+        while workers := inquiry.begin_round():
+            for worker in workers:
+                is_home = inquiry.awaited[worker] == home
+                inquiry.on_answer(worker, len(inquiry.lookup.keys) - 19 if is_home else 1)
+        assert home is None or inquiry.held_tokens[home] > 99_000
+        return len(inquiry.held_tokens)
+
+    order = ranked(job, rings)
+    assert [asked(home) for home in (order[3], order[4], None)] == [4, 12, 14]

@@ -15,11 +15,13 @@ from relay.ring.sequence import extend_keys
 
 FIRST_ASKED = 4  # Rings.
 WIDENING = 3  # Each further round makes the rings that were asked this many times as many.
-TOKENS_A_QUESTION = 256  # To look for what is missing, one more ring is asked for each so many tokens of it.
+# To look for what is missing, one ring may be asked for each so many tokens of it.
+TOKENS_A_QUESTION, TOKENS_A_QUESTION_IF_LOST = 256, 64
 # A prompt is worth asking about if it has this many tokens, or if its prefill takes longer than a trip.
 LEAST_TOKENS = 512
 # Between these, a round's answers are awaited for as long as computing what is missing would take.
 SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.25, 3.0
+REPLY_HEADER_TOKENS = 32  # The most that a template adds to a first turn, after its opening.
 SAMPLE_SPACING = 0.15  # Between the pages that are asked about, as a share of their distance from the end.
 
 
@@ -41,14 +43,15 @@ class Inquiry:
         able = {ring.number: ring for ring in rings if ring.is_open and length < ring.slots}
         if len(able) < 2 or length < 2 * PAGE_SLOTS:
             return None
-        is_slow = (ring.reading_s(length, length) > ring.status.trip_s for ring in able.values())
+        is_slow = (ring.reading_s(length, length) > ring.status.idle_trip_s for ring in able.values())
         return cls(job, able) if length >= LEAST_TOKENS or all(is_slow) else None
 
     def begin_round(self) -> list[Peer]:
         """The first stages to send `lookup` to. None, once the inquiry is over."""
         asked = len(self.held_tokens)
         further = self._rings[asked : max(FIRST_ASKED, WIDENING * asked)]
-        is_much_missing = self._missing_tokens >= TOKENS_A_QUESTION * len(further)
+        tokens_a_question = TOKENS_A_QUESTION_IF_LOST if self._is_lost else TOKENS_A_QUESTION
+        is_much_missing = self._missing_tokens >= tokens_a_question * (asked + len(further))
         if asked and not (is_much_missing or self._is_popular):
             further = []
         self.awaited = {ring.first_stage: ring.number for ring in further}
@@ -72,8 +75,16 @@ class Inquiry:
     @property
     def _is_popular(self) -> bool:
         """Whether most of those asked have its opening. It has then spread, perhaps to others too."""
-        holders = sum(tokens >= self._opening_pages * PAGE_SLOTS for tokens in self.held_tokens.values())
-        return 2 * holders > len(self.held_tokens)
+        return 2 * self._holders > len(self.held_tokens)
+
+    @property
+    def _is_lost(self) -> bool:
+        """Whether it is a chat's later turn, and yet none of those asked has its opening."""
+        return 0 < self.job.opening < len(self.job.prompt) - REPLY_HEADER_TOKENS and not self._holders
+
+    @property
+    def _holders(self) -> int:
+        return sum(tokens >= self._opening_pages * PAGE_SLOTS for tokens in self.held_tokens.values())
 
 
 def _sampled_lengths(pages: int) -> Iterable[int]:

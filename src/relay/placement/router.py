@@ -55,7 +55,7 @@ class _Speed(NamedTuple):
     @classmethod
     def of(cls, ring: Candidate) -> "_Speed":
         far_slot_s = max((load.cost.far_slot_s for load in ring.status.loads), default=0.0)
-        return cls(ring.status.trip_s, ring.row_s, far_slot_s)
+        return cls(ring.status.idle_trip_s, ring.row_s, far_slot_s)
 
     def beside(self, usual: "_Speed") -> "_Speed":
         """Without the differences that may be noise."""

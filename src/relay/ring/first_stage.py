@@ -231,6 +231,7 @@ class FirstStage:
             reserved_pages=scheduler.kv.granted_pages,
             capacity_pages=scheduler.kv.capacity_pages,
             trip_s=budget.trip_s,
+            idle_trip_s=min(budget.idle_trip_s, MAX_SECONDS),
             answered=budget.answered,
             longest_step_s=min(budget.longest_step_s, MAX_SECONDS),
             usual_step_s=min(budget.usual_step_s, MAX_SECONDS),

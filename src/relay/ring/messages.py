@@ -314,6 +314,7 @@ class RingStatus(Struct, frozen=True, tag=True):
     spare: Share = 0  # The share of its capacity that committed rows do not need. Drafts may be using it.
     price: float = 0  # The tokens that a draft must be expected to gain, to be sent.
     trip_s: Seconds = 0
+    idle_trip_s: Seconds = 0  # A lone row's. Unlike `trip_s`, it does not swing with each prompt.
     answered: Id = 0  # The serial of the latest batch to have come back.
     longest_step_s: Seconds = 0  # The longest that a healthy step takes. Gateways scale their timeouts by it.
     usual_step_s: Seconds = 0  # Likewise, while no prompts are piling up.
