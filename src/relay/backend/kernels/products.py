@@ -27,8 +27,18 @@ from relay.backend.kernels.simd import (
     to_bits,
 )
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
-from relay.backend.tiles.compiler import CACHE_LINE_BYTES
-from relay.backend.tiles.products import HALF_STARTS, INPUT_BLOCK_BYTES, SCALE, START_OFFSET, SUM
+from relay.backend.tiles.products import (
+    CHUNK,
+    FLOAT_CHUNK,
+    HALF_OFFSET,
+    HALF_STARTS,
+    INPUT_BLOCK_BYTES,
+    OFFSET,
+    RUN_ROWS,
+    SCALE,
+    START,
+    SUM,
+)
 
 MATRIX = np.dtype(
     [
@@ -40,10 +50,7 @@ Matrices = NDArray[np.void]
 
 ROUNDER_BITS = int(np.float32(ROUNDER).view(np.int32))
 SMALLEST_TOP_BITS = int(np.float32(1e-30).view(np.int32))
-RUN_ROWS = 96  # Their inputs stay in a core's cache while the panels stream past.
-MAX_TILE_ROWS = 8
 MAX_CLAIM_BYTES = 2**21
-READ_AHEAD_BYTES = 4096
 # Below this many multiply-adds, waking threads costs more than it saves.
 THREADED_PRODUCTS = 4_000_000
 FETCH_ROWS = 16  # Fetching a weight from memory takes about as long as using it on this many rows.
@@ -73,8 +80,10 @@ def routes_by_expert(starts: Ints) -> Routes:
 
 @for_each
 def _quantize(row: int, x: Floats, out: Bytes) -> None:
-    for block in range(x.shape[1] // BLOCK):
-        at, to = row * x.shape[1] + block * BLOCK, row * out.shape[1] + block * INPUT_BLOCK_BYTES
+    """Into `[chunk, row, its blocks]`, the order in which a tile reads them."""
+    for start in range(0, x.shape[1], BLOCK):
+        at = row * x.shape[1] + start
+        to = (start // CHUNK * len(x) + row) * out.shape[2] + start % CHUNK // BLOCK * INPUT_BLOCK_BYTES
         # Compared as integers, a NaN is the largest. So it gets into the scale, and is not lost.
         top = max_lanes(maximum(to_bits(load(x, at, BLOCK)) & 0x7FFFFFFF, SMALLEST_TOP_BITS))
         scale = np.int32(top).view(np.float32) / np.float32(127)
@@ -82,8 +91,9 @@ def _quantize(row: int, x: Floats, out: Bytes) -> None:
         for half in range(2):
             whole = to_bits(load(x, at + half * LANES, LANES) * inverse + ROUNDER) - ROUNDER_BITS
             store(out, to + half * LANES, low_bytes(whole))
-            store(out, to + HALF_STARTS + 4 * half, np.int32(-START_OFFSET * sum_lanes(whole)))
+            store(out, to + HALF_STARTS + 4 * half, np.int32(-HALF_OFFSET * sum_lanes(whole)))
             total += sum_lanes(whole)
+        store(out, to + START, np.int32(-OFFSET * total))
         store(out, to + SCALE, scale)
         store(out, to + SUM, np.float32(total))
 
@@ -118,39 +128,24 @@ def _multiply_panel(
     routes: Routes,
     panels: int,
     ticket: int,
-    has_next: bool,
     out: Floats,
     spill: Floats,
 ) -> None:
-    """`has_next` says that this thread will do the next ticket too."""
     index, column, panel, weights = _find_panel(matrices, routes, panels, ticket)
     matrix, start, stop = matrices[index], routes.runs[ticket // panels, 1], routes.runs[ticket // panels, 2]
-    rows, row_bytes = (
-        (address(rounded, 0), rounded.strides[0]) if matrix["quantized"] else (address(x, 0), x.strides[0])
-    )
-    # Only a panel's first tile would wait for memory, which would then idle through the others. So each tile
-    # prefetches its share of the next panel (journal/quantized-kernels.md). A lone one reads just ahead.
-    tiles = -(-(stop - start) // matrix["tile_rows"])
-    ahead, share_bytes, stride_bytes = weights + READ_AHEAD_BYTES, 0, CACHE_LINE_BYTES
-    if has_next and tiles > 1:
-        ahead = _find_panel(matrices, routes, panels, ticket + 1)[3]
-        share_bytes, stride_bytes = matrix["panel_bytes"] // tiles, -(-CACHE_LINE_BYTES // tiles)
+    inputs = address(x, 0), x.strides[0], FLOAT_CHUNK * x.strides[1]
+    if matrix["quantized"]:
+        inputs = address(rounded, 0), rounded.strides[1], rounded.strides[0]
     # A tile writes whole panels. A matrix's last one may not fit, and then goes by way of `spill`.
     room = (matrix["outputs"] if index + 1 < len(matrices) else out.shape[1] - column) - panel * PANEL
     column += panel * PANEL
     before = (weights - matrix["panels"]) // matrix["panel_bytes"] if matrix["biases"] else 0
-    biases = matrix["biases"] + before * PANEL * 4
-    for row in range(start, stop, matrix["tile_rows"]):
-        count, sources = min(matrix["tile_rows"], stop - row), address(routes.sources, row)
-        target, at = (out, row * out.shape[1] + column) if room >= PANEL else (spill, 0)
-        outputs = address(target, at), target.strides[0], count
-        call_tile(
-            matrix["tile"],
-            (weights, rows, sources, row_bytes, x.shape[1], *outputs, ahead, stride_bytes, biases),
-        )
-        ahead += share_bytes
-        for spilled in range(count * room if room < PANEL else 0):
-            out[row + spilled // room, column + spilled % room] = spill[spilled // room, spilled % room]
+    biases, count = matrix["biases"] + before * PANEL * 4, stop - start
+    target, at = (out, start * out.shape[1] + column) if room >= PANEL else (spill, 0)
+    rows = address(routes.sources, start), count, address(target, at), target.strides[0]
+    call_tile(matrix["tile"], (weights, x.shape[1], *inputs, *rows, biases))
+    for spilled in range(count * room if room < PANEL else 0):
+        out[start + spilled // room, column + spilled % room] = spill[spilled // room, spilled % room]
 
 
 @together
@@ -158,14 +153,14 @@ def _multiply_tasks(
     matrices: Matrices, x: Floats, rounded: Bytes, routes: Routes, out: Floats, threads: int, tickets: Tickets
 ) -> None:
     """A ticket is one panel for one run. Threads claim long stretches first, and short ones near the end."""
-    spill, panels = np.empty((MAX_TILE_ROWS, PANEL), np.float32), _count_panels(matrices)
+    spill, panels = np.empty((RUN_ROWS, PANEL), np.float32), _count_panels(matrices)
     total, longest, first = panels * len(routes.runs), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"], 0
     while first < total:
         count = max(1, min(longest, (total - tickets[0]) // (2 * threads)))
         first = take_tickets(tickets, count)
         stop = min(first + count, total)
         for ticket in range(first, stop):
-            _multiply_panel(matrices, x, rounded, routes, panels, ticket, ticket + 1 < stop, out, spill)
+            _multiply_panel(matrices, x, rounded, routes, panels, ticket, out, spill)
 
 
 @kernel
@@ -174,8 +169,10 @@ def multiply(matrices: Matrices, x: Floats, routes: Routes, out: Floats, threads
     quantized = False
     for index in range(len(matrices)):
         quantized |= matrices[index]["quantized"] != 0
-    rounded = np.empty((len(x) * quantized, x.shape[1] // BLOCK * INPUT_BLOCK_BYTES), np.uint8)
-    _quantize(row_threads(x, threads), len(rounded), (x, rounded))
+    rounded = np.empty(
+        (-(-x.shape[1] // CHUNK), len(x) * quantized, CHUNK // BLOCK * INPUT_BLOCK_BYTES), np.uint8
+    )
+    _quantize(row_threads(x, threads), rounded.shape[1], (x, rounded))
     products = (len(out) + FETCH_ROWS * len(routes.runs)) * x.shape[1] * out.shape[1]
     threads = threads if products >= THREADED_PRODUCTS else 1
     _multiply_tasks(threads, (matrices, x, rounded, routes, out, threads, np.zeros(1, np.int64)))

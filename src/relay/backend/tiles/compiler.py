@@ -107,6 +107,13 @@ class Code(ir.IRBuilder):  # type: ignore[misc]
         """A pointer to it. Unless it is indexed at run time, it ends up in registers."""
         return self.bitcast(cgutils.alloca_once_value(self, initial), I8.as_pointer())
 
+    def buffer(self, size_bytes: int) -> Value:
+        """Memory on the stack."""
+        with self.goto_entry_block():
+            memory = self.alloca(ir.ArrayType(I8, size_bytes))
+        memory.align = CACHE_LINE_BYTES
+        return self.bitcast(memory, I8.as_pointer())
+
     def intrinsic(self, name: str, result: Any, *arguments: Value) -> Value:
         kind = ir.FunctionType(result, [argument.type for argument in arguments])
         return self.call(cgutils.get_or_insert_function(self.module, kind, f"llvm.{name}"), arguments)

@@ -13,8 +13,8 @@ def add_pairs(code: Code, sums: Value, words: Value, word: Value) -> Value:
     """Attention's dot product: each word holds two signed 16-bit integers."""
     lanes = sums.type.count
     pairs = [code.bitcast(each, Vector(I16, 2 * lanes)) for each in (words, code.splat(word, lanes))]
-    if code.processor.has("avx512vnni") and lanes % 16 == 0:
-        return code.simd("avx512.vpdpwssd.512", Vector(I32, 16), lanes // 16, sums, *pairs)
+    if code.processor.has("avx512vnni") and lanes == 16:
+        return code.simd("avx512.vpdpwssd.512", sums.type, 1, sums, *pairs)
     if code.processor.has("avx2") and lanes in (8, 16):
         return code.add(sums, code.simd("avx2.pmadd.wd", Vector(I32, 8), lanes // 8, *pairs))
     for half in range(2):
@@ -70,26 +70,37 @@ class Avx2Dot(PortableDot):
 
     def __init__(self, code: Code, start: Value, bits: int) -> None:
         super().__init__(code, start, bits)
-        self._pairs: dict[int, Value] = {}  # By what they are to be multiplied by.
+        self._pairs: Value = None
         self._words = 0
 
     def add(self, levels: Value, inputs: Value) -> None:
-        code, parts, largest = self._code, {1: levels}, 2**self._bits - 1
-        if self._bits == 8:  # Even one pair would overflow, so take each half of a level apart.
-            nibbles, largest = levels.type(0x0F0F0F0F), 15
-            parts = {1: code.and_(levels, nibbles), 16: code.and_(code.lshr(levels, levels.type(4)), nibbles)}
-        for factor, part in parts.items():
-            operands = self._as_bytes(part, inputs)
-            pairs = code.simd("avx2.pmadd.ub.sw", Vector(I16, 16), levels.type.count // 8, *operands)
-            self._pairs[factor] = code.add(self._pairs[factor], pairs) if self._words else pairs
+        code, operands = self._code, self._as_bytes(levels, inputs)
+        pairs = code.simd("avx2.pmadd.ub.sw", Vector(I16, 16), levels.type.count // 8, *operands)
+        self._pairs = code.add(self._pairs, pairs) if self._words else pairs
         self._words += 1
-        if (self._words + 1) * 2 * largest * MAX_INPUT >= 2**15:
+        if (self._words + 1) * 2 * (2**self._bits - 1) * MAX_INPUT >= 2**15:
             self.sums()
 
     def sums(self) -> Value:
-        code, registers = self._code, self._sums.type.count // 8
-        for factor, pairs in self._pairs.items():
-            widened = code.simd("avx2.pmadd.wd", Vector(I32, 8), registers, pairs, pairs.type(factor))
-            self._sums = code.add(self._sums, widened)
-        self._pairs, self._words = {}, 0
+        if self._words:
+            code, pairs, registers = self._code, self._pairs, self._sums.type.count // 8
+            widened = code.simd("avx2.pmadd.wd", Vector(I32, 8), registers, pairs, pairs.type(1))
+            self._sums, self._words = code.add(self._sums, widened), 0
         return self._sums
+
+
+class Avx2SignedDot(Avx2Dot):
+    """For levels of 8 bits, of which even one pair would overflow. Their offset is always 128.
+
+    It takes that off itself, so it needs no start, and moves each level's sign to the input.
+    """
+
+    def __init__(self, code: Code, start: Value, bits: int) -> None:
+        super().__init__(code, start.type(0), bits)
+
+    def _as_bytes(self, levels: Value, inputs: Value) -> list[Value]:
+        code, registers = self._code, levels.type.count // 8
+        signed, factors = super()._as_bytes(code.xor(levels, levels.type(0x80808080)), inputs)
+        return [
+            code.simd("avx2.psign.b", Vector(I8, 32), registers, each, signed) for each in (signed, factors)
+        ]

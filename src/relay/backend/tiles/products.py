@@ -1,10 +1,16 @@
-"""Tiles that multiply a few rows by one panel of weights. `formats.pack` says how a panel lies in memory."""
+"""Tiles that multiply a run of rows by one panel of weights. `formats.pack` says how a panel lies in memory.
+
+A tile takes the panel a *chunk* at a time, which stays in the first-level cache while the rows go over it in
+*passes*, as many in each as the registers hold. So weights are fetched and unpacked once, however many rows
+there are (journal/kernels-at-the-limit.md).
+"""
 
 import functools
-from collections.abc import Callable
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
-from relay.backend.formats import BLOCK, BLOCK_WORDS, FORMATS, PANEL, WORD, Format
+from relay.backend.formats import BLOCK, BLOCK_WORDS, FORMATS, PANEL, WORD, Format, panel_bytes
 from relay.backend.tiles.compiler import (
     CACHE_LINE_BYTES,
     F32,
@@ -17,14 +23,23 @@ from relay.backend.tiles.compiler import (
     Vector,
     compile_tile,
 )
-from relay.backend.tiles.dots import Avx2Dot, NeonDot, PortableDot, VnniDot
+from relay.backend.tiles.dots import Avx2Dot, Avx2SignedDot, NeonDot, PortableDot, VnniDot
 from relay.model.stored import KINDS
 
 # A block of a quantized row is its 32 inputs as int8, and then these, at these bytes.
 SCALE, SUM = BLOCK, BLOCK + 4  # Floats: what the inputs were divided by, and their sum.
-HALF_STARTS = BLOCK + 8  # Two integers: each half's sum times `-START_OFFSET`.
-INPUT_BLOCK_BYTES = BLOCK + 16
-START_OFFSET = 32
+START = BLOCK + 8  # An integer: their sum times `-OFFSET`.
+HALF_STARTS = BLOCK + 12  # Two more: each half's sum times `-HALF_OFFSET`.
+INPUT_BLOCK_BYTES = BLOCK + 20
+OFFSET, HALF_OFFSET = 128, 32  # Those of Q8_0 and Q6_K, whose tiles can then use the starts as they are.
+
+CHUNK, FLOAT_CHUNK = 8 * BLOCK, 128  # In inputs. The first is a group of the K types.
+RUN_ROWS = 96  # Their inputs stay in a core's cache while the panels stream past.
+READ_AHEAD_BYTES = 4096  # Beyond the next chunk.
+
+_WHOLE = 2**16
+_OUTPUTS, _VECTOR_BYTES = Vector(F32, PANEL), 4 * PANEL
+_UNPACKED_BYTES = (BLOCK_WORDS + max(how.terms for how in FORMATS.values())) * _VECTOR_BYTES
 
 _SHUFFLES = {  # The instruction that looks bytes up in a table of 16, and how many it takes at once.
     "avx512vnni": ("avx512.pshuf.b.512", 64),
@@ -34,11 +49,21 @@ _SHUFFLES = {  # The instruction that looks bytes up in a table of 16, and how m
 
 
 class Tile(NamedTuple):
-    # Takes the panel, the rows, an array that says which of those to use, the bytes in one of them and the
-    # inputs in it; then where the first row's outputs go, the bytes to the next one's, and the count of rows;
-    # then the two fields of a `_Prefetch`; and last the panel's biases, or zero.
-    address: int
-    rows: int  # At most.
+    address: int  # Takes the fields of a `_Call`.
+    rows: int  # How many it has in registers at once.
+
+
+class _Call(NamedTuple):
+    panel: Value
+    inputs: Value  # In a row.
+    x: Value
+    x_row_bytes: Value
+    x_chunk_bytes: Value
+    sources: Value  # An array that says which of the rows of `x` to use.
+    rows: Value  # At most `RUN_ROWS`.
+    out: Value
+    out_row_bytes: Value
+    biases: Value  # Zero if there are none.
 
 
 class _Shape(NamedTuple):
@@ -49,141 +74,213 @@ class _Shape(NamedTuple):
     dot: type[PortableDot] = PortableDot
 
 
-class _Prefetch(NamedTuple):
-    """Weights that will be needed next, which a tile asks memory for while it computes."""
+class _Chunk(NamedTuple):
+    kind: str
+    shape: _Shape
+    weights: Value
+    inputs: Value  # How many it has.
+    unpacked: Value  # For each block, its levels and then its terms' scales.
+    row_share: Value  # One row's share of the work, out of `_WHOLE`.
+    ahead: Value  # A variable: how far memory has been asked for the weights that follow.
 
-    start: Value
-    stride_bytes: Value  # How far it goes on for each cache line that the tile reads of its own panel.
 
-    def keep_up(self, code: Code, panel: Value, at: Value, size_bytes: int) -> None:
-        """For when the tile reads these bytes of its panel."""
-        lines = code.udiv(code.sub(code.ptrtoint(at, I64), code.ptrtoint(panel, I64)), I64(CACHE_LINE_BYTES))
-        first = code.step(self.start, lines, self.stride_bytes)
-        for line in range(-(-size_bytes // CACHE_LINE_BYTES)):
-            code.prefetch(code.step(first, line, self.stride_bytes), 0, CACHE_LINE_BYTES)
+class _Pass(NamedTuple):
+    rows: list[Value]  # Their inputs for the chunk.
+    totals: list[Value]
+    first_lane: Value
+    lanes: int
+    unpacks: bool
+    share: Value  # Its share of the work on the chunk, out of `_WHOLE`.
 
 
 @functools.cache
 def product_tile(kind: str, processor: Processor) -> Tile:
-    shape, floats = _shape(kind, processor), Vector(F32, PANEL)
-    body: Callable[..., None] = _quantized if kind in FORMATS else _floats
+    shape = _shape(kind, processor)
 
     def emit(code: Code, *arguments: Value) -> None:
-        panel, x, sources, x_bytes, inputs, out, out_bytes, rows, ahead, stride_bytes, biases = arguments
-        panel, x, sources, out, ahead = map(code.pointer, (panel, x, sources, out, ahead))
-        prefetch = functools.partial(_Prefetch(ahead, stride_bytes).keep_up, code, panel)
-        for count in range(1, shape.rows + 1):
-            with code.when_equal(rows, count):
-                starts = [code.step(x, code.read_index(sources, row), x_bytes) for row in range(count)]
-                totals = [code.variable(floats(0.0)) for _ in starts]
-                body(code, kind, shape, panel, starts, inputs, totals, prefetch)
-                for row, total in enumerate(totals):
-                    code.write(code.step(out, row, out_bytes), 0, code.read(total, 0, floats))
-        with code.if_then(code.icmp_signed("!=", biases, I64(0))), code.loop(0, rows) as row:
-            own = code.step(out, row, out_bytes)
-            code.write(
-                own, 0, code.fadd(code.read(own, 0, floats), code.read(code.pointer(biases), 0, floats))
-            )
+        _multiply(code, kind, shape, _Call(*arguments))
+        _add_biases(code, _Call(*arguments))
 
-    return Tile(compile_tile(emit, 11, processor), shape.rows)
+    return Tile(compile_tile(emit, len(_Call._fields), processor), shape.rows)
 
 
 def _shape(kind: str, processor: Processor) -> _Shape:
     if kind not in FORMATS:
         return _Shape(6, PANEL if processor.has("avx512f") else 16)
     if processor.has("avx512vnni"):
-        return _Shape(4, PANEL, VnniDot)
+        return _Shape(5, PANEL, VnniDot)
     if processor.has("avx2"):
-        return _Shape(4, 8 if FORMATS[kind].level_bits == 8 else 16, Avx2Dot)
+        return _Shape(2, 16, Avx2SignedDot if FORMATS[kind].level_bits == 8 else Avx2Dot)
     return _Shape(4, 16, NeonDot) if processor.has("dotprod") else _Shape(2, 8)
 
 
-def _floats(
+def _multiply(code: Code, kind: str, shape: _Shape, call: _Call) -> None:
+    length = CHUNK if kind in FORMATS else FLOAT_CHUNK
+    chunk_bytes = panel_bytes(kind, length)
+    odd_rows = code.add(code.urem(code.sub(call.rows, I64(1)), I64(shape.rows)), I64(1))
+    row_share = code.udiv(I64(_WHOLE), call.rows)
+    zeros, carried = code.variable(_OUTPUTS(0.0)), code.buffer(RUN_ROWS * _VECTOR_BYTES)
+    unpacked = code.buffer(CHUNK // BLOCK * _UNPACKED_BYTES)
+    with code.loop(0, call.inputs, length) as start:
+        number, left = code.udiv(start, I64(length)), code.sub(call.inputs, start)
+        weights = code.step(code.pointer(call.panel), number, chunk_bytes)
+        ahead = code.variable(code.step(weights, chunk_bytes + READ_AHEAD_BYTES))
+        chunk = _Chunk(kind, shape, weights, code.least(left, I64(length)), unpacked, row_share, ahead)
+        x = code.step(code.pointer(call.x), number, call.x_chunk_bytes)
+        # Sums start from zero, are carried from chunk to chunk, and end in the output.
+        is_first, is_last = code.icmp_signed("==", start, I64(0)), code.icmp_signed("<=", left, I64(length))
+        source = code.select(is_first, zeros, carried), code.select(is_first, I64(0), I64(_VECTOR_BYTES))
+        target = (
+            code.select(is_last, code.pointer(call.out), carried),
+            code.select(is_last, call.out_row_bytes, I64(_VECTOR_BYTES)),
+        )
+        run_pass = functools.partial(_run_pass, code, call, chunk, x, source, target)
+        for count in range(1, shape.rows + 1):
+            with code.when_equal(odd_rows, count):
+                run_pass(I64(0), count, unpacks=True)
+        with code.loop(odd_rows, call.rows, shape.rows) as row:
+            run_pass(row, shape.rows, unpacks=False)
+
+
+def _run_pass(
     code: Code,
-    kind: str,
-    shape: _Shape,
-    panel: Value,
-    rows: list[Value],
-    inputs: Value,
-    totals: list[Value],
-    prefetch: Callable[[Value, int], None],
+    call: _Call,
+    chunk: _Chunk,
+    x: Value,
+    source: tuple[Value, Value],
+    target: tuple[Value, Value],
+    first_row: Value,
+    count: int,
+    *,
+    unpacks: bool,
 ) -> None:
+    """`source` and `target` are where the first row's sums are, and the bytes to the next one's."""
+    rows, sources = [code.add(first_row, I64(row)) for row in range(count)], code.pointer(call.sources)
+    starts = [code.step(x, code.read_index(sources, row), call.x_row_bytes) for row in rows]
+    lanes = PANEL if count * PANEL <= chunk.shape.rows * chunk.shape.lanes else chunk.shape.lanes
+    floats, share = Vector(F32, lanes), code.mul(chunk.row_share, I64(count))
+    share = code.udiv(share, I64(PANEL // lanes))
+    with code.loop(0, PANEL, lanes) as lane:
+        before, after = (code.step(sums[0], lane, 4) for sums in (source, target))
+        totals = [code.variable(code.read(code.step(before, row, source[1]), 0, floats)) for row in rows]
+        body = _quantized if chunk.kind in FORMATS else _floats
+        body(code, chunk, _Pass(starts, totals, lane, lanes, unpacks, share))
+        for row, total in zip(rows, totals, strict=True):
+            code.write(code.step(after, row, target[1]), 0, code.read(total, 0, floats))
+
+
+@contextmanager
+def _reading_ahead(code: Code, chunk: _Chunk, this: _Pass, inputs: int, size_bytes: int) -> Iterator[Value]:
+    """A loop over pieces of the chunk. It asks memory for the next chunk, at an even pace over all passes."""
+    share_bytes = code.udiv(code.add(code.mul(this.share, I64(size_bytes)), I64(_WHOLE - 1)), I64(_WHOLE))
+    with code.loop(0, code.udiv(chunk.inputs, I64(inputs))) as index:
+        start = code.read(chunk.ahead, 0, I8.as_pointer())
+        if size_bytes <= 2 * CACHE_LINE_BYTES:  # A loop would cost more than asking twice.
+            code.prefetch(start, 0, size_bytes * this.lanes // PANEL)
+        else:
+            with code.loop(0, share_bytes, CACHE_LINE_BYTES) as offset:
+                code.prefetch(code.step(start, offset), 0, CACHE_LINE_BYTES)
+        code.write(chunk.ahead, 0, code.step(start, share_bytes))
+        yield index
+
+
+def _add_biases(code: Code, call: _Call) -> None:
+    with code.if_then(code.icmp_signed("!=", call.biases, I64(0))), code.loop(0, call.rows) as row:
+        own = code.step(code.pointer(call.out), row, call.out_row_bytes)
+        biases = code.read(code.pointer(call.biases), 0, _OUTPUTS)
+        code.write(own, 0, code.fadd(code.read(own, 0, _OUTPUTS), biases))
+
+
+def _floats(code: Code, chunk: _Chunk, this: _Pass) -> None:
     """Each output is one chain of fused multiply-adds, in the order of the inputs."""
-    size = KINDS[kind].size_bytes
-    lanes = PANEL if len(rows) * PANEL <= shape.rows * shape.lanes else shape.lanes
-    for lane in range(0, PANEL, lanes):
-        with code.loop(0, inputs) as index:
-            at = code.step(panel, index, PANEL * size)
-            prefetch(at, 0 if lane else PANEL * size)
-            weights = code.read_floats(at, lane * size, kind, lanes)
-            for row, total in zip(rows, totals, strict=True):
-                factor = code.splat(code.read(code.step(row, index, 4), 0, F32), lanes)
-                code.accumulate(code.step(total, lane, 4), weights, factor)
+    size = KINDS[chunk.kind].size_bytes
+    first = code.step(chunk.weights, this.first_lane, size)
+    with _reading_ahead(code, chunk, this, 1, PANEL * size) as index:
+        weights = code.read_floats(code.step(first, index, PANEL * size), 0, chunk.kind, this.lanes)
+        for row, total in zip(this.rows, this.totals, strict=True):
+            code.accumulate(
+                total, weights, code.splat(code.read(code.step(row, index, 4), 0, F32), this.lanes)
+            )
 
 
-def _quantized(
-    code: Code,
-    kind: str,
-    shape: _Shape,
-    panel: Value,
-    rows: list[Value],
-    inputs: Value,
-    totals: list[Value],
-    prefetch: Callable[[Value, int], None],
-) -> None:
+def _quantized(code: Code, chunk: _Chunk, this: _Pass) -> None:
     """Each output is one chain of fused multiply-adds over its blocks, whose dot products are exact."""
-    how = FORMATS[kind]
-    with code.loop(0, code.udiv(inputs, I64(how.group_blocks * BLOCK))) as group:
-        stored = code.step(panel, group, how.group_bytes)
-        prefetch(stored, how.units_bytes)
-        units = [
-            code.variable(code.read_floats(stored, at, how.unit_kind, PANEL))
-            for at in range(0, how.units_bytes, 2 * PANEL)
-        ]
-        with code.loop(0, how.group_blocks) as index:
-            block = code.step(code.step(stored, how.units_bytes), index, how.block_bytes)
-            prefetch(block, how.block_bytes)
-            number = code.add(code.mul(group, I64(how.group_blocks)), index)
-            xs = [code.step(row, number, INPUT_BLOCK_BYTES) for row in rows]
-            with code.loop(0, PANEL, shape.lanes) as lane:
-                values = _block_values(code, how, shape, block, lane, units, xs)
-                for value, x, total in zip(values, xs, totals, strict=True):
-                    scale = code.splat(code.read(x, SCALE, F32), shape.lanes)
-                    code.accumulate(code.step(total, lane, 4), value, scale)
+    how = FORMATS[chunk.kind]
+    with _reading_ahead(code, chunk, this, BLOCK, how.group_bytes // how.group_blocks) as index:
+        xs = [code.step(row, index, INPUT_BLOCK_BYTES) for row in this.rows]
+        values = _block_values(
+            code, how, chunk.shape._replace(lanes=this.lanes), _Block(code, chunk, this, index), xs
+        )
+        for value, x, total in zip(values, xs, this.totals, strict=True):
+            code.accumulate(total, value, code.splat(code.read(x, SCALE, F32), this.lanes))
 
 
-def _block_values(
-    code: Code, how: Format, shape: _Shape, block: Value, lane: Value, units: list[Value], xs: list[Value]
-) -> list[Value]:
-    """For each row, its int8 inputs times one block of weights."""
-    floats = Vector(F32, shape.lanes)
-    planes = code.step(code.step(block, how.factors_bytes), lane, WORD)
+class _Block:
+    """Some lanes of a block of weights. A chunk's first pass unpacks them, for itself and for the others."""
 
-    def scale(term: int) -> Value:
-        unit = code.read(code.step(units[term % len(units)], lane, 4), 0, floats)
-        if not how.factors_bytes:
-            return unit
-        byte, nibble = divmod(term, 1 + how.pairs_factors)
-        factors = code.read(code.step(block, lane), byte * PANEL, Vector(I8, shape.lanes))
-        if how.pairs_factors:
-            factors = code.zext(factors, Vector(I32, shape.lanes))
+    def __init__(self, code: Code, chunk: _Chunk, this: _Pass, index: Value) -> None:
+        self._code, self._how, self._lanes = code, (how := FORMATS[chunk.kind]), this.lanes
+        self._lane, self._is_first_pass = this.first_lane, this.unpacks
+        group, within = (index, 0) if how.group_blocks == 1 else (0, index)
+        self._units = code.step(chunk.weights, group, how.group_bytes)
+        self._stored = code.step(code.step(self._units, how.units_bytes), within, how.block_bytes)
+        self._unpacked = code.step(code.step(chunk.unpacked, index, _UNPACKED_BYTES), self._lane, WORD)
+
+    def levels(self, word: int) -> Value:
+        code, how = self._code, self._how
+        is_packed = how.planes != (8,)
+        if is_packed and not self._is_first_pass:
+            return code.read(self._unpacked, word * _VECTOR_BYTES, Vector(I32, self._lanes))
+        planes = code.step(code.step(self._stored, how.factors_bytes), self._lane, WORD)
+        levels = _levels(code, how, planes, word, self._lanes)
+        if is_packed:
+            code.write(self._unpacked, word * _VECTOR_BYTES, levels)
+        return levels
+
+    def scale(self, term: int) -> Value:
+        code, at = self._code, (BLOCK_WORDS + term) * _VECTOR_BYTES
+        if not self._is_first_pass:
+            return code.read(self._unpacked, at, Vector(F32, self._lanes))
+        scale = (
+            code.fmul(self._unit(term), self._factor(term)) if self._how.factors_bytes else self._unit(term)
+        )
+        code.write(self._unpacked, at, scale)
+        return scale
+
+    def _unit(self, term: int) -> Value:
+        count = 1 + self._how.has_minimum
+        size_bytes = self._how.units_bytes // (count * PANEL)
+        units = self._code.step(self._units, self._lane, size_bytes)
+        return self._code.read_floats(
+            units, term % count * PANEL * size_bytes, self._how.unit_kind, self._lanes
+        )
+
+    def _factor(self, term: int) -> Value:
+        code, (byte, nibble) = self._code, divmod(term, 1 + self._how.pairs_factors)
+        factors = code.read(code.step(self._stored, self._lane), byte * PANEL, Vector(I8, self._lanes))
+        if self._how.pairs_factors:
+            factors = code.zext(factors, Vector(I32, self._lanes))
             factors = code.lshr(factors, factors.type(4)) if nibble else code.and_(factors, factors.type(15))
-        return code.fmul(unit, code.sitofp(factors, floats))
+        return code.sitofp(factors, Vector(F32, self._lanes))
+
+
+def _block_values(code: Code, how: Format, shape: _Shape, block: _Block, xs: list[Value]) -> list[Value]:
+    """For each row, its int8 inputs times one block of weights."""
 
     def dots(part: int) -> list[Value]:
         starts = [_start(code, how, x, part) for x in xs]
         sums = [shape.dot(code, code.splat(start, shape.lanes), how.level_bits) for start in starts]
         for word in range(part * BLOCK_WORDS // how.parts, (part + 1) * BLOCK_WORDS // how.parts):
-            levels = _levels(code, how, planes, word, shape.lanes)
+            levels = block.levels(word)
             for dot, x in zip(sums, xs, strict=True):
                 dot.add(levels, code.read(x, WORD * word, I32))
-        return [code.sitofp(dot.sums(), floats) for dot in sums]
+        return [code.sitofp(dot.sums(), Vector(F32, shape.lanes)) for dot in sums]
 
     values: list[Value] = []
     for term in range(how.terms):
-        part, is_minimum = divmod(term, len(units))
+        part, is_minimum = divmod(term, 1 + how.has_minimum)
         counts = [code.splat(_sum(code, how, x, part), shape.lanes) for x in xs] if is_minimum else dots(part)
-        unit = scale(term)
+        unit = block.scale(term)
         if term:
             values = [code.fused(count, unit, value) for count, value in zip(counts, values, strict=True)]
         else:
@@ -193,19 +290,17 @@ def _block_values(
 
 def _start(code: Code, how: Format, x: Value, part: int) -> Value:
     """Levels are `offset` too high, so their dot product starts as much too low."""
-    start = code.read(x, HALF_STARTS + 4 * part, I32)
-    if how.parts == 1:
-        start = code.add(start, code.read(x, HALF_STARTS + 4, I32))
-    if how.offset % START_OFFSET == 0:
-        return code.mul(start, I32(how.offset // START_OFFSET))
-    return code.ashr(start, I32((START_OFFSET // how.offset).bit_length() - 1))
+    at, offset = (START, OFFSET) if how.parts == 1 else (HALF_STARTS + 4 * part, HALF_OFFSET)
+    if not how.offset:
+        return I32(0)
+    return code.ashr(code.read(x, at, I32), I32((offset // how.offset).bit_length() - 1))
 
 
 def _sum(code: Code, how: Format, x: Value, part: int) -> Value:
     """Of the inputs of a block, or of one of its halves."""
     if how.parts == 1:
         return code.read(x, SUM, F32)
-    return code.fmul(code.sitofp(code.read(x, HALF_STARTS + 4 * part, I32), F32), F32(-1 / START_OFFSET))
+    return code.fmul(code.sitofp(code.read(x, HALF_STARTS + 4 * part, I32), F32), F32(-1 / HALF_OFFSET))
 
 
 def _levels(code: Code, how: Format, planes: Value, word: int, lanes: int) -> Value:
