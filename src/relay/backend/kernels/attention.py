@@ -33,10 +33,11 @@ from relay.backend.kernels.simd import (
     to_float,
 )
 from relay.backend.kernels.slots import Slots, locate, position_of
-from relay.backend.kernels.thread_pool import Tickets, for_each, take_ticket, together
+from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
 from relay.backend.tiles.attention import MAX_SCORED_PAGES, AttentionTiles
 
-TASK_ROWS = 16
+TASK_ROWS, TASK_QUERIES = 16, 64  # A task has up to the first many rows, or more to reach the second.
+CLAIMS = 8  # Each thread takes its share of the tasks in about this many runs of heads.
 PARTIAL_FLOATS, MAX_PARTIAL_FLOATS = 2**21, 2**25  # The first is passed only to keep a task's rows together.
 # Below this many slots times query floats, waking threads costs more than it saves.
 THREADED_PRODUCTS = 150_000
@@ -84,6 +85,7 @@ class Task(NamedTuple):
     stop_row: int
     first_head: int
     segment: int
+    is_followed: bool  # Whether this thread goes on to the next heads.
 
 
 @inner
@@ -94,7 +96,10 @@ def prepare_query(how: Attention, query: Floats) -> None:
     if how.tiles.is_whole:
         scale = scale_by_length(query, 0, len(query))
         inverse = np.float32(1) / scale
-        for pair in range(len(query) // 2):
+        in_vectors = len(query) // LANES * LANES
+        for at in range(0, in_vectors, LANES):
+            store(query, at // 2, low_halves(levels(load(query, at, LANES), inverse)))
+        for pair in range(in_vectors // 2, len(query) // 2):
             low, high = level(query[2 * pair], inverse), level(query[2 * pair + 1], inverse)
             store(query, pair, np.uint32(low | high << 16))
         query[len(query) // 2] = scale
@@ -192,7 +197,7 @@ def _attend_task(
     """Compute one task's partial results, a tile of queries at a time."""
     kv, tables = (cache.window_kv, cache.window_tables) if how.windowed else (cache.kv, cache.tables)
     group, table = how.group, tables[rows.sequences[task.first_row]]
-    key_head = task.first_head * how.key_heads // how.heads
+    key_head, part_bytes = task.first_head * how.key_heads // how.heads, kv.shape[3]
     head = address(kv[0, how.first_head + key_head], 0), kv.strides[0], address(table, 0)
     weights, bounds = (address(scratch.weights, 0), scratch.weights.strides[0]), scratch.bounds
     mixed_by = (address(scratch.levels, 0), scratch.levels.strides[0]) if how.tiles.is_whole else weights
@@ -203,14 +208,19 @@ def _attend_task(
             continue  # The segment is only for the task's other rows.
         pages = start // PAGE_SLOTS, last_slot // PAGE_SLOTS
         queries, value_scales = address(scratch.queries, 0), address(scratch.value_scales, 0)
-        call_tile(how.tiles.score, (*head, *pages, queries, *weights, value_scales))
+        # Memory is kept busy: values are fetched while keys are scored, and then the next head's keys.
+        to_values = -part_bytes if first == task.first_row * group else 0
+        to_next = 3 * part_bytes if task.is_followed and tile.stop == task.stop_row * group else 0
+        call_tile(how.tiles.score, (*head, len(tile), *pages, queries, *weights, value_scales, to_values))
         for query in range(len(tile)):
             if bounds[query, START] < bounds[query, STOP]:
                 _weigh(scratch, query, start, partials[bounds[query, ROW], bounds[query, HEAD], task.segment])
                 if how.tiles.is_whole:
                     _round_weights(scratch, query, start)
         if start < shared:
-            call_tile(how.tiles.mix, (*head, start, shared, address(scratch.sums, 0), *mixed_by))
+            call_tile(
+                how.tiles.mix, (*head, len(tile), start, shared, address(scratch.sums, 0), *mixed_by, to_next)
+            )
         for query in range(len(tile)):
             partial = partials[bounds[query, ROW], bounds[query, HEAD], task.segment]
             _finish(how, head, scratch, query, shared, partial)
@@ -228,7 +238,7 @@ def _finish(
     if rest < bounds[STOP]:
         is_whole, slots = how.tiles.is_whole, address(path, rest)
         weights = address(scratch.levels[query], rest) if is_whole else address(scratch.weights[query], rest)
-        call_tile(how.tiles.mix_path, (*head, slots, bounds[STOP] - rest, address(sums, 0), weights))
+        call_tile(how.tiles.mix_path, (*head, 1, slots, bounds[STOP] - rest, address(sums, 0), weights))
     for at in range(0, how.value_width, LANES):
         some = load(sums, at, LANES)
         store(partial, at, to_float(to_bits(some)) * scratch.units[query] if how.tiles.is_whole else some)
@@ -250,25 +260,53 @@ def _new_scratch(how: Attention, last_slot: int) -> Scratch:
     )
 
 
-@together
-def _attend_tasks(
-    how: Attention, cache: Slots, rows: Rows, x: Floats, partials: Floats, last_slot: int, tickets: Tickets
+@inline
+def _task_rows(how: Attention) -> int:
+    return max(TASK_ROWS, TASK_QUERIES // how.group * how.tiles.is_whole)
+
+
+@inner
+def _walk_tasks(
+    how: Attention,
+    cache: Slots,
+    rows: Rows,
+    x: Floats,
+    partials: Floats,
+    scratch: Scratch,
+    claim: int,
+    tickets: Tickets,
 ) -> None:
-    """Every thread walks the same list of tasks, and does those whose ticket it draws."""
-    scratch, ticket = _new_scratch(how, last_slot), take_ticket(tickets)
-    passed, start, lowest, highest = 0, 0, last_slot, 0
+    """Every thread walks the same list of tasks, and does those whose tickets it draws, `claim` at a time."""
+    ticket, beyond = take_tickets(tickets, claim), scratch.weights.shape[1]
+    passed, start, lowest, highest = 0, 0, beyond, 0
     for stop in range(1, len(x) + 1):
         position = position_of(cache, rows, stop - 1)
         lowest, highest = min(lowest, _first_position(how, position)), max(highest, position)
-        if stop < min(len(x), start + TASK_ROWS) and rows.sequences[stop] == rows.sequences[start]:
+        if stop < min(len(x), start + _task_rows(how)) and rows.sequences[stop] == rows.sequences[start]:
             continue
         count = (highest // how.segment - lowest // how.segment + 1) * (how.heads // how.group)
         while ticket < passed + count:
             segment, first_head = divmod((ticket - passed) * how.group, how.heads)
-            task = Task(start, stop, first_head, lowest // how.segment + segment)
+            has_more = (ticket + 1) % claim != 0
+            is_followed = has_more and first_head + how.heads // how.key_heads < how.heads
+            task = Task(start, stop, first_head, lowest // how.segment + segment, is_followed)
             _attend_task(how, cache, rows, x, task, scratch, partials)
-            ticket = take_ticket(tickets)
-        passed, start, lowest, highest = passed + count, stop, last_slot, 0
+            ticket = ticket + 1 if has_more else take_tickets(tickets, claim)
+        passed, start, lowest, highest = passed + count, stop, beyond, 0
+
+
+@together
+def _attend_tasks(
+    how: Attention,
+    cache: Slots,
+    rows: Rows,
+    x: Floats,
+    partials: Floats,
+    last_slot: int,
+    claim: int,
+    tickets: Tickets,
+) -> None:
+    _walk_tasks(how, cache, rows, x, partials, _new_scratch(how, last_slot), claim, tickets)
 
 
 @for_each
@@ -297,19 +335,25 @@ def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Float
 @kernel
 def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, threads: int) -> None:
     """Each row of `x` starts with its prepared queries. The rows' own slots are already written."""
-    last_slot = seen = 0
-    for slot in rows.slots:
+    last_slot = seen = segments = 0
+    for row, slot in enumerate(rows.slots):
         last_slot, seen = max(last_slot, slot), seen + min(slot, how.window)
+        if row == 0 or rows.sequences[row] != rows.sequences[row - 1]:
+            segments += min(slot, how.window) // how.segment + 1
     threads = threads if seen * out.shape[1] >= THREADED_PRODUCTS else 1
+    groups, task_rows = how.heads // how.group, _task_rows(how)
+    claim = max(1, min(groups, segments * groups // (CLAIMS * threads)))
     # Rows go in batches, which bounds the memory for their segments' partial results.
     shape = how.heads, last_slot // how.segment + 1, -(-how.value_width // LANES) * LANES + LANES
     row_floats = shape[0] * shape[1] * shape[2]
-    whole_tasks = TASK_ROWS * max(1, PARTIAL_FLOATS // (TASK_ROWS * row_floats))
+    whole_tasks = task_rows * max(1, PARTIAL_FLOATS // (task_rows * row_floats))
     batch = min(len(x), whole_tasks, max(1, MAX_PARTIAL_FLOATS // row_floats))
     partials = np.empty((batch, shape[0], shape[1], shape[2]), np.float32)
     for start in range(0, len(x), max(1, batch)):
         stop = min(start + batch, len(x))
         some = Rows(rows.sequences[start:stop], rows.slots[start:stop], rows.parent_offsets[start:stop])
-        _attend_tasks(threads, (how, cache, some, x[start:stop], partials, last_slot, np.zeros(1, np.int64)))
+        _attend_tasks(
+            threads, (how, cache, some, x[start:stop], partials, last_slot, claim, np.zeros(1, np.int64))
+        )
         count = (stop - start) * how.heads // how.group
         _merge(row_threads(partials, threads), count, (how, cache, some, partials, out[start:stop]))

@@ -9,11 +9,13 @@ from typing import Any, TypeVar, cast
 import numba
 import numba.extending
 from numba.core.caching import FunctionCache, IndexDataCacheFile
+from numba.core.cpu import CPUContext
 from numba.core.dispatcher import Dispatcher
 from numba.core.types import unliteral
 
 from relay.backend.formats import BLOCK, PANEL
 from relay.backend.interface import PAGE_SLOTS
+from relay.backend.tiles.compiler import CACHE_LINE_BYTES
 from relay.errors import UserError
 from relay.model.disk_cache import read_checked, write_checked
 
@@ -23,6 +25,9 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 # Any kernel may have their functions or their constants compiled into it.
 _SHARED = (Path(__file__).parent, Path(__file__).parents[1] / "tiles")
 _LAYOUT = PAGE_SLOTS, BLOCK, PANEL
+
+# Numba aligns arrays to half a cache line. In half of them, every vector would then straddle two lines.
+CPUContext.get_preferred_array_alignment = lambda *_: CACHE_LINE_BYTES  # type: ignore[method-assign]
 
 
 @cache

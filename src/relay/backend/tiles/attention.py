@@ -6,8 +6,7 @@ pairs of integers (`kernels.rounding`), which are multiplied twice as fast.
 """
 
 import functools
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
@@ -15,13 +14,18 @@ from relay.backend.tiles.compiler import F32, I16, I32, I64, Code, Processor, Va
 from relay.backend.tiles.dots import add_pairs
 
 MAX_SCORED_PAGES = 4  # Scored at once, so scores may be written for up to three pages past the last.
+MAX_LANES = 8 * PAGE_SLOTS  # Of one query's sums. That many keep the multipliers busy.
 VALUES, KEYS = 0, 1
 VALUES_AHEAD_PAGES = 4
 VECTOR_BYTES = 4 * PAGE_SLOTS
 
 
 class AttentionTiles(NamedTuple):
-    """Each takes the head's address in page 0, the bytes in a page and the sequence's table. Then:"""
+    """Each takes the head's address in page 0, the bytes in a page, the sequence's table, how many queries.
+
+    Then come its own arguments. The first two end with `next_bytes`: how far beyond what they read in a page
+    lies what will be read next. They prefetch it.
+    """
 
     # The first page and the last; the queries; their scores by slot, and the bytes in a row; and where to
     # copy the slots' value scales.
@@ -73,13 +77,20 @@ def attention_tiles(
     if is_whole:
         queries, lanes = (8, 2 * PAGE_SLOTS) if processor.has("avx512vnni") else (4, PAGE_SLOTS)
 
-    def build(emit: Callable[..., None], arguments: int) -> int:
+    def build(emit: Callable[..., None], arguments: int, sizes: Sequence[int]) -> int:
         def with_head(code: Code, *values: Value) -> None:
-            emit(code, _Head(is_whole, head_width, value_width, queries, lanes, *values[:3]), *values[3:])
+            place, count, rest = values[:3], values[3], values[4:]
+            for size in sizes:
+                fits = code.icmp_unsigned("<", code.sub(I64(size), count), I64(size - size // 2))
+                with code.if_then(fits):
+                    shape = size, min(queries * lanes // size, MAX_LANES)
+                    emit(code, _Head(is_whole, head_width, value_width, *shape, *place), *rest)
 
-        return int(compile_tile(with_head, 3 + arguments, processor))
+        return int(compile_tile(with_head, 4 + arguments, processor))
 
-    return AttentionTiles(build(_score, 6), build(_mix, 5), build(_mix_path, 4), queries, is_whole)
+    sizes = [2**power for power in range(queries.bit_length())]
+    tiles = build(_score, 7, sizes), build(_mix, 6, sizes), build(_mix_path, 4, [1])
+    return AttentionTiles(*tiles, queries, is_whole)
 
 
 def _score(
@@ -91,82 +102,75 @@ def _score(
     scores: Value,
     scores_bytes: Value,
     value_scales: Value,
+    next_bytes: Value,
 ) -> None:
-    queries, scores, pages = code.pointer(queries), code.pointer(scores), head.lanes // PAGE_SLOTS
+    queries, scores = code.pointer(queries), code.pointer(scores)
+    pages = min(head.lanes // PAGE_SLOTS, MAX_SCORED_PAGES)
     vector, floats, words = Vector(head.word, PAGE_SLOTS), Vector(F32, PAGE_SLOTS), head.width // head.in_word
     with code.loop(first, code.add(last, I64(1)), pages) as page:
-        numbers = [code.add(page, I64(index)) for index in range(pages)]
-        keys = [head.part(code, code.least(number, last), KEYS) for number in numbers]
-        upcoming = [
-            _read_next(code, head, code.add(number, I64(max(pages, 2))), first, last) for number in numbers
-        ]
+        numbers = [code.add(page, I64(index)) for index in range(pages + max(pages, 2))]
+        parts = [head.part(code, code.least(number, last), KEYS) for number in numbers]
+        keys = parts[:pages]
+        upcoming = [*parts[-pages:], *(code.step(part, next_bytes) for part in keys)]
         totals = [[code.variable(vector(None)) for _ in keys] for _ in range(head.queries)]
-        with code.loop(0, words, unrolled := 2 - words % 2) as word:
+        with code.loop(0, words) as word:
             for ahead in upcoming:
-                code.prefetch(code.step(ahead, word, VECTOR_BYTES), 0, unrolled * VECTOR_BYTES)
-            for index in range(unrolled):
-                stored = [
-                    code.read(code.step(at, word, VECTOR_BYTES), index * VECTOR_BYTES, vector) for at in keys
-                ]
-                for query, sums in enumerate(totals):
-                    factor = code.read(
-                        code.step(queries, word, 4), 4 * (query * head.width + index), head.word
-                    )
-                    for total, some in zip(sums, stored, strict=True):
-                        head.accumulate(code, total, some, factor)
-        for index, number in enumerate(numbers):
+                code.prefetch(code.step(ahead, word, VECTOR_BYTES), 0, VECTOR_BYTES)
+            stored = [code.read(code.step(at, word, VECTOR_BYTES), 0, vector) for at in keys]
+            for query, sums in enumerate(totals):
+                factor = code.read(code.step(queries, word, 4), 4 * query * head.width, head.word)
+                for total, some in zip(sums, stored, strict=True):
+                    head.accumulate(code, total, some, factor)
+        for ahead in upcoming if head.is_whole else ():
+            code.prefetch(ahead, words * VECTOR_BYTES, VECTOR_BYTES)
+        for index, number in enumerate(numbers[:pages]):
             if head.is_whole:  # The values come just before the keys, and each part ends in its scales.
                 scales = code.read(keys[index], -VECTOR_BYTES, floats)
                 code.write(code.step(code.pointer(value_scales), number, VECTOR_BYTES), 0, scales)
-                for end in (0, head.part_bytes):
-                    code.prefetch(upcoming[index], end - VECTOR_BYTES, VECTOR_BYTES)
+                key_scales = code.read(keys[index], words * VECTOR_BYTES, floats)
             for query, sums in enumerate(totals):
                 score = code.read(sums[index], 0, vector)
                 if head.is_whole:
-                    score = code.fmul(
-                        code.sitofp(score, floats), code.read(keys[index], words * VECTOR_BYTES, floats)
-                    )
+                    score = code.fmul(code.sitofp(score, floats), key_scales)
                     own_scale = code.read(queries, 4 * (query * head.width + words), F32)
                     score = code.fmul(score, code.splat(own_scale, PAGE_SLOTS))
                 code.write(code.step(code.step(scores, query, scores_bytes), number, VECTOR_BYTES), 0, score)
 
 
-def _read_next(code: Code, head: _Head, page: Value, first: Value, last: Value) -> Value:
-    """A page's keys. After the last page's, the first pages' values will be read."""
-    wrapped = code.least(code.add(first, code.sub(page, code.add(last, I64(1)))), last)
-    within = code.icmp_signed("<=", page, last)
-    values = head.part(code, code.select(within, page, wrapped), VALUES)
-    return code.select(within, code.step(values, (KEYS - VALUES) * head.part_bytes), values)
-
-
 def _mix(
-    code: Code, head: _Head, start: Value, stop: Value, sums: Value, weights: Value, weights_bytes: Value
+    code: Code,
+    head: _Head,
+    start: Value,
+    stop: Value,
+    sums: Value,
+    weights: Value,
+    weights_bytes: Value,
+    next_bytes: Value,
 ) -> None:
     """It goes by *lines* of values: a slot's floats, or two slots' integers."""
     rows = [code.step(code.pointer(weights), query, weights_bytes) for query in range(head.queries)]
     start, stop = (code.udiv(slot, I64(head.in_word)) for slot in (start, stop))
     lines, line_bytes = I64(PAGE_SLOTS // head.in_word), 4 * head.width
     last = code.udiv(code.sub(stop, I64(1)), lines)
-    for column in range(0, head.value_width, head.lanes):
-        with (
-            _summing(code, head, sums, head.queries, column) as add,
-            code.loop(code.udiv(start, lines), code.add(last, I64(1))) as page,
-        ):
-            values, origin = head.part(code, page, VALUES), code.mul(page, lines)
-            ahead = head.part(code, code.least(code.add(page, I64(VALUES_AHEAD_PAGES)), last), VALUES)
+    for stripe in _stripes(code, head, sums):
+        with code.loop(code.udiv(start, lines), code.add(last, I64(1))) as page:
+            later, origin = code.least(code.add(page, I64(VALUES_AHEAD_PAGES)), last), code.mul(page, lines)
+            values, ahead = (
+                code.step(head.part(code, each, VALUES), stripe.first, 4) for each in (page, later)
+            )
             first = code.sub(start, code.least(start, origin))
             with code.loop(first, code.least(code.sub(stop, origin), lines)) as offset:
-                columns = min(head.lanes, head.value_width - column)
-                code.prefetch(code.step(ahead, offset, line_bytes), 4 * column, 4 * columns)
+                for upcoming in (ahead, code.step(values, next_bytes)):
+                    code.prefetch(code.step(upcoming, offset, line_bytes), 0, 4 * stripe.columns)
                 factors = [
                     code.read(code.step(row, code.add(origin, offset), 4), 0, head.word) for row in rows
                 ]
-                add(code.step(values, offset, line_bytes), factors)
+                stripe.add(code, head, code.step(values, offset, line_bytes), factors)
 
 
 def _mix_path(code: Code, head: _Head, slots: Value, count: Value, sums: Value, weights: Value) -> None:
-    for column in range(0, head.value_width, head.lanes):
-        with _summing(code, head, sums, 1, column) as add, code.loop(0, count) as index:
+    for stripe in _stripes(code, head, sums):
+        with code.loop(0, count) as index:
             slot = code.read_index(code.pointer(slots), index)
             values = head.part(code, code.udiv(slot, I64(PAGE_SLOTS)), VALUES)
             line = code.udiv(code.urem(slot, I64(PAGE_SLOTS)), I64(head.in_word))
@@ -177,23 +181,43 @@ def _mix_path(code: Code, head: _Head, slots: Value, count: Value, sums: Value, 
                 weight = code.shl(
                     code.zext(weight, I32), code.mul(code.urem(code.trunc(slot, I32), I32(2)), I32(16))
                 )
-            add(code.step(values, line, 4 * head.width), [weight])
+            stripe.add(
+                code, head, code.step(code.step(values, line, 4 * head.width), stripe.first, 4), [weight]
+            )
 
 
-@contextmanager
-def _summing(
-    code: Code, head: _Head, sums: Value, queries: int, column: int
-) -> Iterator[Callable[[Value, list[Value]], None]]:
-    """Holds some columns of the queries' sums in registers. Yields how to add a line of values to them."""
-    words = Vector(head.word, min(head.lanes, head.value_width - column))
-    places = [4 * (query * head.width + column) for query in range(queries)]
-    totals = [code.variable(code.read(code.pointer(sums), place, words)) for place in places]
+class _Stripe(NamedTuple):
+    """Some columns of the queries' sums, in registers."""
 
-    def add(values: Value, weights: list[Value]) -> None:
-        vector = code.read(values, 4 * column, words)
-        for total, weight in zip(totals, weights, strict=True):
-            head.accumulate(code, total, vector, weight)
+    first: Value
+    columns: int
+    vectors: list[Value]  # Their types. The last may be short.
+    totals: list[list[Value]]  # [query, vector]
 
-    yield add
-    for place, total in zip(places, totals, strict=True):
-        code.write(code.pointer(sums), place, code.read(total, 0, words))
+    def add(self, code: Code, head: _Head, values: Value, weights: list[Value]) -> None:
+        line = [code.read(values, at * VECTOR_BYTES, kind) for at, kind in enumerate(self.vectors)]
+        for totals, weight in zip(self.totals, weights, strict=True):
+            for total, vector in zip(totals, line, strict=True):
+                head.accumulate(code, total, vector, weight)
+
+
+def _stripes(code: Code, head: _Head, sums: Value) -> Iterator[_Stripe]:
+    """Yields once within a loop over the stripes of full width, and once for any columns that are left."""
+    whole = head.value_width // head.lanes * head.lanes
+    for start, stop in ((0, whole), (whole, head.value_width)):
+        if not (columns := min(head.lanes, stop - start)):
+            continue
+        vectors = [Vector(head.word, min(PAGE_SLOTS, columns - at)) for at in range(0, columns, PAGE_SLOTS)]
+        with code.loop(start, stop, columns) as first:
+            rows = [
+                code.step(code.step(code.pointer(sums), first, 4), 4 * query * head.width)
+                for query in range(head.queries)
+            ]
+            totals = [
+                [code.variable(code.read(row, at * VECTOR_BYTES, kind)) for at, kind in enumerate(vectors)]
+                for row in rows
+            ]
+            yield _Stripe(first, columns, vectors, totals)
+            for row, own in zip(rows, totals, strict=True):
+                for at, kind in enumerate(vectors):
+                    code.write(row, at * VECTOR_BYTES, code.read(own[at], 0, kind))
