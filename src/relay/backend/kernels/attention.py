@@ -26,6 +26,7 @@ from relay.backend.kernels.simd import (
     lane,
     load,
     low_halves,
+    prefetch,
     splat,
     store,
     sum_lanes,
@@ -128,42 +129,53 @@ def _find_path(
 
 
 @inline
-def _weigh(scratch: Scratch, query: int, tile_start: int, partial: Floats) -> None:
-    """Bring a query's scores into position order, and exponentiate them."""
+def _gather(scratch: Scratch, query: int) -> float:
+    """Bring a query's scores into position order. Returns the largest."""
     weights, bounds = scratch.weights[query], scratch.bounds[query]
     for position in range(bounds[IN_PLACE], bounds[STOP]):
         weights[position] = weights[scratch.paths[query, position]]
+    store(weights, bounds[STOP], splat(-np.inf, LANES))
+    return largest(weights, bounds[START], bounds[STOP])
+
+
+@inline
+def _weigh(scratch: Scratch, query: int, tile_start: int, top: float) -> float:
+    """Exponentiate a query's scores. Returns their total."""
+    weights, bounds, total = scratch.weights[query], scratch.bounds[query], splat(0.0, LANES)
     for position in range(tile_start, bounds[START]):
         weights[position] = 0  # Another query's window starts earlier. Adding nothing changes no bit.
-    store(weights, bounds[STOP], splat(-np.inf, LANES))
-    top, total = largest(weights, bounds[START], bounds[STOP]), splat(0.0, LANES)
     for at in range(bounds[START], bounds[STOP], LANES):
         exponentials = exp(load(weights, at, LANES) - top)
         store(weights, at, exponentials)
         total = total + exponentials
-    partial[TOP], partial[TOTAL] = top, sum_lanes(total)
+    result: float = sum_lanes(total)
+    return result
 
 
 @inline
-def _round_weights(scratch: Scratch, query: int, tile_start: int) -> None:
+def _weigh_and_round(scratch: Scratch, query: int, tile_start: int, top: float) -> float:
+    """Likewise for integers, into `levels` and `units`."""
     weights, bounds, out = scratch.weights[query], scratch.bounds[query], scratch.levels[query]
-    by_slot, scales = scratch.value_scales[0], scratch.value_scales[1]
-    start, stop, total = bounds[START], bounds[STOP], splat(0.0, LANES)
-    for at in range(start, bounds[IN_PLACE], LANES):
-        store(scales, at, load(by_slot, at, LANES))
-    for position in range(bounds[IN_PLACE], stop):
-        scales[position] = by_slot[scratch.paths[query, position]]
-    store(scales, stop, splat(0.0, LANES))
+    start, in_place, stop, scales = bounds[START], bounds[IN_PLACE], bounds[STOP], scratch.value_scales
+    by_position = start + (in_place - start) // LANES * LANES  # Before it, scales are read where they lie.
+    store(scales[1], by_position, load(scales, by_position, LANES))
+    for position in range(in_place, stop):
+        scales[1, position] = scales[0, scratch.paths[query, position]]
+    store(scales[1], stop, splat(0.0, LANES))
+    total = scaled_total = splat(0.0, LANES)
     for at in range(start, stop, LANES):
-        scaled = load(weights, at, LANES) * load(scales, at, LANES)
+        exponentials = exp(load(weights, at, LANES) - top)
+        scaled = exponentials * load(scales, at + scales.shape[1] * (at >= by_position), LANES)
         store(weights, at, scaled)
-        total = total + scaled
-    scratch.units[query] = unit = scale_for(sum_lanes(total))
+        total, scaled_total = total + exponentials, scaled_total + scaled
+    scratch.units[query] = unit = scale_for(sum_lanes(scaled_total))
     inverse = np.float32(1) / unit
     for position in range(tile_start, start):
         out[position] = 0
     for at in range(start, stop, LANES):
         store(out, at, low_halves(levels(load(weights, at, LANES), inverse)))
+    result: float = sum_lanes(total)
+    return result
 
 
 @inline
@@ -190,7 +202,7 @@ def _begin_tile(
     return start // paired * paired, shared // paired * paired, last_slot
 
 
-@inner
+@inline
 def _attend_task(
     how: Attention, cache: Slots, rows: Rows, x: Floats, task: Task, scratch: Scratch, partials: Floats
 ) -> None:
@@ -214,9 +226,15 @@ def _attend_task(
         call_tile(how.tiles.score, (*head, len(tile), *pages, queries, *weights, value_scales, to_values))
         for query in range(len(tile)):
             if bounds[query, START] < bounds[query, STOP]:
-                _weigh(scratch, query, start, partials[bounds[query, ROW], bounds[query, HEAD], task.segment])
+                top = _gather(scratch, query)
                 if how.tiles.is_whole:
-                    _round_weights(scratch, query, start)
+                    total = _weigh_and_round(scratch, query, start, top)
+                else:
+                    total = _weigh(scratch, query, start, top)
+                partial = partials[bounds[query, ROW], bounds[query, HEAD], task.segment]
+                for at in range(0, len(partial), LANES):
+                    prefetch(partial, at)
+                partial[TOP], partial[TOTAL] = top, total
         if start < shared:
             call_tile(
                 how.tiles.mix, (*head, len(tile), start, shared, address(scratch.sums, 0), *mixed_by, to_next)
