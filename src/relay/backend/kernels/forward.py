@@ -21,7 +21,7 @@ from relay.backend.kernels.rowwise import norm, row_threads
 from relay.backend.kernels.self_attention import AttentionWeights, self_attention, store_keys
 from relay.backend.kernels.simd import LANES, load, store
 from relay.backend.kernels.slots import Slots, link_rows, locate, write_output
-from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
+from relay.backend.kernels.thread_pool import Tickets, borrowed, for_each, take_tickets, together
 from relay.backend.recurrent_plan import Recurrence
 
 # A layer's matrices: up to four into the mixer, three within it, one out of it, and then the feed-forward's.
@@ -184,6 +184,7 @@ def _slice_rows(weights: Weights, count: int, threads: int) -> int:
 @kernel
 def forward(weights: Weights, step: Step, scratch: Scratch, start: int, stop: int, threads: int) -> None:
     """Take the rows through these layers. After the last, `step.x` has their outputs."""
+    weights, step, scratch = borrowed(weights), borrowed(step), borrowed(scratch)
     if start == 0:
         link_rows(step.cache, step.rows, len(weights.attention.rotary))
     layers, slice_rows = range(start + (start > 0), stop + 1), _slice_rows(weights, len(step.x), threads)

@@ -34,9 +34,12 @@ CLAIMS = 8  # Each thread takes its share of a `for_each` in about this many run
 # About 250 microseconds: longer than any wait within a step, and far shorter than a time slice.
 SPINS = 1_000_000
 
-# Slots of the board that the threads share. The last three are the first of one for each thread.
-TAKEN, POSTED, OPEN, INSIDE, FUNCTION, ARGUMENTS, CALLERS_CORE, FAILED = range(8)
-ASLEEP, DOORBELL, HEARD_ON = 8, 8 + MAX_THREADS, 8 + 2 * MAX_THREADS
+# Slots of the board that the threads share. Each group has a cache line to itself, or threads that spin on
+# one would slow every write to another. The last three are the first of one for each thread.
+TAKEN, POSTED, CALLERS_CORE, FAILED = range(4)
+FUNCTION, ARGUMENTS = 16, 17
+OPEN, INSIDE = 32, 48
+ASLEEP, DOORBELL, HEARD_ON = 64, 64 + MAX_THREADS, 64 + 2 * MAX_THREADS
 CALLER = 0  # Helpers are numbered from one.
 
 _BOARD_SYMBOL = "relay_thread_pool_board"
@@ -95,7 +98,10 @@ def together(tasks: Callable[..., None]) -> Callable[[int, tuple[Any, ...]], Non
         dispatcher.compile(arguments.types)
 
         def emit(context: Any, builder: Any, signature: Any, values: Any) -> None:
-            with _job(context, builder, values[0], values[1]) as (job, shared):
+            with _job(context, builder, values[0], _uncounted(context, builder, arguments, values[1])) as (
+                job,
+                shared,
+            ):
                 unpacked = cgutils.unpack_tuple(job, job.load(shared))
                 job.ret(_call(context, job, dispatcher.overloads[arguments.types], unpacked))
 
@@ -136,6 +142,26 @@ def for_each(task: Callable[..., None]) -> Callable[[int, int, tuple[Any, ...]],
         return types.none(types.int64, types.int64, arguments), emit
 
     return intrinsic(define)
+
+
+@intrinsic
+def borrowed(typing: Any, value: Any) -> Any:
+    """The same array, or tuple of them, with no references counted. A caller must hold the original.
+
+    Numba counts each array at each call, atomically. Threads that share one then fight over its count.
+    """
+    return value(value), lambda context, builder, _, values: _uncounted(context, builder, value, values[0])
+
+
+def _uncounted(context: Any, builder: Any, kind: Any, value: Any) -> Any:
+    if isinstance(kind, types.Array):
+        array = context.make_array(kind)(context, builder, value)
+        array.meminfo = array.meminfo.type(None)
+        return array._getvalue()
+    for place, member in enumerate(kind if isinstance(kind, types.BaseTuple) else ()):
+        own = _uncounted(context, builder, member, builder.extract_value(value, place))
+        value = builder.insert_value(value, own, place)
+    return value
 
 
 def _plain(arguments: Any) -> Any:
