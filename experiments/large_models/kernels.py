@@ -79,7 +79,7 @@ def time_products() -> None:
 
 
 def time_tiles() -> None:
-    shapes = [products._Shape(*each, VnniDot) for each in ((3, 32), (4, 32), (6, 32), (8, 32), (8, 16))]
+    shapes = [products._Shape(*each, VnniDot) for each in ((4, 32), (5, 32), (6, 32), (8, 32), (8, 16))]
     print("GOP/s, by rows and lanes:", *(shape[:2] for shape in shapes))
     for kind in ("Q4_K", "Q6_K"):
         matrices = []

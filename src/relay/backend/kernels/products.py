@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from relay.backend.formats import BLOCK, PANEL, Bytes
 from relay.backend.interface import Floats, Ints
-from relay.backend.kernels.jit import inner, kernel
+from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import ROUNDER
 from relay.backend.kernels.rowwise import row_threads
 from relay.backend.kernels.simd import (
@@ -26,7 +26,8 @@ from relay.backend.kernels.simd import (
     sum_lanes,
     to_bits,
 )
-from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
+from relay.backend.kernels.thread_pool import Tickets, for_each, take_ticket, take_tickets, together
+from relay.backend.tiles.compiler import CACHE_LINE_BYTES
 from relay.backend.tiles.products import (
     CHUNK,
     FLOAT_CHUNK,
@@ -50,7 +51,7 @@ Matrices = NDArray[np.void]
 
 ROUNDER_BITS = int(np.float32(ROUNDER).view(np.int32))
 SMALLEST_TOP_BITS = int(np.float32(1e-30).view(np.int32))
-MAX_CLAIM_BYTES = 2**21
+CLAIMS, MAX_CLAIM_BYTES = 4, 2**21  # A thread claims this part of what is left of a stretch, up to that size.
 # Below this many multiply-adds, waking threads costs more than it saves.
 THREADED_PRODUCTS = 4_000_000
 FETCH_ROWS = 16  # Fetching a weight from memory takes about as long as using it on this many rows.
@@ -120,7 +121,7 @@ def _find_panel(matrices: Matrices, routes: Routes, panels: int, ticket: int) ->
     return index, column, panel, matrix["panels"] + before * matrix["panel_bytes"]
 
 
-@inner
+@inline
 def _multiply_panel(
     matrices: Matrices,
     x: Floats,
@@ -150,17 +151,26 @@ def _multiply_panel(
 
 @together
 def _multiply_tasks(
-    matrices: Matrices, x: Floats, rounded: Bytes, routes: Routes, out: Floats, threads: int, tickets: Tickets
+    matrices: Matrices, x: Floats, rounded: Bytes, routes: Routes, out: Floats, counters: Tickets
 ) -> None:
-    """A ticket is one panel for one run. Threads claim long stretches first, and short ones near the end."""
+    """A ticket is one panel for one run. They are cut into a stretch for each thread, with its own counter.
+
+    So a thread reads one unbroken stream of weights, until it has finished and helps with the others.
+    """
     spill, panels = np.empty((RUN_ROWS, PANEL), np.float32), _count_panels(matrices)
-    total, longest, first = panels * len(routes.runs), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"], 0
-    while first < total:
-        count = max(1, min(longest, (total - tickets[0]) // (2 * threads)))
-        first = take_tickets(tickets, count)
-        stop = min(first + count, total)
-        for ticket in range(first, stop):
-            _multiply_panel(matrices, x, rounded, routes, panels, ticket, out, spill)
+    total, longest = panels * len(routes.runs), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"]
+    stretches = len(counters) - 1
+    arrival = take_ticket(counters[stretches])
+    for turn in range(arrival, arrival + stretches):
+        stretch = turn % stretches
+        start, stop = total * stretch // stretches, total * (stretch + 1) // stretches
+        reached = start + counters[stretch, 0]
+        while reached < stop:
+            count = max(1, min(longest, (stop - reached) // CLAIMS))
+            first = start + take_tickets(counters[stretch], count)
+            reached = min(first + count, stop)
+            for ticket in range(first, reached):
+                _multiply_panel(matrices, x, rounded, routes, panels, ticket, out, spill)
 
 
 @kernel
@@ -175,7 +185,8 @@ def multiply(matrices: Matrices, x: Floats, routes: Routes, out: Floats, threads
     _quantize(row_threads(x, threads), rounded.shape[1], (x, rounded))
     products = (len(out) + FETCH_ROWS * len(routes.runs)) * x.shape[1] * out.shape[1]
     threads = threads if products >= THREADED_PRODUCTS else 1
-    _multiply_tasks(threads, (matrices, x, rounded, routes, out, threads, np.zeros(1, np.int64)))
+    counters = np.zeros((threads + 1, CACHE_LINE_BYTES // 8), np.int64)
+    _multiply_tasks(threads, (matrices, x, rounded, routes, out, counters))
 
 
 @kernel
