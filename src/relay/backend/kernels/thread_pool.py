@@ -158,7 +158,8 @@ def _uncounted(context: Any, builder: Any, kind: Any, value: Any) -> Any:
         array = context.make_array(kind)(context, builder, value)
         array.meminfo = array.meminfo.type(None)
         return array._getvalue()
-    for place, member in enumerate(kind if isinstance(kind, types.BaseTuple) else ()):
+    members: Any = kind if isinstance(kind, types.BaseTuple) else ()
+    for place, member in enumerate(members):
         own = _uncounted(context, builder, member, builder.extract_value(value, place))
         value = builder.insert_value(value, own, place)
     return value
