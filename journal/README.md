@@ -163,6 +163,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   opens no port.
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's
   suspicion replaces a stage.
+- [Short rings](short-rings.md). Without `--sites`, rings are formed by their trips, and move when a shorter one is possible.
 - [Routing](routing.md). Choose among the less loaded rings, and prefer the one that has the prompt's prefix cached.
 - [156 machines, before a single request](many-machines.md). An idle mesh of datagram links took a gateway's whole core.
   Large clusters use TCP for those, and each node talks to three members of etcd.

@@ -1,12 +1,12 @@
-"""Runs `relay bench` once on `harbourline` with every worker timed, and prints mean milliseconds.
+"""Runs `relay bench` once with every worker timed, and prints mean milliseconds.
 
-python -m experiments.timeline [--workload steady] [OTHER OPTIONS OF relay bench]
+python -m experiments.timeline [--profile harbourline] [OTHER OPTIONS OF relay bench]
 """
 
+import argparse
 import json
 import os
 import subprocess
-import sys
 import tempfile
 from bisect import bisect
 from collections import defaultdict
@@ -51,12 +51,11 @@ def between_ms(earlier: dict[int, float], later: dict[int, float]) -> float:
     return 1e3 * fmean(span_s for span_s in spans_s if abs(span_s) < 1)
 
 
-def report(stages: list[Stage]) -> None:
+def report(stages: list[Stage], hops_ms: tuple[float, ...]) -> None:
     first = stages[0]
     cycle_ms, modelled_ms = 1e3 * SPAN_S / len(first.steps), first.modelled_ms(0) + first.modelled_ms(1)
     print(f"first stage's cycle {cycle_ms:.2f}, modelled {modelled_ms:.2f}")
     print(f"trip, from a step's start to its verdicts {between_ms(first.began_s, first.delivered_s):.1f}")
-    hops_ms = load_profile("harbourline").hops_ms
     for stage, following, hop_ms in zip(stages, [*stages[1:], first], hops_ms, strict=True):
         parts = {
             "queue": 0 if stage is first else between_ms(stage.delivered_s, stage.began_s),
@@ -71,14 +70,19 @@ def report(stages: list[Stage]) -> None:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    parser.add_argument("--profile", default="harbourline")
+    parser.add_argument("--speculation", default="adaptive")
+    ours, others = parser.parse_known_args()
+    others += [f"--profile={ours.profile}", f"--speculation={ours.speculation}"]
     with tempfile.TemporaryDirectory() as folder:
         environment = os.environ | {"TIMELINE": folder, "PYTHONPATH": str(Path(__file__).parent)}
-        bench = [*RELAY, "bench", "--speculation", "adaptive", "--out", f"{folder}/out", *sys.argv[1:]]
+        bench = [*RELAY, "bench", "--out", f"{folder}/out", *others]
         subprocess.run(bench, env=environment, check=True)
         paths = sorted(Path(folder).glob("*.json"), key=lambda path: int(path.stem))  # Started in order.
         traces = [json.loads(path.read_text()) for path in paths]
     stop_s = min(events[-1][1] for events in traces)
-    report([Stage(events, stop_s) for events in traces])
+    report([Stage(events, stop_s) for events in traces], load_profile(ours.profile).hops_ms)
 
 
 if __name__ == "__main__":

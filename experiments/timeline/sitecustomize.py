@@ -58,7 +58,12 @@ def install():
     trace(stage_runner.StageRunner, "receive", "receive")
     trace(UdpSocket, "read", "read")
     trace(engine.Engine, "deliver", "deliver", lambda arguments, _: serial_of(arguments[1:2]))
-    trace(dispatcher.Dispatcher, "perform", "send", lambda given, _: serial_of(e.message for e in given[1]))
+    trace(
+        dispatcher.Dispatcher,
+        "perform",
+        "send",
+        lambda given, _: serial_of(getattr(e, "message", e) for e in given[1]),
+    )
     gc.callbacks.append(on_collection)
     threading.Thread(target=save, daemon=True).start()
 
