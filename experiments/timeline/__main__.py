@@ -79,7 +79,7 @@ def main() -> None:
         environment = os.environ | {"TIMELINE": folder, "PYTHONPATH": str(Path(__file__).parent)}
         bench = [*RELAY, "bench", "--out", f"{folder}/out", *others]
         subprocess.run(bench, env=environment, check=True)
-        paths = sorted(Path(folder).glob("*.json"), key=lambda path: int(path.stem))  # Started in order.
+        paths = [Path(folder, f"{site}.json") for site in load_profile(ours.profile).sites]
         traces = [json.loads(path.read_text()) for path in paths]
     stop_s = min(events[-1][1] for events in traces)
     report([Stage(events, stop_s) for events in traces], load_profile(ours.profile).hops_ms)

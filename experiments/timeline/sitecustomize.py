@@ -39,7 +39,8 @@ def save():
     while not any(name == "layers" for name, *_ in events[-100:]):
         time.sleep(0.2)
     time.sleep(TRACED_S)
-    Path(os.environ["TIMELINE"], f"{os.getpid()}.json").write_text(json.dumps(events[:]))
+    site = next(each.removeprefix("--site=") for each in sys.orig_argv if each.startswith("--site="))
+    Path(os.environ["TIMELINE"], f"{site}.json").write_text(json.dumps(events[:]))
 
 
 def install():
