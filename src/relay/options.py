@@ -90,6 +90,13 @@ class ServingOptions:
             show_default="what fits; less under `relay up`",
         ),
     ] = None
+    # Keeps streams readable in a flood, where they otherwise slow to about 2 tokens a second. 0 because only
+    # the operator knows the number, and one that the ring cannot reach leaves it nearly idle. Set it to the
+    # speed that users need. See journal/fair-queue.md.
+    min_stream_speed: Annotated[
+        float,
+        Option(min=0, max=1e6, help="Start no request while the median stream has fewer tokens a second."),
+    ] = 0
     kv_disk_gb: Annotated[
         float, Option(min=0, max=1e6, help="Disk for stored KV cache pages, on each machine. 0 stores none.")
     ] = 20

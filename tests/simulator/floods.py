@@ -43,7 +43,7 @@ def count_served(sim: Simulation) -> int:
 
 
 def share_ended_late(sim: Simulation) -> float:
-    late = len(ended_after_s(sim.streams))
+    late = len(ended_after_s([each for each in sim.streams if each.accepted_s]))
     return late / (count_served(sim) + late)
 
 

@@ -37,6 +37,6 @@ def completed_per_s(sim: Simulation, start_s: float, stop_s: float) -> float:
 
 
 def ended_after_s(streams: list[Stream]) -> list[float]:
-    """For those that were accepted, and then failed."""
+    """For those that were queued, and then ended with `full`."""
     assert all(not each.tokens and each.failures[0][1] is Reason.FULL for each in streams if each.failures)
     return [after_s for each in streams for at_s, _ in each.failures if (after_s := at_s - each.sent_s)]

@@ -34,6 +34,7 @@ class Stream:
         self.failures: list[tuple[float, Reason]] = []
         self.resumes, self.retry_after_s = 0, 0.0
         self._retries, self._context = retries, context
+        self.accepted_s: float | None = None  # When it first had a 200.
         self.cancelled = False
         self.stop_after = job.max_tokens  # Any fewer, and its gateway finds a stop string there.
         self.is_out_of_room = False  # It ended with `length`, short of `max_tokens`.
@@ -79,6 +80,7 @@ class Stream:
             self.promised_slots = _most_slots(gateway)
         try:
             with closing(await gateway.start(self.job, self.tokens)) as reader:
+                self.accepted_s = self.accepted_s or self._clock.now_s
                 while not self.ended():
                     progress = await reader.read(READ_WAIT_S)
                     fresh, self.is_out_of_room = progress.tokens, progress.is_out_of_room

@@ -73,6 +73,7 @@ class Simulation:
     disk_bytes: int = 2**30
     stall_s: float = ServingOptions.stall_s
     max_queue_s: float = ServingOptions.max_queue_s
+    min_stream_speed: float = 0
     suspect_after_s: float = ServingOptions.suspect_after_s
     tell: Callable[[str], object] | None = None  # It is given what the nodes log.
 
@@ -221,7 +222,7 @@ class Simulation:
             sites=self.profile.sites,
             footprint=FOOTPRINT,
             least_pages=LEAST_PAGES,
-            timing=Timing(self.suspect_after_s, self.stall_s, self.max_queue_s),
+            timing=Timing(self.suspect_after_s, self.stall_s, self.max_queue_s, self.min_stream_speed),
             capacity_pages=self.capacity_pages,
         )
         me, vocabulary = self._member(name, site, "gateway"), self.checkpoint.config.vocabulary

@@ -331,7 +331,9 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         rings=settings.rings,
         standby=serving.standby,
         sites=settings.sites,
-        timing=Timing(serving.suspect_after_s, serving.stall_s, serving.max_queue_s),
+        timing=Timing(
+            serving.suspect_after_s, serving.stall_s, serving.max_queue_s, serving.min_stream_speed
+        ),
         version_horizon=LEAST_HORIZON + time.time_ns() // 1000,
         capacity_pages=min(pages_for(serving.kv_cache_tokens or 0) or MOST_PAGES, MOST_PAGES),
         context_pages=pages_for(config.context),

@@ -57,7 +57,7 @@ class Placements:
 
     def hold(self, placement: Placement) -> None:
         """It waits for pages on its ring. Meanwhile it must not keep smaller requests from being sent."""
-        ring, placement.record.is_accepted = placement.ring, True
+        ring = placement.ring
         ring.waiting[placement] = None
         ring.unreported.pop(placement, None)
         ring.owed_s[placement.lane].pop(placement, None)
@@ -71,8 +71,9 @@ class Placements:
         missing = record.rows_missing_on(ring) if record.last and record.last.number == ring.number else 0
         if not placement.has_answered:
             _charge(placement, max(record.length - cached_tokens, missing))
-        placement.is_admitted = record.is_accepted = True
-        record.last = record.last or ring
+        placement.is_admitted = True
+        if not record.last:
+            record.last, record.advanced_s = ring, now_s
 
     def withdraw(self, placement: Placement) -> list[Effect]:
         self._end(placement)

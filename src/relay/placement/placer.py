@@ -6,40 +6,30 @@ What must always hold: an open record is queued for admission, or is lost, or is
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import islice, zip_longest
+from collections.abc import Callable, Iterable, Sequence
+from functools import cache
 
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Peer, Plan
-from relay.placement.admission import (
-    LANES,
-    Queues,
-    can_start,
-    counted_share,
-    note_sharing,
-    queue_for,
-    unread_tenants,
-)
+from relay.placement.admission import Openings, Queues, best_of, is_being_prefilled, lane_for
+from relay.placement.deadlines import Deadlines
 from relay.placement.isolation import Isolation
 from relay.placement.monitor import Monitor
-from relay.placement.overload import COPIED_ROWS, Overload
 from relay.placement.placements import Effect, Placements, Wake
-from relay.placement.record import Placement, QueueName, Reason, Record
+from relay.placement.queue_bound import QueueBound
+from relay.placement.record import Placement, Reason, Record
 from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, refuge
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import Route
 from relay.placement.states import POLICIES, Purpose, State
-from relay.placement.timing import Timing
+from relay.placement.timing import LEAST_QUEUE_S, Timing
 from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 
 MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
-MAX_STRETCH = 10  # A slow ring's streams may stall for its window, up to this many times `stall_s`.
 READING_SLACK = 5  # Prompts are sure of a fifth of a ring's time.
-# Tenants that hold nothing, in one pass through an overloaded queue: so many in turn, and as many out of it.
-MAX_PASSED_OVER = 32
 FINAL_OUTCOMES = {
     "invalid": Reason.INVALID_JOB,
     "too_costly": Reason.GRAMMAR_TOO_COSTLY,
@@ -51,12 +41,12 @@ FINAL_OUTCOMES = {
 class Placer:
     def __init__(self, timing: Timing) -> None:
         self.timing, self.monitor, self.placements = timing, Monitor(timing), Placements()
-        self.admission, self._overload = Queues(timing), Overload(timing)
         self.admissions: Counter[Purpose] = Counter()
         self._rings, self._isolation = self.monitor.rings, Isolation()
+        self.admission = Queues(timing)
+        self._bound, self._deadlines = QueueBound(timing), Deadlines(timing)
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
         self._count = 0
-        self._ticked_s = 0.0
         self._versions: dict[int, int] = {}
         self._most_slots_ever = 0  # In any ring, even before this gateway started.
         self._crowded: set[str] = set()  # Tenants whose lost streams want the room that a new one would take.
@@ -83,56 +73,41 @@ class Placer:
             return record, self.fail(record, reason)
         # No tenant may hold more records than are still free, so none can take them all.
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
-        self._overload.on_offer(record, rings, now_s)
-        record.queue = queue_for(record, rings[0], asks_seldom=self._overload.asks_seldom(job.tenant, now_s))
-        note_sharing(record, self._records.get(job.tenant, {}), rings[0])
-        excess_s = self._forecast(record, rings, now_s) - self.timing.max_queue_s
-        # A pass through a long queue is dear, so only a request that might be first has one before the tick.
-        queue = self.admission.queues[record.queue]
-        is_light = job.tenant not in queue and all(self._overload.is_modest(job.tenant, r) for r in rings)
-        may_pass = not queue or is_light
-        effects = self._start_queued(now_s) if excess_s > 0 and is_light else []
-        would_start = is_light and record.lane == "short" and self._ready_for(record, now_s)
-        if has_its_share or (excess_s > 0 and not committed and not would_start):
-            record.retry_s = now_s + max(excess_s, 0)
-            return record, effects + self._turn_away(record, now_s)
+        if has_its_share or (self._bound.refuses(job.tenant) and not committed):
+            return record, self._turn_away(record, now_s)
         if self._isolation.is_convicted(record, now_s):
-            return record, effects + self.fail(record, Reason.HARMFUL)
+            return record, self.fail(record, Reason.HARMFUL)
         if barred_until_s := self._isolation.barred_until_s(record, now_s):
             record.retry_s = barred_until_s
-            return record, effects + self.fail(record, Reason.FULL)
+            return record, self.fail(record, Reason.FULL)
         self._isolation.on_accepted(record, now_s)
-        self._open(record)
+        self._open(record, now_s)
         if self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
-            return record, effects
-        # One that resumes is mid-answer. It passes only its own tenant's, since any client can resume.
-        queue.add(record, rings[0], is_back=bool(committed))
-        return record, effects + (self._start_queued(now_s) if may_pass else [])
+            return record, []
+        return record, self._enqueue(record, lane_for(record, rings[0]), now_s)
 
-    def _open(self, record: Record) -> None:
+    def _open(self, record: Record, now_s: float) -> None:
         self._records.setdefault(record.job.tenant, {})[record] = None
         self._count += 1
+        self._deadlines.watch(record, now_s)
 
-    def _forecast(self, record: Record, rings: Sequence[Ring], now_s: float) -> float:
-        """How long it should wait. Notes how long the limit for recovery may hold it back, and where.
+    def _enqueue(self, record: Record, lane: Lane, now_s: float) -> list[Effect]:
+        """Only a request that might be first has a pass through the queues before the next tick."""
+        record.queue, may_be_first = lane, not self.admission.has_waiting(record.job.tenant, lane)
+        self.admission.add(record, record.arrived_s)
+        if not record.tokens:
+            self._bound.add(record, now_s)
+        return self._start_queued(now_s) if may_be_first else []
 
-        Lost streams go first. What they will cost is not known until they have, so this is the least.
-        """
-        lost = sum(each.lane == record.lane for each in self.placements.lost)
-        lost_s = lost * rings[0].work_s(COPIED_ROWS, record.length) / len(rings)
-        wait_s = lost_s + self.admission.wait_s(record, self._overload.answer_tokens(record), rings, now_s)
-        limits = {ring: self._overload.places_for(record, ring, wait_s, now_s) for ring in rings}
-        roomy = [ring for ring in rings if ring.candidate().has_room(record.length)] or rings
-        places = [each for ring in roomy if (each := limits[ring])]
-        places = places if len(places) == len(roomy) else []  # One ring with no limit is enough.
-        place_s = self.admission.wait_for_place_s(record, places, self._overload.seldom_offers.per_s(now_s))
-        record.exempt_after_s = self.admission.exempt_after_s(record, places)
-        record.limited_on = frozenset(ring.number for ring in rings if limits[ring] and not places)
-        return max(wait_s, place_s)
+    def _accept(self, record: Record) -> list[Effect]:
+        """It has its 200, and `--max-queue-s` no longer applies."""
+        self._bound.discard(record)
+        is_news, record.is_accepted = not record.is_accepted, True
+        return [Wake(record)] if is_news else []
 
     def _turn_away(self, record: Record, now_s: float) -> list[Effect]:
-        self._overload.on_turned_away(record, now_s)
+        record.retry_s = now_s + self.timing.retry_after_s
         return self.fail(record, Reason.FULL)
 
     def _taking_rings(self) -> list[Ring]:
@@ -148,8 +123,8 @@ class Placer:
         """Its client has finished with it, or has given up."""
         if is_answered:
             self._isolation.on_answered(record)
-        if not (record.tokens or record.failure) and now_s - record.arrived_s > self.timing.confirm_s:
-            self.admission.queues[record.queue].leaving_s = now_s - record.arrived_s
+        if not (record.tokens or record.failure):
+            self.admission.on_given_up(record, now_s)
         return self.close(record)
 
     def close(self, record: Record) -> list[Effect]:
@@ -163,11 +138,10 @@ class Placer:
             placement.ring.left.append((placement.ring.answered_s, record))
         effects = self.placements.withdraw_all(record)
         self.placements.lost.pop(record, None)
-        if record.prefixes and not record.tokens and self._rings:
-            self.admission.queues[record.queue].pass_on(record, next(iter(self._rings.values())))
-        self.admission.queues[record.queue].remove(record)
+        self.admission.discard(record)
+        self._bound.discard(record)
+        self._deadlines.forget(record)
         self._isolation.on_close(record)
-        self._overload.on_close(record)
         return effects
 
     def fail(self, record: Record, reason: Reason) -> list[Effect]:
@@ -176,7 +150,7 @@ class Placer:
 
     @property
     def _most_slots(self) -> int:
-        return max((ring.slots for ring in self._rings.values()), default=0)
+        return _most_slots(self._rings.values())
 
     def _fits_nowhere(self, record: Record) -> bool:
         return 0 < self._most_slots <= record.length
@@ -217,7 +191,6 @@ class Placer:
         present = list(ring.placements.values())
         for placement in present:  # Even one that it never admitted may be what broke it.
             placement.record.last = placement.record.last or ring
-            placement.record.queue_time.count(0, now_s)
         guilty = [] if POLICIES[ring.state].is_blameless else self._blame(ring, now_s)
         effects = [effect for placement in present for effect in self.placements.withdraw(placement)]
         return effects + [effect for record in guilty for effect in self.fail(record, Reason.HARMFUL)]
@@ -258,7 +231,8 @@ class Placer:
             case Admission() if placement := ring.placements.get(message.ticket):
                 return self._on_admission(placement, message, now_s)
             case Queued():
-                effects = self._on_queued(ring, message, now_s)
+                for waiting in filter(None, map(ring.placements.get, message.tickets)):
+                    waiting.record.advanced_s = now_s
             case RingStatus() if message.generation == ring.plan.generation:
                 ring.on_status(message, twin, now_s)
         if twin and ring.answered_s == now_s:
@@ -271,32 +245,15 @@ class Placer:
 
     def _on_commits(self, ring: Ring, message: Commits, now_s: float) -> list[Effect]:
         ring.on_answer(now_s)
-        self._overload.on_tokens(sum(len(commit.tokens) for commit in message.commits), now_s)
         effects: list[Effect] = []
         for commit in message.commits:
             if placement := ring.placements.get(commit.ticket):
+                effects += [] if placement.has_answered else self._accept(placement.record)
                 effects += self.placements.commit(placement, commit, now_s)
+                self.admission.charge(placement.record, len(commit.tokens))
                 if placement.record.is_complete:
                     self.close(placement.record)
         return effects
-
-    def _on_queued(self, ring: Ring, message: Queued, now_s: float) -> list[Effect]:
-        effects: list[Effect] = []
-        unread = set(message.unread)
-        for placement in filter(None, map(ring.placements.get, message.tickets)):
-            record = placement.record
-            record.advanced_s = now_s
-            is_behind = placement.ticket in unread and len(record.placements) == 1
-            effects += self._count_wait(record, ring if is_behind else None, now_s)
-        return effects
-
-    def _count_wait(self, record: Record, ring: Ring | None, now_s: float) -> list[Effect]:
-        """Enforces `--max-queue-s`. Give a `ring` if the request has been behind others, waiting for that."""
-        if not ring or self._was_paused(now_s) or record.tokens or self._isolation.is_suspect(record):
-            record.queue_time.count(0, now_s)
-            return []
-        record.queue_time.count(counted_share(record, ring), now_s)
-        return self._turn_away(record, now_s) if record.queue_time.seconds > self.timing.queue_limit_s else []
 
     def _on_admission(self, placement: Placement, answer: Admission, now_s: float) -> list[Effect]:
         record, ring = placement.record, placement.ring
@@ -304,15 +261,16 @@ class Placer:
             self.admissions[placement.purpose if record.last else "start"] += 1
             if not record.last:
                 record.cached_tokens = answer.cached_tokens
-                open_rings = max(sum(each.is_open for each in self._rings.values()), 1)
-                work_s = ring.work_s(record.length - record.shared_tokens, record.length)
-                self.admission.on_start(record, work_s / open_rings)
+                self.admission.charge(record, -min(answer.cached_tokens, record.length))
             self.placements.admit(placement, answer.cached_tokens, now_s)
-            return [Wake(record), *(self._start_queued(now_s) if placement.lane == "long" else ())]
+            return self._start_queued(now_s) if placement.lane == "long" else []
+        if answer.outcome == "begun":
+            placement.has_begun = True
+            return self._accept(record)
         if answer.outcome == "waiting":
             self.placements.hold(placement)
             record.advanced_s = now_s
-            return [Wake(record)]
+            return []
         effects = self._take_back(placement)
         if record.placements or answer.outcome not in ("spoiled", *FINAL_OUTCOMES):  # It is full, or stale.
             record.retry_s, ring.refused_s = now_s + self.timing.retry_s, now_s
@@ -321,23 +279,27 @@ class Placer:
             if answer.outcome == "full" and not record.placements:
                 record.crowded_s = min(record.crowded_s, now_s)
             return effects
-        if reason := FINAL_OUTCOMES.get(answer.outcome):
+        effects += self._accept(record) if placement.is_admitted else []  # What ends it now is no refusal.
+        return effects + self._on_abort(record, ring, FINAL_OUTCOMES.get(answer.outcome), now_s)
+
+    def _on_abort(self, record: Record, ring: Ring, reason: Reason | None, now_s: float) -> list[Effect]:
+        if reason:
             could_go_on = reason is Reason.TOO_LARGE and ring.slots < record.room_slots
-            return effects + self.fail(record, Reason.CACHE_TOO_SMALL if could_go_on else reason)
+            return self.fail(record, Reason.CACHE_TOO_SMALL if could_go_on else reason)
         # It met a NaN. Reruns back off, so that a broken worker can be replaced first.
         if record.spoilings == MAX_RERUNS:
-            return effects + self.fail(record, Reason.NON_FINITE)
+            return self.fail(record, Reason.NON_FINITE)
         if record.spoilings:
             record.retry_s = now_s + self.timing.retry_s * record.spoilings
             record.job = replace(record.job, speculate=False)  # The fault may lie in a wrong draft.
         record.spoilings += 1
-        return effects
+        return []
 
     def _take_back(self, placement: Placement) -> list[Effect]:
         """A request that has not begun returns to the head of its tenant's queue."""
         record, effects = placement.record, self.placements.withdraw(placement)
         if not (record.last or record.placements):
-            self.admission.queues[record.queue].add(record, placement.ring, is_back=True)
+            self.admission.take_back(record)
         return effects
 
     def tick(self, now_s: float) -> list[Effect]:
@@ -354,72 +316,83 @@ class Placer:
                     effects.append(self.placements.place(record, target, "move", "spare", now_s))
             for placement in [each for each in ring.waiting if now_s - each.placed_s > self.timing.confirm_s]:
                 effects += self._take_back(placement) if has_room_elsewhere(self.monitor, placement) else []
-        self.admission.tick(is_serving=bool(taking))
-        queued = len(self.admission)
-        self._overload.tick(taking, queued, self._count - queued, now_s, has_spare=self.monitor.has_spare)
-        effects += self._retry_abandoned(now_s) + self._resume_lost(now_s) + self._start_queued(now_s)
-        effects += self._end_stalls(taking, now_s) + self._end_queue_waits(taking, now_s)
-        return effects + self._end_longest_waits(now_s)
+        loading = [ring for ring in self._rings.values() if self.monitor.is_loading(ring)]
+        self._deadlines.see_rings(_most_slots(taking), _most_slots(loading), now_s)
+        self._bound.tick(taking, now_s)
+        self.admission.speed_floor.tick(taking, now_s)
+        effects += self._retry_abandoned(now_s) + self._resume_lost(now_s) + self._end_queue_waits(now_s)
+        return effects + self._start_queued(now_s) + self._keep_deadlines(now_s)
 
-    def _end_queue_waits(self, taking: list[Ring], now_s: float) -> list[Effect]:
-        """Of those that wait here. A ring reports those that wait there."""
+    def _end_queue_waits(self, now_s: float) -> list[Effect]:
+        """Enforces `--max-queue-s`, whether a request waits here or on a ring."""
         effects: list[Effect] = []
-        for record in self._open_records():
-            if not (record.tokens or record.placements):
-                ring = next((ring for ring in taking if record.length < ring.slots), None)
-                effects += self._count_wait(record, ring, now_s)
-            elif not record.tokens and (
-                self._was_paused(now_s) or not any(each.ring.takes("hedge") for each in record.placements)
-            ):
-                record.queue_time.count(0, now_s)  # A ring that has stopped reports nothing until it is back.
-        self._ticked_s = now_s
+        for record in self._bound.newly_late():
+            if self._is_behind_none(record):
+                effects += self._accept(record)
+            elif any(not each.ring.takes("hedge") for each in record.placements):
+                self._bound.add(record, now_s)  # It has been waiting for a repair.
+            else:
+                self._bound.mark_late(record)
+        for record in self._bound.expired():
+            effects += (
+                self._accept(record) if self._is_behind_none(record) else self._turn_away(record, now_s)
+            )
         return effects
 
-    def _was_paused(self, now_s: float) -> bool:
-        """Whether this gateway has stood still, and with it its queue."""
-        return now_s - self._ticked_s > self.timing.straggle_s
+    def _is_behind_none(self, record: Record) -> bool:
+        """It waits for a larger ring, for its trial, or for its own prompt."""
+        rings = self._rings.values()
+        lacks_a_ring = record in self.placements.lost and record.length >= _most_slots(self._taking_rings())
+        return lacks_a_ring or self._isolation.is_suspect(record) or is_being_prefilled(record, rings)
 
     def _retry_abandoned(self, now_s: float) -> list[Effect]:
         for record in self._isolation.begin_retrials(now_s):
-            self._open(record)
+            self._open(record, now_s)
             self.placements.lost[record] = None
         needless = [
             each for each in self._isolation.retrials.running if self._isolation.is_barred(each, now_s)
         ]
         return [effect for record in needless for effect in self.close(record)]
 
-    def _end_stalls(self, taking: list[Ring], now_s: float) -> list[Effect]:
+    def _keep_deadlines(self, now_s: float) -> list[Effect]:
         effects: list[Effect] = []
-        slots = max((ring.slots for ring in taking), default=0)
-        loading = (ring for ring in self._rings.values() if self.monitor.is_loading(ring))
-        loading_slots = max((ring.slots for ring in loading), default=0)
-        for record in self._open_records():
-            if not record.placements and record.length < slots:  # It is only waiting its turn.
-                effects += [] if record.is_accepted else [Wake(record)]
-                record.advanced_s, record.is_accepted = now_s, True
-            elif not record.is_accepted and now_s - record.arrived_s > self.timing.reply_s:
-                record.is_accepted = bool(self._hopeful_rings(record))
-                effects += [Wake(record)] if record.is_accepted else self.fail(record, Reason.UNAVAILABLE)
-            elif slots <= record.length < loading_slots:  # The ring that it needs is on its way.
-                record.advanced_s = now_s
-            elif record.is_accepted and self._has_stalled(record, now_s):
-                effects += self.fail(record, self._why_stalled(record))
+        reading_s = cache(self._reading_s)
+        for record in self._deadlines.take_due(now_s):
+            self._deadlines.credit_wait(record)
+            if reason := self._why_overdue(record, now_s, reading_s):
+                effects += self.fail(record, reason)
+            elif not record.is_accepted and now_s - record.arrived_s >= self.timing.headers_s:
+                effects += self._answer_unstarted(record, now_s)
+            if not record.failure:
+                self._deadlines.watch(record, now_s)
         return effects
 
-    def _end_longest_waits(self, now_s: float) -> list[Effect]:
-        """Waiting its turn is no stall, but it too has an end. Long prompts may take hours, and are added."""
-        effects: list[Effect] = []
-        timing, reading_s = self.timing, None
-        for record in self._open_records():
-            deadline, limit_s = record.deadline, timing.gap_limit_s if record.tokens else timing.start_limit_s
-            if now_s - deadline.from_s <= limit_s:
-                continue
-            if deadline.reading_s is None:
-                deadline.reading_s = reading_s = self._reading_s() if reading_s is None else reading_s
-            if now_s - deadline.from_s > limit_s + deadline.reading_s:
-                is_queued = self.ready and not (record.tokens or self._fits_nowhere(record))
-                effects += self.fail(record, Reason.FULL if is_queued else self._why_stalled(record))
-        return effects
+    def _why_overdue(self, record: Record, now_s: float, reading_s: Callable[[], float]) -> Reason | None:
+        fits_nowhere = self._fits_nowhere(record)
+        if self._has_found_no_ring(record, now_s):
+            return Reason.UNAVAILABLE
+        if not self._deadlines.has_stalled(record, now_s, fits_nowhere=fits_nowhere):
+            if not self._deadlines.has_outwaited(record, now_s, reading_s):
+                return None
+            if self.ready and record in self._bound:
+                return Reason.FULL
+        if fits_nowhere:
+            return Reason.CACHE_TOO_SMALL
+        return Reason.STALLED if record.is_accepted else Reason.UNAVAILABLE
+
+    def _has_found_no_ring(self, record: Record, now_s: float) -> bool:
+        """It came as the last ring was failing, and that is now known to be down."""
+        has_had_news = record.is_accepted or record.advanced_s > record.deadline.from_s
+        is_due = now_s - record.arrived_s >= self.timing.reply_s
+        return is_due and not has_had_news and not self._hopeful_rings(record)
+
+    def _answer_unstarted(self, record: Record, now_s: float) -> list[Effect]:
+        """Its client must hear something. Only under a longer bound than that may `full` follow a 200."""
+        if self.timing.max_queue_s > self.timing.headers_s:
+            record.is_accepted = True
+            return [Wake(record)]
+        is_nearly_expired = self._bound.waited_s(record) > self.timing.headers_s - LEAST_QUEUE_S
+        return self._turn_away(record, now_s) if is_nearly_expired else self._accept(record)
 
     def _reading_s(self) -> float:
         """The longest that a ring should take over all the text that is now waiting, and a trip."""
@@ -430,19 +403,6 @@ class Placer:
             return READING_SLACK * work_s + ring.window_s
 
         return max(map(on, self._rings.values()), default=0)
-
-    def _why_stalled(self, record: Record) -> Reason:
-        return Reason.CACHE_TOO_SMALL if self._fits_nowhere(record) else Reason.STALLED
-
-    def _has_stalled(self, record: Record, now_s: float) -> bool:
-        """A ring may be in good health, and still never answer one request."""
-        limit_s, stalled_s = self.timing.stall_s, now_s - record.advanced_s
-        if stalled_s > self.timing.regrow_s and self._fits_nowhere(record):
-            return True
-        if stalled_s <= limit_s:
-            return False
-        window_s = max((each.ring.window_s for each in record.placements), default=0)
-        return stalled_s > min(window_s, MAX_STRETCH * limit_s)
 
     def _resume_lost(self, now_s: float) -> list[Effect]:
         effects: list[Effect] = []
@@ -456,86 +416,31 @@ class Placer:
                 self._crowded.add(record.job.tenant)
             elif (record.last, record.lane) in blocked:
                 continue
-            elif not (rings := _best(ring for ring in able if record.length < ring.slots)):
+            elif not (rings := best_of(ring for ring in able if record.length < ring.slots)):
                 effects += self.fail(record, Reason.TOO_LARGE) if record.length >= record.room_slots else []
             elif not (found := refuge(record, rings, self._rings.get(record.last.number))):
                 blocked.add((record.last, record.lane))
                 own = [ring for ring in rings if ring.number in (record.last.number, record.last.plan.twin)]
                 self._reserved |= {(ring, record.lane) for ring in own or rings}
             elif self._isolation.may_place(record, found[0].state is not State.STARTING, now_s):
+                self._deadlines.credit_wait(record)
                 effects.append(self.placements.place(record, found[0], "recover", found[1], now_s))
         return effects
 
-    def _ready_for(self, record: Record, now_s: float) -> list[Ring]:
-        free = (ring for ring in self._taking_rings() if (ring, record.lane) not in self._reserved)
-        able = (ring for ring in free if record.length < ring.slots)
-        roomy = (ring for ring in able if self._overload.has_room_for(record, ring, now_s))
-        return _best(ring for ring in roomy if can_start(record, ring, now_s))
-
-    def _choose(self, record: Record, ready: Sequence[Ring], now_s: float) -> Ring:
-        """One that is not `ready` has its pages, and is worth waiting for."""
-        may_wait = record.route.held_tokens and record.queue_time.seconds < self.timing.max_queue_s / 2
-        busy = [ring for ring in self._hopeful_rings(record) if ring not in ready] if may_wait else []
-        number = record.route.choose(
-            [ring.candidate() for ring in ready],
-            [ring.candidate() for ring in busy if not ring.is_being_left],
-            now_s - record.arrived_s,
-        )
-        return self._rings[number]
-
     def _start_queued(self, now_s: float) -> list[Effect]:
-        """One from each queue in turn."""
-        starts = [self._start_from(name, now_s) for name, queue in self.admission.queues.items() if queue]
-        return [effect for turn in zip_longest(*starts, fillvalue=()) for each in turn for effect in each]
-
-    def _late_tenants(self, now_s: float) -> set[str]:
-        """Those whose short prompt is the oldest on a ring, and has used half of its time there."""
-        oldest = (each for ring in self._rings.values() for each in islice(ring.owed_s["short"], 1))
-        return {each.record.job.tenant for each in oldest if now_s - each.placed_s > self.timing.due_s / 2}
-
-    def _start_from(self, name: QueueName, now_s: float) -> Iterator[list[Effect]]:
-        """Tenants take turns. But all who hold some of a ring give way to a request that is due."""
-        queue, rings, passed = self.admission.queues[name], list(self._rings.values()), set(self._crowded)
-        lane = LANES[name]
-        late = self._late_tenants(now_s) if lane == "short" else set()
-        open_rings, limited = [ring for ring in rings if ring.is_open] or self._taking_rings(), 0
-        while queue:
-            passed |= unread_tenants(lane, rings)
-            due = queue.arrived_before(now_s - self.timing.due_s)
-            due = None if due and due.job.tenant in passed else due
-            record = due or (
-                queue.head(passed, now_s) if limited < MAX_PASSED_OVER else queue.next_in_round(passed)
-            )
-            if not record:
-                break
-            tenant = record.job.tenant
-            holds_some = any(tenant in ring.streams for ring in rings)
-            if self._fits_nowhere(record) and not record.is_accepted:
-                yield self.fail(record, Reason.TOO_LARGE)
-            elif open_rings and all(record.length >= ring.slots for ring in open_rings):
-                queue.remove(record)  # It waits for a larger ring as a lost stream does, and holds up nobody.
+        effects: list[Effect] = []
+        taking = self._taking_rings()
+        open_rings = [ring for ring in self._rings.values() if ring.is_open] or taking
+        for record, ring in self.admission.turns(
+            Openings(taking, open_rings, self._reserved, self._crowded), now_s
+        ):
+            self._deadlines.credit_wait(record)
+            if ring:
+                effects.append(self.placements.place(record, ring, "start", record.queue, now_s))
+            else:  # It waits for a larger ring as a lost stream does, and holds up nobody.
                 record.last, self.placements.lost[record] = open_rings[0], None
-            elif (tenant in late or not (late and holds_some) or due) and (
-                ready := self._ready_for(record, now_s)
-            ):
-                if (ring := self._choose(record, ready, now_s)) not in ready:
-                    passed.add(tenant)
-                    continue
-                self.admission.end_turn(record)
-                self._overload.on_start(record, ring, now_s)
-                yield [self.placements.place(record, ring, "start", lane, now_s)]
-            elif open_rings and not any(self._overload.has_room_for(record, r, now_s) for r in open_rings):
-                passed.add(tenant)  # A lighter request may yet have a place in the reserve.
-                if (limited := limited + (not holds_some)) >= 2 * MAX_PASSED_OVER:
-                    break
-            elif holds_some or any(record.length >= ring.slots for ring in open_rings):
-                late |= {tenant} if due and any(ring.has_place_for(tenant) for ring in rings) else set()
-                passed.add(tenant)
-            else:
-                break  # Even a tenant that holds nothing must wait.
+        return effects
 
 
-def _best(rings: Iterable[Ring]) -> list[Ring]:
-    """A ring that its streams are leaving is the last resort."""
-    rings = list(rings)
-    return [ring for ring in rings if not ring.is_being_left] or rings
+def _most_slots(rings: Iterable[Ring]) -> int:
+    return max((ring.slots for ring in rings), default=0)

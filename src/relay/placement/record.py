@@ -7,7 +7,6 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
-from typing import Literal
 
 from relay.backend.interface import Logprobs
 from relay.placement.ring import Lane, Ring
@@ -17,8 +16,6 @@ from relay.ring.messages import Commit, Job, TraceEvent
 from relay.speculation.row_weight import NEAR_SLOTS
 
 MAX_TRACE_EVENTS = 20_000
-
-QueueName = Literal["short", "seldom", "dear", "long"]  # See `admission`.
 
 
 class Reason(StrEnum):
@@ -46,6 +43,7 @@ class Placement:
     lane: Lane
     placed_s: float
     is_admitted: bool = False
+    has_begun: bool = False  # The ring has said that it is prefilling it.
     has_answered: bool = False  # It has brought a token, even if the record had that one.
 
 
@@ -55,18 +53,6 @@ class Deadline:
 
     from_s: float
     reading_s: float | None = None  # Time for the prompts that it may be behind. It is granted only once.
-
-
-@dataclass(slots=True)
-class QueueTime:
-    """How long a request has waited behind others. Its own prompt, and a ring's repair, are left out."""
-
-    counted_s: float
-    seconds: float = 0
-
-    def count(self, share: float, now_s: float) -> None:
-        """`share` of the time since the last call was spent behind others."""
-        self.seconds, self.counted_s = self.seconds + share * (now_s - self.counted_s), now_s
 
 
 @dataclass(slots=True, eq=False)
@@ -82,13 +68,9 @@ class Record:
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
-    is_accepted: bool = False  # From then on it may wait or stall, but is never refused.
-    queue: QueueName = "short"  # Where it waits to begin.
-    exempt_after_s: float = math.inf  # Of `queue_time`. Then the limit for recovery no longer holds it back.
-    limited_on: frozenset[int] = frozenset()  # Except on these rings: it was accepted for another's room.
+    is_accepted: bool = False  # It has its 200: its prefill has begun, or it has waited `headers_s`.
+    queue: Lane = "short"  # Where it waits to begin.
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
-    prefixes: frozenset[bytes] = frozenset()  # Digests of the prompt's prefixes, if it is slow to read.
-    shared_tokens: int = 0  # With another open request, as it arrived.
     failure: Reason | None = None
     placements: list[Placement] = field(default_factory=list)  # The older first.
     last: Ring | None = None  # Where it last ran. None until it has begun.
@@ -96,14 +78,12 @@ class Record:
     crowded_s: float = math.inf  # When a KV cache first had no room for it, since its last token.
     route: Route = field(init=False)
     deadline: Deadline = field(init=False)
-    queue_time: QueueTime = field(init=False)
     blamed_s: float = -math.inf  # When it last met a ring's failure.
     hedged_at: int | None = None  # How many tokens it had at its last hedge, unless that was needless.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
 
     def __post_init__(self) -> None:
-        self.deadline, self.queue_time = Deadline(self.arrived_s), QueueTime(self.arrived_s)
-        self.route = Route(self.job)
+        self.deadline, self.route = Deadline(self.arrived_s), Route(self.job)
 
     def waited_for_pages_s(self, now_s: float) -> float:
         return max(now_s - self.crowded_s, 0)

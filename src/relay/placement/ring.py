@@ -26,8 +26,8 @@ if TYPE_CHECKING:
     from relay.placement.record import Placement, Record
 
 # What a placement is charged to. Long prompts have a lane of their own, so that no chat waits behind them.
-# So have new prompts that are `dear`: not long, but enough to fill a slow ring's window.
-Lane = Literal["short", "dear", "long", "spare"]
+# So have new prompts that are `medium`: not long, but enough to fill a slow ring's window.
+Lane = Literal["short", "medium", "long", "spare"]
 
 WINDOW_TIMEOUTS = 3  # Enough is owed to cover a trip, and to keep the first stage's steps at their longest.
 

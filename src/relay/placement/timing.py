@@ -11,7 +11,7 @@ from relay.ring.kv_budget import TURN_S
 from relay.ring.page_waiters import OVERDUE_S
 
 HEARTBEAT_S = 0.1
-QUEUE_GRACE_S = 2.0
+LEAST_QUEUE_S = 2.0  # Even an idle ring takes a moment to say that it has begun a request.
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,6 +19,7 @@ class Timing:
     suspect_s: float = ServingOptions.suspect_after_s  # A neighbour that is silent this long is reported.
     stall_s: float = ServingOptions.stall_s  # A stream that no ring serves for this long ends with an error.
     max_queue_s: float = ServingOptions.max_queue_s
+    min_stream_speed: float = ServingOptions.min_stream_speed  # Tokens a second.
 
     ping_s: float = 0.23  # Out of step with heartbeats, and with anything that happens once a second.
     min_timeout_s: float = 0.35  # No token is overdue sooner.
@@ -26,12 +27,12 @@ class Timing:
     straggle_s: float = 1.0  # A stage that is slow for this long loses its ring's streams.
     first_contact_s: float = 1.5  # Extra time for a new peer, which must learn its stage and connect.
     confirm_s: float = 3.0  # Before anything that costs caches: giving up a ring, or replacing a straggler.
-    reply_s: float = 4.0  # A request is accepted or refused by then, since its client hears nothing before.
+    reply_s: float = 4.0  # A request that came as the last ring failed is refused by then.
     lease_s: float = 5.0  # Also the grace for a stage that is loading, or whose lease alone has lapsed.
     distrust_s: float = 10.0  # A worker that was blamed, or has just come, gets no stage by choice.
-    recovery_s: float = 12.0  # The longest that a lost stage is to stall the streams of an overloaded ring.
     trial_s: float = 20.0  # Replacing a straggler has helped, once its ring has worked this long with none.
     regrow_s: float = 25.0  # A stream that no KV cache now holds waits this long for a larger, at most.
+    headers_s: float = 25.0  # A queued stream has its 200 by then, since proxies give up after 30.
     memory_s: float = 60.0  # Blame counts against a worker for this long, when a spare is chosen.
     drain_s: float = 60.0  # Streams have this long to leave a draining ring, and a twin to get a worker back.
 
@@ -40,8 +41,7 @@ class Timing:
         assert 2 * HEARTBEAT_S < self.ping_s < self.min_timeout_s < self.retry_s < self.straggle_s
         # A stage that died is out of etcd before it could be trusted again.
         assert self.straggle_s < self.first_contact_s < self.confirm_s < self.lease_s < self.distrust_s
-        assert self.confirm_s < self.reply_s  # By then a silent ring is known to be down.
-        assert self.confirm_s < self.recovery_s
+        assert self.confirm_s < self.reply_s < self.headers_s  # By then a silent ring is known to be down.
         assert self.distrust_s < min(self.trial_s, self.regrow_s, self.memory_s, self.drain_s)
 
     @property
@@ -50,14 +50,19 @@ class Timing:
         return self.suspect_s / 2
 
     @property
-    def due_s(self) -> float:
-        """A request that has been queued this long no longer waits for its tenant's turn."""
-        return self.max_queue_s / 2
+    def queue_limit_s(self) -> float:
+        """A request that has been behind others for this long ends."""
+        return max(self.max_queue_s, LEAST_QUEUE_S)
 
     @property
-    def queue_limit_s(self) -> float:
-        """Then one that is still behind others ends. Its wait was only estimated, so it has a moment more."""
-        return self.max_queue_s + QUEUE_GRACE_S
+    def late_s(self) -> float:
+        """While a request has been behind others for this long, its tenant's new ones are refused."""
+        return self.queue_limit_s / 4
+
+    @property
+    def retry_after_s(self) -> float:
+        """For a refusal's header. Stock clients ignore one that is much longer."""
+        return min(self.late_s, self.headers_s)
 
     @property
     def longest_turn_s(self) -> float:
@@ -67,11 +72,6 @@ class Timing:
         """
         default_s = ServingOptions.max_queue_s
         return default_s / 8 if self.max_queue_s >= default_s else math.inf
-
-    @property
-    def recompute_s(self) -> float:
-        """What is left of a recovery once the stage has been missed and replaced."""
-        return self.recovery_s - self.confirm_s
 
     @property
     def start_limit_s(self) -> float:

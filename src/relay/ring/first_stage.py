@@ -5,7 +5,6 @@ layers run in `step` and the drafter in `follow_up`, so that a batch need not wa
 """
 
 import math
-from collections import defaultdict
 from copy import copy
 from itertools import islice
 from typing import Literal
@@ -194,7 +193,7 @@ class FirstStage:
             return []
         self._tick_s = now_s + TICK_S
         self._scheduler.rebuild_lost(now_s)
-        admissions = self._scheduler.start_waiters(now_s)
+        admissions = self._scheduler.start_waiters(now_s) + self._scheduler.take_begun()
         self.spare = self._scheduler.budget.spare(self._scheduler.waiting_rows, now_s)
         effects: list[Effect] = [*admissions, Announce(self._status(now_s))]
         is_loading = self._scheduler.fetching and self._scheduler.budget.flowing(now_s)
@@ -207,7 +206,6 @@ class FirstStage:
 
     def _report_queued(self, now_s: float) -> list[Respond]:
         tickets: dict[GatewayId, list[int]] = {}
-        unread: defaultdict[GatewayId, list[int]] = defaultdict(list)
         for sequence in (
             *self._scheduler.queue.waiting_since(now_s - QUEUED_S),
             *self._scheduler.long,
@@ -215,9 +213,7 @@ class FirstStage:
             *self._scheduler.fetching,
         ):
             tickets.setdefault(sequence.gateway, []).append(sequence.ticket)
-            if sequence.is_new and sequence not in self._scheduler.fetching:
-                unread[sequence.gateway].append(sequence.ticket)
-        return [Respond(to, Queued(tuple(each), tuple(unread[to]))) for to, each in tickets.items()]
+        return [Respond(to, Queued(tuple(each))) for to, each in tickets.items()]
 
     def _status(self, now_s: float) -> RingStatus:
         scheduler, budget = self._scheduler, self._scheduler.budget

@@ -177,6 +177,8 @@ class Job(Struct, frozen=True):
     speculate: bool = True
     trace: bool = False
     opening: Count = 0  # A chat's tokens before its first reply. It only guides routing.
+    weight: Annotated[float, Meta(ge=1e-3, le=1e3)] = 1  # Its tenant's, in every fair queue.
+    priority: Annotated[int, Meta(ge=-(2**31), lt=2**31)] = 0  # Among its tenant's, the lowest starts first.
 
 
 class Submit(Struct, frozen=True, tag=True):
@@ -221,11 +223,12 @@ class Admission(Struct, frozen=True, tag=True):
 
     `stale` means that the worker is not the first stage of that generation. `too_large` means that even an
     empty ring could not hold the request, and `invalid` that it fails `checks`. `waiting` means that the ring
-    is full, but will keep pages for it: `admitted` follows. An `Abort` may follow that.
+    is full, but will keep pages for it: `admitted` follows. Then `begun` says that its prefill is under way,
+    unless a token says so first. An `Abort` may follow either.
     """
 
     ticket: Id
-    outcome: Literal["admitted", "waiting", "full", "stale", "too_large", "invalid"] | Abort
+    outcome: Literal["admitted", "begun", "waiting", "full", "stale", "too_large", "invalid"] | Abort
     cached_tokens: Count = 0  # How many of its tokens the first stage expects to find cached.
 
 
@@ -259,7 +262,6 @@ class Queued(Struct, frozen=True, tag=True):
     """These requests have not stalled: they are waiting for rows or pages, while others are served."""
 
     tickets: tuple[Id, ...]
-    unread: tuple[Id, ...] = ()  # Those of them that have yet to send a row.
 
 
 class Tally(Struct):

@@ -87,6 +87,9 @@ class Scheduler:
         self._unadmitted: set[Sequence] = (
             set()
         )  # Waiters whose gateways are yet to hear that they have pages.
+        self._unbegun: dict[
+            Sequence, None
+        ] = {}  # Their gateways are yet to hear that their prefill has begun.
         self._cache = cache
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
@@ -127,6 +130,14 @@ class Scheduler:
         self.fetching |= dict.fromkeys(due, self.budget.serial)
         return tuple(Fetch(each.number, each.limit_slots, tuple(each.keys())) for each in due)
 
+    def take_begun(self) -> list[Respond]:
+        begun = [each for each in self._unbegun if not each.is_new or each in self.fetching]
+        for sequence in begun:
+            del self._unbegun[sequence]
+        return [
+            Respond(each.gateway, Admission(each.ticket, "begun")) for each in begun if not each.has_advanced
+        ]
+
     def admit(self, gateway: GatewayId, submit: Submit, now_s: float) -> Admission:
         if (gateway, submit.ticket) in self._by_ticket:
             raise ProtocolError("a ticket was used twice")
@@ -153,6 +164,7 @@ class Scheduler:
         self._cache.open(sequence.number, sequence.epoch, sequence.limit_slots, sequence.keys())
         sequence.rebuild(self._cache.load(sequence.number, sequence.keys()))
         self.budget.resumed.add(sequence.has_begun, now_s)
+        self._unbegun[sequence] = None
         self.tally.prompt_rows += len(sequence.text)
         if sequence.number in self._cache.loading or self._must_fetch_first(sequence):
             self.fetching[sequence] = math.inf
@@ -220,6 +232,7 @@ class Scheduler:
         self.speculator.close(sequence)
         self.queue.discard(sequence)
         self.fetching.pop(sequence, None)
+        self._unbegun.pop(sequence, None)
         if ending := sequence.ending():
             self._cache.seal_last(ending)
             self._endings.append(ending)
