@@ -173,7 +173,7 @@ def _is_held_up_alone(record: Record, rings: Sequence[Ring]) -> bool:
 
 def _can_start(record: Record, ring: Ring, now_s: float) -> bool:
     has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
-    has_time = has_seat or ring.can_owe_more(record.queue) or _is_under_share(record, ring)
+    has_time = has_seat or ring.can_start_more(record.queue) or _is_under_share(record, ring)
     return has_time and ring.has_place_for(record.job.tenant) and _may_ask_for_pages(record, ring, now_s)
 
 
@@ -199,7 +199,7 @@ def _is_under_share(record: Record, ring: Ring) -> bool:
     for placement, owed_s in ring.owed_s[record.queue].items():
         tenant = placement.record.job.tenant
         by_tenant[tenant] = by_tenant.get(tenant, 0) + owed_s
-    return ring.can_owe_more(record.queue, by_tenant[record.job.tenant] - max(by_tenant.values()))
+    return ring.can_start_more(record.queue, by_tenant[record.job.tenant] - max(by_tenant.values()))
 
 
 def _unread_tenants(lane: Lane, rings: Sequence[Ring]) -> set[str]:

@@ -183,6 +183,13 @@ class Ring:
         limit_s = self.our_share * self.status.spare * self.timeout_s if lane == "spare" else self.window_s
         return (sum(self.owed_s[lane].values(), work_s) if self.owed_s[lane] else 0) < limit_s
 
+    def can_start_more(self, lane: Lane, work_s: float = 0) -> bool:
+        """Gateways share the window as they share the waiting prompts, or each would add a window's wait."""
+        ours = sum(len(owed) for name, owed in self.owed_s.items() if name != "long")
+        everyones = self.status.waiting_prompts - len(self.status.prompts)
+        others_share = max(everyones - ours, 0) / max(everyones, 1)
+        return self.can_owe_more(lane, work_s + others_share * self.window_s)
+
     def can_hedge_more(self) -> bool:
         """Hedges may fill the spare share of a window, and do not count as load that has used it up."""
         return sum(self.owed_s["spare"].values()) < self.our_share * self._own_spare * self.window_s
