@@ -53,6 +53,9 @@ class FairQueue(Generic[Item]):
     def tenants(self) -> KeysView[str]:
         return self._tenants.keys()
 
+    def count_of(self, tenant: str) -> int:
+        return len(self._tenants[tenant].items) if tenant in self._tenants else 0
+
     def add(self, item: Item, tenant: str, weight: float = 1, priority: Rank = ()) -> None:
         """`priority` orders a tenant's own items, and then their arrival does. Its latest weight holds."""
         assert weight > 0 and item not in self._items, weight

@@ -1,18 +1,16 @@
 """The waiting queue: committed rows that have yet to leave the first stage, and the order in which they go.
 
 Decode rows (each stream's newest token) go first, then streams that need only a few rows to resume, then
-prompts, as chunked prefill. Tenants take turns, so one tenant's flood of prompts delays another's by a step
-or two. Among many tenants, every other turn is that of the one who has waited longest. A tenant's prompts go
-oldest first, but on every other turn a much shorter one may pass. So a short request does not wait for a long
-one to finish, and a long one is never starved.
+prompts, as chunked prefill. Tenants take turns in a `FairQueue`. A tenant's own prompts go in the order in
+which they would end if they shared its turns. So a short one passes a long one, and none is starved.
 """
 
 import math
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
+from relay.fair_queue import FairQueue
 from relay.ring.long_prompts import LongPrompts
 from relay.ring.sequence import Sequence
 from relay.speculation.row_weight import row_weight
@@ -21,10 +19,7 @@ from relay.speculation.row_weight import row_weight
 # on a busy ring, the streams that have recovered would leave no room for the rest.
 _TOKEN_SHARE_IN_RECOVERY = 0.1
 _PROMPT_SHARE = 0.2  # Of a step. Otherwise one tenant's streams could keep every other's prompts out.
-_OWN_PROMPT_WAIT_S = 1.0  # Then its own get that share too, since a gateway has promised them a turn.
-# How many times shorter a prompt must be to pass. With less, the longest waits on an overloaded ring grow by
-# a quarter.
-_MUCH_SHORTER = 8
+_OWN_PROMPT_WAIT_S = 1.0  # Then its own get that share too.
 _NEARLY_RESUMED_ROWS = 128
 # The share of the prefill room that resuming streams may take. It is capped because any client can resume.
 _NEARLY_RESUMED_SHARE = 0.75
@@ -35,18 +30,6 @@ class Taken(NamedTuple):
     room: float  # What is left.
 
 
-@dataclass(slots=True)
-class _Tenant:
-    prompts: dict[Sequence, None] = field(default_factory=dict)  # Oldest first.
-    may_pass: bool = False  # In this turn, a short prompt may pass the oldest.
-
-    def next_prompt(self) -> Sequence:
-        oldest = next(iter(self.prompts))
-        may_pass, self.may_pass = self.may_pass, not self.may_pass
-        shortest = min(self.prompts, key=lambda each: each.unsent) if may_pass else oldest
-        return shortest if shortest.unsent * _MUCH_SHORTER <= oldest.unsent else oldest
-
-
 class WaitingQueue:
     def __init__(self, row_bytes: int, long: LongPrompts | None = None) -> None:
         """Prompts that are `long` are handed to that."""
@@ -54,8 +37,9 @@ class WaitingQueue:
         self._row_bytes = row_bytes  # To count a sequence's header as rows.
         self._tokens: dict[Sequence, float] = {}  # Since when each has waited.
         self._prompts: dict[Sequence, float] = {}  # Likewise.
-        self._tenants: dict[str, _Tenant] = {}  # In the order of their turns.
-        self._turns = 0
+        self._turns = FairQueue[Sequence]()  # The same prompts.
+        self._rows_at_arrival: dict[Sequence, int] = {}  # Each is charged as it ends, so that it keeps its turn.
+        self._prefilled_rows = 0
 
     @property
     def prompts(self) -> int:
@@ -84,7 +68,9 @@ class WaitingQueue:
             return
         self._tokens.pop(sequence, None)
         self._prompts[sequence] = now_s
-        self._tenants.setdefault(sequence.job.tenant, _Tenant()).prompts[sequence] = None
+        job, self._rows_at_arrival[sequence] = sequence.job, sequence.unsent
+        due = self._prefilled_rows + sequence.unsent * (1 + self._turns.count_of(job.tenant))
+        self._turns.add(sequence, job.tenant, job.weight, (not sequence.has_begun, job.priority, due))
 
     def discard(self, sequence: Sequence) -> None:
         self._remove(sequence)
@@ -94,10 +80,8 @@ class WaitingQueue:
     def _remove(self, sequence: Sequence) -> None:
         self._tokens.pop(sequence, None)
         if self._prompts.pop(sequence, None) is not None:
-            tenant = self._tenants[sequence.job.tenant]
-            del tenant.prompts[sequence]
-            if not tenant.prompts:
-                del self._tenants[sequence.job.tenant]
+            self._turns.discard(sequence)
+            del self._rows_at_arrival[sequence]
 
     def take(
         self,
@@ -117,7 +101,7 @@ class WaitingQueue:
         if resuming:
             max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
         streaming = {sequence.job.tenant for sequence in islice(self._tokens, 1)}
-        is_owed = self._tenants.keys() - streaming or self.longest_wait_s(now_s) > _OWN_PROMPT_WAIT_S
+        is_owed = self._turns.tenants - streaming or self.longest_wait_s(now_s) > _OWN_PROMPT_WAIT_S
         reserved = room * _PROMPT_SHARE if is_owed and not resuming else 0
         rows, room = self._take_tokens(room - reserved, max_tokens, far_share)
         room += reserved
@@ -126,15 +110,9 @@ class WaitingQueue:
             if room > max(kept, 0) and sequence.unsent <= _NEARLY_RESUMED_ROWS:
                 rows[sequence], room = self._take_chunk(sequence, room, far_share)
         prompts: list[Sequence] = []
-        while self._tenants and room >= 1:
-            self._turns += 1
-            is_oldests = len(self._tenants) > 2 and self._turns % 2
-            name = next(iter(self._prompts)).job.tenant if is_oldests else next(iter(self._tenants))
-            self._tenants[name] = tenant = self._tenants.pop(name)
-            if not may_begin(sequence := tenant.next_prompt(), prompts):
-                break
-            prompts.append(sequence)
-            rows[sequence], room = self._take_chunk(sequence, room, far_share, score_weight)
+        while room >= 1 and (head := self._turns.head()) and may_begin(head, prompts):
+            prompts.append(head)
+            rows[head], room = self._take_chunk(head, room, far_share, score_weight)
         return Taken(rows, room)
 
     def _take_tokens(self, room: float, max_tokens: int, far_share: float) -> Taken:
@@ -153,6 +131,8 @@ class WaitingQueue:
         """How many of its rows go, and the room that is left."""
         weight = row_weight(sequence.slots, far_share) + score_weight * sequence.is_scoring
         count = min(sequence.unsent, math.ceil(room / weight))
+        self._prefilled_rows += count
         if count == sequence.unsent:
+            self._turns.serve(sequence, self._rows_at_arrival[sequence])
             self._remove(sequence)
         return count, room - count * weight - sequence.header_bytes // self._row_bytes
