@@ -98,9 +98,9 @@ class FairQueue(Generic[Item]):
         self._retag(own, self._served_tag + work / own.weight)
 
     def charge(self, tenant: str, work: float) -> None:
-        """For work that a waiting tenant has been given out of turn. A refund is negative."""
+        """For work that a waiting tenant has had out of turn. A refund, negative, passes no newcomer."""
         if own := self._tenants.get(tenant):
-            self._retag(own, own.tag + work / own.weight)
+            self._retag(own, max(own.tag + work / own.weight, min(own.tag, self._newcomers_tag)))
 
     def _retag(self, own: _Tenant[Item], tag: float) -> None:
         del self._turns[bisect_left(self._turns, own.turn)]

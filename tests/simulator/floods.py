@@ -2,17 +2,17 @@
 
 from random import Random
 
-from tests.simulator.load import cluster, ended_after_s, job
+from relay.placement.record import Reason
+from tests.simulator.load import cluster, job
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 
 ROW_S, PROMPT_TOKENS, OUTPUT_TOKENS = 0.003, 60, 40
 CAPACITY = 1 / (ROW_S * (PROMPT_TOKENS + OUTPUT_TOKENS))  # Completions a second, if steps cost nothing.
-MOST_LATE = 0.01  # Of the requests that are accepted, the share that may end with `full`.
 
 
 def cold_cluster(**settings) -> Simulation:
-    """No page survives a stage, as with a model whose pages are cheaper to compute than to keep."""
+    """No page survives a stage: it has no partner, and no disk."""
     usual = {"max_queue_s": 10, "capacity_pages": 8000, "spares": 0, "disk_bytes": 0, "poison": False}
     return cluster(ROW_S, **usual | settings)
 
@@ -28,11 +28,16 @@ def under_way(sim: Simulation) -> list[Stream]:
     return [each for each in sim.streams if each.tokens and not each.ended()]
 
 
+def cold_stall_s(sim: Simulation) -> float:
+    return 5 + 1.3 * sum(each.length for each in under_way(sim)) * sim.profile.layer_row_us / 1e6
+
+
 def assert_recovers_in_time(sim: Simulation) -> None:
+    """With no partner: in 5 s, and 1.3 times the work of the rows that were lost."""
     lengths = {each: len(each.tokens) for each in under_way(sim)}
     sim.crash(name := sim.stage(2))
     sim.restart(name)
-    sim.run_for(12)
+    sim.run_for(cold_stall_s(sim))
 
     assert lengths
     assert all(each.ended() or len(each.tokens) > before + 1 for each, before in lengths.items())
@@ -42,13 +47,10 @@ def count_served(sim: Simulation) -> int:
     return sum(bool(each.tokens) for each in sim.streams)
 
 
-def share_ended_late(sim: Simulation) -> float:
-    late = len(ended_after_s([each for each in sim.streams if each.accepted_s]))
-    return late / (count_served(sim) + late)
-
-
-def assert_few_end_late(sim: Simulation, least_served: int) -> None:
-    assert share_ended_late(sim) <= MOST_LATE and count_served(sim) >= least_served
+def assert_no_error_after_a_200(sim: Simulation, least_served: int) -> None:
+    assert not any(each.accepted_s and each.failures for each in sim.streams)
+    assert {reason for each in sim.streams for _, reason in each.failures} <= {Reason.FULL}
+    assert count_served(sim) >= least_served
 
 
 def flood(sim: Simulation, prompt_tokens: int, output_tokens: int) -> None:

@@ -2,23 +2,23 @@
 
 from functools import partial
 from itertools import chain, pairwise
-from statistics import median
 
 import pytest
 
 from relay.backend.interface import Sampling
 from relay.gateway.rings import WAKES_A_PASS
 from relay.placement.placements import Send
-from relay.placement.record import Reason
 from relay.ring.messages import Job, Submit
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
+from tests.simulator.floods import assert_no_error_after_a_200
 from tests.simulator.load import (
     OUTPUT_TOKENS,
     PROMPT_TOKENS,
     ROW_S,
     cluster,
     completed_per_s,
+    ended_after_s,
     job,
     longest_gap_s,
     wait_s,
@@ -50,7 +50,8 @@ def test_four_times_the_capacity_costs_no_completions_and_starts_no_remedy(stand
     waits_s = sorted(map(wait_s, served))
     assert completed_per_s(sim, began_s + 15, began_s + 30) > 0.85 * capacity
     assert waits_s[int(0.99 * len(waits_s))] < 1.5 * sim.max_queue_s and longest_gap_s(served) < 1
-    assert all(each.failures == [(each.sent_s, Reason.FULL)] for each in streams if each.failures)
+    assert_no_error_after_a_200(sim, 1)
+    assert max(ended_after_s(streams), default=0) < sim.max_queue_s + 0.2
     assert all(each.tokens == sim.unsplit(each.job) for each in served[::10])
     assert (sim.plans, sim.gateways["gateway-0"].placement_counts.recoveries) == (plans, 0)
 
@@ -122,18 +123,18 @@ def test_a_request_that_waits_costs_its_ring_nothing():
     assert sim.statuses[0].tally.prompt_rows < 0.25 * len(streams) * PROMPT_TOKENS
 
 
-@pytest.mark.parametrize(("early_s", "is_served"), [(3, False), (0, True)])
-def test_retry_after_says_when_a_request_would_be_taken(early_s, is_served):
+def test_a_request_behind_a_prompt_that_outlasts_the_bound_is_refused_at_the_bound_and_served_later():
     sim = cluster(0.01, max_queue_s=5, checkpoint=tiny_checkpoint(context=4096))
     first = sim.submit_job(job(sim.rng, "a", 2100, 1))
-    second = sim.submit_job(job(sim.rng, "b", 2100, 1), after_s=1, retries=False)
-    sim.run_until(second.ended)
+    second = sim.submit_job(job(sim.rng, "b", 2100, 1), after_s=1)
+    sim.run_until(lambda: second.failures)
+    assert [5 <= each < 5.2 for each in ended_after_s([second])] == [True]
+    assert not second.accepted_s and second.retry_after_s == pytest.approx(5 / 4)
 
-    again = sim.submit_job(second.job, after_s=second.retry_after_s - early_s + 0.1, retries=False)
-    sim.run_for(second.retry_after_s + 1)
+    sim.finish()
 
     assert not first.failures  # Its own prompt takes four times the limit.
-    assert (not again.failures) == is_served
+    assert second.tokens == sim.unsplit(second.job)
 
 
 def test_a_prompt_sent_twice_is_still_paid_for_when_its_first_copy_hangs_up():
@@ -148,9 +149,10 @@ def test_a_prompt_sent_twice_is_still_paid_for_when_its_first_copy_hangs_up():
         kept.append(sim.submit_job(cold, retries=False))
         sim.run_for(0.001)
         first_copy.cancel()
-    sim.run_for(0.1)
+    sim.run_for(sim.max_queue_s + 0.2)
 
     assert sum(not stream.failures for stream in kept) <= 8
+    assert_no_error_after_a_200(sim, 40)
 
 
 @pytest.mark.parametrize("shares_the_prefix", [True, False])
@@ -163,7 +165,7 @@ def test_a_burst_on_one_cached_prefix_is_not_refused_as_if_each_prompt_were_cold
     heads = (prefix if shares_the_prefix else job(sim.rng, "a", 2560).prompt for _ in range(32))
     jobs = [Job("tenant", head + job(sim.rng, "a").prompt, 4, Sampling(0)) for head in heads]
     streams = [sim.submit_job(each, retries=False) for each in jobs]
-    sim.run_for(10)
+    sim.run_for(10 if shares_the_prefix else sim.max_queue_s + 0.2)
 
     assert any(stream.failures for stream in streams) != shares_the_prefix
     assert not shares_the_prefix or all(stream.tokens == sim.unsplit(stream.job) for stream in streams)
@@ -315,12 +317,13 @@ def test_a_pass_of_a_gateways_event_loop_serves_only_a_few_streams():
     assert max(b - a for a, b in pairwise(counts)) == WAKES_A_PASS
 
 
-def test_the_expected_wait_allows_for_what_the_streams_take_of_the_ring():
+def test_a_lone_tenants_flood_is_mostly_refused_at_once_and_none_of_it_waits_past_the_bound():
     sim = cluster(max_queue_s=4)
     jobs = (job(sim.rng, "a", prompt_tokens=30, max_tokens=60) for _ in range(600))
     streams = [sim.submit_job(each, number / 15, retries=False) for number, each in enumerate(jobs)]
     sim.finish()
-    assert 3 < median(wait_s(stream) for stream in streams[400:] if stream.tokens) < 5.5
+    assert max(wait_s(stream) for stream in streams if stream.tokens) < 5.5
+    assert len(ended_after_s(streams)) < 0.2 * sum(bool(stream.failures) for stream in streams)
 
 
 def test_a_slow_stage_keeps_its_place_while_its_twin_is_too_full_to_relieve_it():

@@ -101,3 +101,24 @@ def test_prompts_that_take_longer_to_read_than_any_limit_are_not_failed_for_it()
 
     assert_all_exact(sim)
     assert longest_wait_s([stream]) > 60
+
+
+def test_no_chat_waits_long_behind_a_prompt_that_needs_most_of_the_cache():
+    sim = cluster(capacity_pages=160)
+    submit(sim, "writer", 10, 150)
+    submit(sim, "agent", 2520, 20, after_s=2.5)
+    small = chats(sim, 30)
+
+    sim.finish()
+
+    assert longest_wait_s(small) <= 15
+
+
+def test_nor_does_one_wait_long_behind_its_long_answer():
+    sim = cluster(capacity_pages=160)
+    submit(sim, "writer", 10, 150)
+    submit(sim, "agent", 2440, 110, after_s=2.5)
+    chats(sim, 60)
+
+    assert_all_exact(sim)
+    assert longest_wait_s(sim.streams) <= 15

@@ -194,12 +194,14 @@ def _is_overdue(record: Record, now_s: float) -> bool:
 
 
 def _is_under_share(record: Record, ring: Ring) -> bool:
-    """Whether there would be room if no tenant were owed more than this one. So none can fill a window."""
-    by_tenant = {record.job.tenant: 0.0}
+    """Whether there would be room if no tenant were owed more for its weight. So none can fill a window."""
+    by_tenant, weights = {record.job.tenant: 0.0}, {record.job.tenant: record.job.weight}
     for placement, owed_s in ring.owed_s[record.queue].items():
-        tenant = placement.record.job.tenant
-        by_tenant[tenant] = by_tenant.get(tenant, 0) + owed_s
-    return ring.can_start_more(record.queue, by_tenant[record.job.tenant] - max(by_tenant.values()))
+        job = placement.record.job
+        by_tenant[job.tenant], weights[job.tenant] = by_tenant.get(job.tenant, 0) + owed_s, job.weight
+    share_s = by_tenant[record.job.tenant] / record.job.weight
+    excess_s = max(owed_s - share_s * weights[tenant] for tenant, owed_s in by_tenant.items())
+    return ring.can_start_more(record.queue, -excess_s)
 
 
 def _unread_tenants(lane: Lane, rings: Sequence[Ring]) -> set[str]:

@@ -47,10 +47,6 @@ class Monitor:
         leaders: dict[Peer, Plan | None] = {peer: ring.plan for peer, ring in self.by_first_stage.items()}
         return leaders | {peer: None for peer in self.contacts if peer not in leaders}
 
-    @property
-    def has_spare(self) -> bool:
-        return len(self.contacts) > sum(len(ring.plan.stages) for ring in self.rings.values())
-
     def twin_of(self, ring: Ring) -> Ring | None:
         return None if ring.plan.twin is None else self.rings.get(ring.plan.twin)
 

@@ -4,13 +4,14 @@ Speed shows the effect of a start only a few seconds later, so a burst would ove
 share its tokens, so the median's lead over the floor says how many more would fit. Only those start.
 """
 
+from collections import deque
 from statistics import median
 
 from relay.placement.record import Placement
 from relay.placement.ring import Ring
 
 MEASURE_S = 1.0
-LEAST_STARTS = 4  # For each measurement that is not under the floor. A ring with room is not slowed by more.
+MEASUREMENTS = 3  # Speed is over this many. Prefill slows streams too, and a pause in it is not yet room.
 FIRST_STREAMS = 16  # While none has been measured.
 
 
@@ -19,7 +20,8 @@ class SpeedFloor:
         """Zero is no floor."""
         self._floor, self._measured_s = tokens_per_s, 0.0
         self._most_streams: dict[Ring, float] = {}  # Of this gateway's.
-        self._marks: dict[Placement, tuple[int, float]] = {}  # A count of tokens, and when the last came.
+        # At each measurement: every stream's count of tokens, and when its last came.
+        self._marks: deque[dict[Placement, tuple[int, float]]] = deque(maxlen=MEASUREMENTS)
 
     def lets_start(self, ring: Ring) -> bool:
         return not self._floor or len(ring.placements) < self._most_streams.get(ring, FIRST_STREAMS)
@@ -29,20 +31,22 @@ class SpeedFloor:
             return
         self._most_streams = {ring: self._room(ring, now_s) for ring in rings}
         running = (each for ring in rings for each in ring.placements.values() if each.has_answered)
-        self._marks = {each: (len(each.record.tokens), each.record.deadline.from_s) for each in running}
+        self._marks.append({each: (len(each.record.tokens), each.record.deadline.from_s) for each in running})
         self._measured_s = now_s
 
     def _room(self, ring: Ring, now_s: float) -> float:
-        marked = (self._speed(each, now_s) for each in ring.placements.values() if each in self._marks)
+        marked = (self._speed(each, now_s) for each in ring.placements.values())
         if not (speeds := [speed for speed in marked if speed is not None]):
             is_running = any(each.has_answered for each in ring.placements.values())
             return self._most_streams.get(ring, FIRST_STREAMS) if is_running else FIRST_STREAMS
         lead = median(speeds) / self._floor
-        return 0 if lead < 1 else max(len(speeds) * lead, len(ring.placements) + LEAST_STARTS)
+        return 0 if lead < 1 else max(len(speeds) * lead, len(ring.placements) + 1)
 
     def _speed(self, placement: Placement, now_s: float) -> float | None:
         """From token to token. None if it has had none, but may yet have one in time."""
-        record, (tokens, token_s) = placement.record, self._marks[placement]
+        if not (oldest := next((marks[placement] for marks in self._marks if placement in marks), None)):
+            return None
+        record, (tokens, token_s) = placement.record, oldest
         if record.deadline.from_s > token_s:
             return (len(record.tokens) - tokens) / (record.deadline.from_s - token_s)
         return 0 if (now_s - token_s) * self._floor > 1 else None

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from relay.options import ServingOptions
 from relay.ring.kv_budget import TURN_S
-from relay.ring.page_waiters import OVERDUE_S
+from relay.ring.page_waiters import DRAIN_S, OVERDUE_S
 
 HEARTBEAT_S = 0.1
 LEAST_QUEUE_S = 2.0  # Even an idle ring takes a moment to say that it has begun a request.
@@ -76,7 +76,7 @@ class Timing:
     @property
     def start_limit_s(self) -> float:
         """The longest wait for a first token, prompts apart. It leaves a claim on pages time to succeed."""
-        return 2 * max(self.max_queue_s + self.stall_s, OVERDUE_S + TURN_S)
+        return 2 * max(self.max_queue_s + self.stall_s, OVERDUE_S + DRAIN_S + TURN_S)
 
     @property
     def gap_limit_s(self) -> float:

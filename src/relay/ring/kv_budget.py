@@ -25,7 +25,7 @@ _AMPLE_BELOW = 0.25  # Of the capacity.
 # preempting each other.
 _CLEARLY_MORE = 1.25
 _LARGE_SHARE = 1 / 8  # A tenant with less of the cache is not preempted for a newcomer, which can wait.
-TURN_S = 15.0  # From its first token. If it took longer than this to reach that, its turn is as long again.
+TURN_S = 8.0  # From its first token. If it took longer than this to reach that, its turn is as long again.
 
 
 class KvBudget:

@@ -5,8 +5,8 @@ its own, which ordinary batches overtake (`lanes`). So chunks need no pacing by 
 are kept in flight than there are stages, and each that comes back lets another go.
 
 The order is that of weighted fair queueing. A prompt is *due* when it would have finished, had the tenants
-shared the ring evenly, and each tenant's prompts its share. The one that is due first is read. So a short
-prompt passes a long one, a flood delays mostly its own tenant, and none is starved.
+shared the ring by weight, and each tenant's prompts its share. The one that is due first is read. So a
+short prompt passes a long one, a flood delays mostly its own tenant, and none is starved.
 
 What must always hold: a sequence with a chunk in flight sends no ordinary window, which would overtake it.
 """
@@ -90,7 +90,8 @@ class LongPrompts:
         ):
             return False
         own = 1 + sum(each.job.tenant == sequence.job.tenant for each in self._prompts)
-        due = self._clock + sequence.unsent * own * (_RESUMING_SHARE if sequence.has_begun else 1)
+        rows = sequence.unsent * own * (_RESUMING_SHARE if sequence.has_begun else 1)
+        due = self._clock + rows / sequence.job.weight
         self._prompts[sequence] = _Prompt(due, work, sequence.slots, now_s)
         return True
 
@@ -116,7 +117,7 @@ class LongPrompts:
             rows, weight = min(rows, budget.most_scored_rows), weight + budget.score_weight
         self._chunk_s = rows * weight * budget.row_s
         rows = math.ceil(sequence.unsent / math.ceil(sequence.unsent / rows))  # So that the last is no runt.
-        self._clock += rows / len({each.job.tenant for each in waiting})
+        self._clock += rows / sum({each.job.tenant: each.job.weight for each in waiting}.values())
         self._chunks.append(_Chunk(sequence, sequence.slots + rows))
         self.ready_s = now_s + rows * budget.link_row_s  # Nothing overtakes on a link, so none may queue.
         return sequence, rows

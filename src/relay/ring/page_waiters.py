@@ -5,8 +5,8 @@ once, and each that came free would go to a small one. So a waiter that is *over
 
 While a claimant could not start anyway, because large sequences that came before it are still running, small
 requests go on passing it. Once only those that are much smaller or came later are in its way, the claim is
-*pressing*: nothing else starts, and the pages that come free add up. If that takes longer than `TURN_S`,
-those in its way are preempted.
+*pressing*: nothing else starts, and the pages that come free add up. If that takes longer than `DRAIN_S`,
+those in its way are preempted. Small requests wait out both that and the claimant's turn.
 
 Each tenant's oldest waiter has a claim on that tenant. Only the oldest of them all has one on the whole ring,
 and only if its tenant holds less than it needs. So a flood keeps out nobody but its own tenant.
@@ -19,10 +19,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from relay.backend.footprint import MAX_SEQUENCES
-from relay.ring.kv_budget import TURN_S, KvBudget
+from relay.ring.kv_budget import KvBudget
 from relay.ring.sequence import Sequence
 
 OVERDUE_S = 5.0
+DRAIN_S = 4.0  # The cache stands emptier and emptier meanwhile, and those in the way are cheap to recompute.
 _MUCH_SMALLER = 2
 
 
@@ -99,7 +100,7 @@ class PageWaiters:
 
     def forced_out(self, claim: Claim, now_s: float) -> list[Sequence] | None:
         """Whom to preempt for a claimant, if it has waited long enough for them to end."""
-        return self._in_the_way(claim) if now_s - claim.pressing_from_s >= TURN_S else None
+        return self._in_the_way(claim) if now_s - claim.pressing_from_s >= DRAIN_S else None
 
     def _renew_claims(self, now_s: float) -> None:
         before, self._claims, self._on_ring = self._claims, {}, None

@@ -38,7 +38,9 @@ class WaitingQueue:
         self._tokens: dict[Sequence, float] = {}  # Since when each has waited.
         self._prompts: dict[Sequence, float] = {}  # Likewise.
         self._turns = FairQueue[Sequence]()  # The same prompts.
-        self._rows_at_arrival: dict[Sequence, int] = {}  # Each is charged as it ends, so that it keeps its turn.
+        self._rows_at_arrival: dict[
+            Sequence, int
+        ] = {}  # Each is charged as it ends, so that it keeps its turn.
         self._prefilled_rows = 0
 
     @property
@@ -99,7 +101,7 @@ class WaitingQueue:
         """
         resuming = [sequence for sequence in self._prompts if sequence.has_begun]
         if resuming:
-            max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
+            max_tokens = min(max_tokens, max(math.floor(room * _TOKEN_SHARE_IN_RECOVERY), 1))
         streaming = {sequence.job.tenant for sequence in islice(self._tokens, 1)}
         is_owed = self._turns.tenants - streaming or self.longest_wait_s(now_s) > _OWN_PROMPT_WAIT_S
         reserved = room * _PROMPT_SHARE if is_owed and not resuming else 0
