@@ -137,6 +137,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   cheaper than computing them again.
 - [A busy ring is not a broken one](busy-ring.md). Requests wait at the gateway until a ring can serve them well, and every
   remedy comes out of spare capacity.
+- [One fair queue, and no forecast](fair-queue.md). A request has its 200 when a ring says that it has begun, a tenant is refused only for its
+  own delay, and nothing is kept free for a recovery.
 - [Overload on real machines](overload-on-machines.md). A fitted cost fed on itself, the first stage had too many layers, and
   mirroring flooded a ring that had just recovered.
 - [Limping](limping.md). A slow stage's streams move to its twin on mere suspicion, and it is replaced only if it stays slow without them.

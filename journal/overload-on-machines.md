@@ -3,7 +3,7 @@
 **Admission was sound, and what lay under it was not.** A step's fitted fixed cost fed on itself, a small model's first stage had
 too many layers, and mirroring flooded twins that had just recovered. With those mended, twins behind one gateway keep every bound
 on waits, gaps and refusals. **Four machines complete 0.83 of their capacity as overload begins, for an aim of 0.85,** and 0.98
-after that. Their speed varied twofold, which spoiled several runs. [The figures](../docs/overload.md) have their own page.
+after that. Their speed varied twofold, which spoiled several runs. [The figures](#the-figures-of-04) have their own page.
 
 **The problem.** Offered twice its capacity, SmolLM2's ring completed 17.6 a second in one run and 11.5 in a later one. We suspected
 the store of pages, the thread pool and drafts. We then printed each stage's rows, steps, busy time and fitted cost every 5 s, and
@@ -112,3 +112,69 @@ Such a seed must now pass both runs.
 `placement/` and `gateway/rings.py` are no smaller. We found no rule there without a test that fails without it. Deleting two
 interfaces that had one implementation, and other duplicates, saved 113 lines, and the changes above cost 55. `Timing` still has 13
 fields, and there are still seven detectors. One timer has gone, for reporting a load, and one has come, for mirroring.
+
+## The figures of 0.4
+
+Admission has since been replaced by [the fair queue](fair-queue.md).
+
+[The audit](../tools/audit/README.md) floods the toy, slowed to a capacity of 6 requests a second, under `--max-queue-s 10`. Each figure is one run, and misses are in bold.
+
+```sh
+python tools/audit/audit.py flood flood-kill flood-cold flood-twins --seed 61
+```
+
+| | aim | saw |
+|---|---|---|
+| completions a second, at twice and four times the capacity | 5.1 | **4.0**; 5.7 |
+| first token's p99 | 15 s | 12.6; 10.7 |
+| back to normal | 20 s | 10.8 |
+| longest gap when a stage is lost: its spare has its pages; has none; with twins | 12 s | 9.7; 9.4; 5.6 |
+| longest wait for a first token then | 27 s | 15.7; 14.5; 16.2 |
+
+The rest are from before the limit, and before `--max-queue-s` was enforced.
+
+```sh
+relay serve smollm2.gguf --stages 4 --max-queue-s 10       # and `relay join` on the others
+python -m experiments.overload --url URL --model smollm2.gguf
+```
+
+That offers half the cluster's capacity, then twice and four times it for two minutes each, and then half again. Requests
+have 238 tokens in and 128 out, from 40 uneven tenants. These are SmolLM2 on separate virtual machines of 8 cores, with
+`harbourline`'s delays and 0.1% loss. One gateway and the clients share a first stage's machine. Each column is one run, and no
+sampled output differed from the reference. Pairs are for twice and four times the capacity, and misses are in bold.
+
+**These machines' speed varied by a factor of two from minute to minute,** and the slowest sets a ring's. With 1,200 steady streams
+these four served 15.9 requests a second, and `0eb620f` had served 14.7 on them just before. On others it once served 22.5.
+
+| | aim | four machines and a spare | `--standby`, eight and a spare |
+|---|---|---|---|
+| offered as its capacity, a second | | 15.9 | 38 |
+| completions a second | 0.85 of its own and of `0eb620f`'s; twins 1.5 times that | **13.1**; 15.6 | 31.0; 37.4 |
+| tokens a second | | 2,113; 1,840 | 4,540; 4,866 |
+| first token's p99 | 15 s | 13.6; **26.9** | 9.8; 12.1 |
+| longest gap | 3 s | 0.7; 1.3 | 1.5; 1.9 |
+| a refusal's p99 | 1 s | 0.09; 0.12 | 0.14; 0.26 |
+| stages replaced; streams hedged | none; 1% | none; none | none; 0.15% |
+| back to normal | 20 s | **39.9** | 15.5 |
+
+The four machines ran `115270a`, and the twins `e9543b6`. In the four machines' last 90 s their host took back a third of the
+first one's time, and the ring ran 2,200 to 3,100 rows a second instead of 7,000. The long wait and the slow return fall there.
+
+- **Completions lag as overload begins.** A request takes 25 s on a quiet ring and 45 s on a full one, so for most of a minute
+  few end, though the ring is working at its full rate. That alone costs the first two minutes about 0.15 of the capacity.
+- **Clients that hang up.** At the default `--max-queue-s`, with clients that leave after 30 s without a token, four machines
+  completed **13.9** a second at twice the capacity, and about 19 once it had filled.
+- **A stage killed at the peak** of that run, at four times the capacity, left **13.2** a second. Its spare had to compute 900
+  streams' pages again, which took 27 s, and the clients of 155 streams left meanwhile. SmolLM2's pages are cheaper to compute than
+  to send, so a spare has none.
+- **One gateway is about full** at 150 requests and 5,000 tokens a second. Give a larger cluster a second.
+- **Beside a busy loop on every core** of one machine, the ring ran 0.46 of its usual rows a second, and of all machines 0.56.
+  [Those figures are rough](shared-cores.md#a-whole-ring).
+
+On `thin` (`relay bench --profile thin --repeats 5`, one machine of 8 cores, `f97c636`) every request was complete and exact. The first
+token's p99 should be within 1.25 times off's in each pair:
+
+| arrivals over | off, s | on, s |
+|---|---|---|
+| 20 s, as in `steady` | 6.07, 2.70, 4.21, 3.98, 3.97 | 4.00, **3.62**, 2.85, 4.27, 4.40 |
+| 30 s | 1.79, 1.67, 1.88, 1.87, 2.03 | 1.93, 1.79, **3.40**, 1.84, 1.78 |

@@ -9,7 +9,7 @@ up to 6.2 s, and a power cut of every machine 41 s. It did not cover promise 5, 
 **Two promises of time were missed:**
 
 - A stage killed in the flood stalled streams for up to 33 s, and first tokens then took up to 50 s under `--max-queue-s 10`.
-  A ring now [leaves slack](../../docs/overload.md#slack-for-recovery) for that.
+  A ring now [leaves slack](../../docs/overload.md#a-stage-lost-in-a-flood) for that.
 - After a power cut of every machine, four next turns of about 4,000 tokens found 3,872, 1,472, 784 and 16 of them, though the
   files were whole. The slowest first token took 6.8 s, against 0.5 warm. We suspect that loads are given up too soon, since the
   time that they may take leaves out attention.

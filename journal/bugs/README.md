@@ -182,26 +182,26 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | mended | yes |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | **partly mended** |  |
-| [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalled streams for up to a minute | **partly mended** |  |
+| [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalled streams for up to a minute | mended |  |
 | [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
 | [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | mended | yes |
 | [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended | yes |
 | [T8](t8-own-prompt-counted.md) | An idle cluster refused `n` > 1 for ever if the prompt was slow to read | mended |  |
-| [T9](t9-floods-that-were-not-seen.md) | Some floods were never seen as overload, so a lost stage stalled their streams for 21 s | **partly mended** | yes |
-| [T10](t10-accepted-and-then-full.md) | In a flood, requests got a 200, waited 12 s and ended with `full` | **partly mended** | yes |
-| [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | **partly mended** | yes |
+| [T9](t9-floods-that-were-not-seen.md) | Some floods were never seen as overload, so a lost stage stalled their streams for 21 s | mended | yes |
+| [T10](t10-accepted-and-then-full.md) | In a flood, requests got a 200, waited 12 s and ended with `full` | mended | yes |
+| [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | mended | yes |
 | [T12](t12-windows-age-out.md) | With a windowed or hybrid model, the most used conversations were lost from a full store | mended | yes |
 | [T13](t13-chunks-taken-for-lost.md) | Under a modelled cost, a long prompt's end was computed twice | mended | yes |
 | [T14](t14-second-rewrite.md) | A hybrid's second rewrite in a row was computed from nothing | mended | yes |
 | [T15](t15-samples-pass-their-share.md) | `relay distill` passed its share of the disk, filled it, and lost the run | mended | yes |
 | [T16](t16-twins-left-together.md) | With no spare, twins did not take turns under SIGTERM | mended | yes |
 | [T17](t17-homes-are-forgotten.md) | With several rings, a gateway's restart makes long conversations cold | mended | yes |
-| [T18](t18-whole-replies-are-silent.md) | A long reply that is not streamed is not kept alive | **open** |  |
+| [T18](t18-whole-replies-are-silent.md) | A long reply that is not streamed is not kept alive | mended |  |
 | [T19](t19-one-ring-lifts-the-limit.md) | One ring with no limit for recovery lifted it on all | mended | yes |
-| [T20](t20-held-to-the-reserve.md) | Beside one tenant's flood of long answers, another gets only a few streams at once | **open** |  |
+| [T20](t20-held-to-the-reserve.md) | Beside one tenant's flood of long answers, another gets only a few streams at once | mended |  |
 | [T21](t21-tokens-wait-behind-refusals.md) | One tenant's flood of requests with many choices held back every stream's tokens | mended | yes |
-| [T22](t22-chats-wait-behind-a-large-prompt.md) | Where the KV cache is small, chats can wait over 15 s behind a large prompt | **open** |  |
+| [T22](t22-chats-wait-behind-a-large-prompt.md) | Where the KV cache is small, chats can wait over 15 s behind a large prompt | mended |  |
 | [T23](t23-each-session-a-tenant.md) | Without keys, each Claude Code session computed its system prompt again | mended |  |
 | [T24](t24-deaf-stage-falls-silent.md) | A city that heard nothing was replaced only after three seconds | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |

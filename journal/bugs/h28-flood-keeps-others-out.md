@@ -1,6 +1,6 @@
 # H28: One tenant's flood of long answers kept other tenants from starting
 
-State: mended. Beyond an overloaded ring's limit is a reserve, for tenants that hold little.
+State: mended. [The fair queue](../fair-queue.md) has since replaced the limit and the reserve. The test is now in `tests/simulator/test_fair_shares.py`.
 
 ## How it showed
 

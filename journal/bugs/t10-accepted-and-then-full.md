@@ -1,6 +1,6 @@
 # T10: In a flood, requests got a 200, waited 12 s and ended with `full`
 
-State: partly mended. The guess now allows for the limit for recovery, and a request keeps the place that it came to. Through several gateways a few still end late.
+State: mended. No 200 is given on a forecast, so under a bound of 25 s or less none is followed by `full`. Some 429s now come late instead. [The fair queue](../fair-queue.md) has the figures. Test: `tests/simulator/test_refusals.py`. The rest is the earlier fixes.
 
 ## How it showed
 

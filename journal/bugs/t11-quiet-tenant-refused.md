@@ -1,6 +1,6 @@
 # T11: As a flood begins, a tenant that seldom asks can be refused
 
-State: partly mended. A tenant that has asked before is served. One that asks for the first time cannot be told from the flood's own tenants.
+State: mended. A tenant is refused only for its own delay, and one that has had little goes next. [The fair queue](../fair-queue.md) replaced the reserve. Test: `tests/simulator/test_fair_shares.py`. The rest is the first fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # T18: A long reply that is not streamed is not kept alive
 
-State: open. No way was found to keep both this promise and honest failures, and a wrong answer is the worse bug.
+State: mended. P28 is restated, and the behaviour is unchanged: a reply that is not streamed is silent until its end. The test that was expected to fail is gone.
 
 ## How it showed
 

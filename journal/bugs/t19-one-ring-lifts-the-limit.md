@@ -1,6 +1,6 @@
 # T19: One ring with no limit for recovery lifted it on all
 
-State: mended
+State: mended. The limit, this fix and its test have since gone: see [the fair queue](../fair-queue.md).
 
 ## How it showed
 

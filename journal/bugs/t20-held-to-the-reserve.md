@@ -1,6 +1,6 @@
 # T20: Beside one tenant's flood of long answers, another gets only a few streams at once
 
-State: open
+State: mended. The limit and its reserve are gone. [The fair queue](../fair-queue.md) has the reasons. The test is now in `tests/simulator/test_fair_shares.py`. The rest is from when it was open.
 
 ## How it showed
 

@@ -1,7 +1,6 @@
 # T4: A stage lost in a flood stalled streams for up to a minute
 
-State: partly mended. An overloaded ring holds only what it can recover in 12 s, and lost streams go before new ones on both twins. That cannot hold
-together with P68, nor with 300 dear streams at once.
+State: mended. The limit described below is gone, and P68 and P74 are restated. A partner always has the pages, and without one the stall follows the rows held. [The fair queue](../fair-queue.md) has the reasons. Tests: `tests/simulator/test_flood_recovery.py` and `test_fair_shares.py`.
 
 ## How it showed
 

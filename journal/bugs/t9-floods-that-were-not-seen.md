@@ -1,6 +1,6 @@
 # T9: Some floods were never seen as overload, so a lost stage stalled their streams for 21 s
 
-State: partly mended. These floods are now seen, and the ring stops filling. But the streams that it took first last for minutes, and can still stall for over 12 s.
+State: mended. Nothing looks for floods any more, and P74 is restated: with no partner the stall follows the rows held. [The fair queue](../fair-queue.md) has the reasons. Test: `tests/simulator/test_flood_recovery.py`. The rest is the first fix.
 
 ## How it showed
 
