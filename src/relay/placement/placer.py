@@ -318,8 +318,8 @@ class Placer:
                 effects += self._take_back(placement) if has_room_elsewhere(self.monitor, placement) else []
         loading = [ring for ring in self._rings.values() if self.monitor.is_loading(ring)]
         self._deadlines.see_rings(_most_slots(taking), _most_slots(loading), now_s)
-        self._bound.tick(taking, now_s)
-        self.admission.speed_floor.tick(taking, now_s)
+        self._bound.tick([ring for ring in self._rings.values() if self._is_working(ring, now_s)], now_s)
+        self.admission.speed_floor.tick(list(self._rings.values()), now_s)
         effects += self._retry_abandoned(now_s) + self._resume_lost(now_s) + self._end_queue_waits(now_s)
         return effects + self._start_queued(now_s) + self._keep_deadlines(now_s)
 
@@ -329,7 +329,7 @@ class Placer:
         for record in self._bound.newly_late():
             if self._is_behind_none(record):
                 effects += self._accept(record)
-            elif any(not each.ring.takes("hedge") for each in record.placements):
+            elif not all(self._is_working(each.ring, now_s) for each in record.placements):
                 self._bound.add(record, now_s)  # It has been waiting for a repair.
             else:
                 self._bound.mark_late(record)
@@ -339,10 +339,15 @@ class Placer:
             )
         return effects
 
+    def _is_working(self, ring: Ring, now_s: float) -> bool:
+        """A busy ring seems stalled for a moment now and then."""
+        is_hiccup = ring.state is State.STALLED and now_s - ring.answered_s < self.timing.straggle_s
+        return ring.takes("start", even_draining=True) or is_hiccup
+
     def _is_behind_none(self, record: Record) -> bool:
         """It waits for a larger ring, for its trial, or for its own prompt."""
         rings = self._rings.values()
-        lacks_a_ring = record in self.placements.lost and record.length >= _most_slots(self._taking_rings())
+        lacks_a_ring = record in self.placements.lost and record.length >= _most_slots(r for r in rings if r.is_open) > 0
         return lacks_a_ring or self._isolation.is_suspect(record) or is_being_prefilled(record, rings)
 
     def _retry_abandoned(self, now_s: float) -> list[Effect]:

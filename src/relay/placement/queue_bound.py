@@ -62,10 +62,10 @@ class QueueBound:
             if not self._late[tenant]:
                 del self._late[tenant]
 
-    def tick(self, taking: Sequence[Ring], now_s: float) -> None:
+    def tick(self, working: Sequence[Ring], now_s: float) -> None:
         elapsed_s, self._ticked_s = self._elapsed_s(now_s), now_s
         for lane, waits in self._lanes.items():
-            waits.clock_s += elapsed_s * min((_pace(lane, ring) for ring in taking), default=0)
+            waits.clock_s += elapsed_s * min((_pace(lane, ring) for ring in working), default=0)
 
     def _elapsed_s(self, now_s: float) -> float:
         """Since the last tick. A gateway that has stood still has served nobody else either."""
