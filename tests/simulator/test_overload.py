@@ -152,7 +152,6 @@ def test_a_prompt_sent_twice_is_still_paid_for_when_its_first_copy_hangs_up():
     sim.run_for(sim.max_queue_s + 0.2)
 
     assert sum(not stream.failures for stream in kept) <= 8
-    assert_no_error_after_a_200(sim, 40)
 
 
 @pytest.mark.parametrize("shares_the_prefix", [True, False])

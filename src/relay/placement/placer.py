@@ -347,7 +347,9 @@ class Placer:
     def _is_behind_none(self, record: Record) -> bool:
         """It waits for a larger ring, for its trial, or for its own prompt."""
         rings = self._rings.values()
-        lacks_a_ring = record in self.placements.lost and record.length >= _most_slots(r for r in rings if r.is_open) > 0
+        lacks_a_ring = (
+            record in self.placements.lost and record.length >= _most_slots(r for r in rings if r.is_open) > 0
+        )
         return lacks_a_ring or self._isolation.is_suspect(record) or is_being_prefilled(record, rings)
 
     def _retry_abandoned(self, now_s: float) -> list[Effect]:
