@@ -95,6 +95,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   since a ring of its own drifted by 10%.
 - [A small sibling model as the drafter](draft-model.md). Its KV cache is filled on demand, so it costs nothing while
   drafting does not pay.
+- [A drafter with no flag](default-drafter.md). A relative is found by its name, checked by its tokens, and never costs context.
 - [Rows that look alike vote](retrieval.md). With no training, the signs of the first stage's states find what comes next:
   2 to 4 times off on real models.
 - [Drafts from n-grams alone](followers.md). Rank every token that has followed this one earlier in the text, and send the

@@ -14,6 +14,7 @@ from typer import BadParameter, Option
 MAX_DEFAULT_THREADS = 8
 MEMORY_SHARE = 0.8
 TOKEN_HOURS = 24
+NO_DRAFT_MODEL = Path("none")
 EVERY_ADDRESS = ("0.0.0.0", "::")
 SITE_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z"
 
@@ -28,8 +29,8 @@ Drafter = Annotated[Path | None, Option(help="A file from `relay distill`.", sho
 DraftModel = Annotated[
     Path | None,
     Option(
-        help="An EAGLE-3 or MTP head, or a small model of the same family: a path or a Hub id.",
-        show_default="the model's own MTP head",
+        help="An EAGLE-3 or MTP head, or a small model of the same family: a path, a Hub id or `none`.",
+        show_default="its own head, or a relative that is found",
     ),
 ]
 SamplingOverride = Annotated[
@@ -63,11 +64,10 @@ class ServingOptions:
     # that lies beside the model is found anyway. Set it if the file is elsewhere. See
     # journal/speed-history.md and journal/distilling.md.
     drafter: Drafter = None
-    # Drafts with no training. With a hit rate planted at 0.75, a head made one stream of an 8B over three
-    # times as fast as speculation off; no trained head was measured. Unset because it needs a file made for
-    # the model. Set it if a head or a small sibling is published, and distilling costs too much. See
-    # journal/heads.md.
+    # A sibling makes one stream of SmolLM2-1.7B three to five times as fast. Unset because one beside the
+    # model is found anyway. Set it if that is elsewhere. See journal/default-drafter.md and journal/heads.md.
     draft_model: DraftModel = None
+    draft_choice: Annotated[Literal["found", "declined"] | None, Option(hidden=True)] = None  # For the nodes.
     # A twin ring cuts the gap after a lost stage from about 12 s to about 1 s among 300 streams, and gives
     # 1.3 times the median speed (1.14 in virtual time). Off because it takes twice the machines. Turn it on
     # where a stall of seconds is too long. See journal/twins.md.

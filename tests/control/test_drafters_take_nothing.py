@@ -148,4 +148,4 @@ def test_stages_with_no_room_for_a_head_neither_load_it_nor_keep_its_taps(tmp_pa
     roomy, tight = (load(model, None, range(7), 4, serving, has_room=each) for each in (True, False))
 
     assert roomy.drafter and roomy.layers.taps
-    assert not tight.drafter and not tight.layers.taps
+    assert isinstance(tight.drafter, RetrievalDrafter) and not tight.layers.taps

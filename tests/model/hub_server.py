@@ -6,7 +6,16 @@ import re
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import unquote, urlsplit
 
+from relay.model.checkpoint import TOY
+
 REPOSITORY = "someone/m"
+WEIGHTS = {name: (TOY / name).read_bytes() for name in ("config.json", "model.safetensors", "tokenizer.json")}
+UNREAD = dict.fromkeys(("vocab.json", "onnx/config.json", "added_tokens.json", "chat_template.json"), b"{}")
+
+
+def with_template(template: str) -> dict[str, bytes]:
+    settings = json.dumps({"chat_template": template, "added_tokens_decoder": {}})
+    return WEIGHTS | {"tokenizer_config.json": settings.encode()}
 
 
 class Hub(ThreadingHTTPServer):

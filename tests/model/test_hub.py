@@ -1,22 +1,17 @@
 """A Hub id opens that model, revision and quantization, whatever else the cache holds or lacks."""
 
 import json
-import threading
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from huggingface_hub import constants, hf_api, hf_hub_download, snapshot_download
+from huggingface_hub import constants, hf_hub_download, snapshot_download
 from huggingface_hub.errors import EntryNotFoundError
 
-from relay.model.checkpoint import TOY
 from relay.model.errors import CheckpointError
 from relay.model.hub import HubId, fetch_from_hub, open_from_hub
-from tests.model.hub_server import REPOSITORY, Hub
+from tests.model.hub_server import REPOSITORY, WEIGHTS, Hub, with_template
 
 MODEL = HubId(REPOSITORY)
-WEIGHTS = {name: (TOY / name).read_bytes() for name in ("config.json", "model.safetensors", "tokenizer.json")}
-UNREAD = dict.fromkeys(("vocab.json", "onnx/config.json", "added_tokens.json", "chat_template.json"), b"{}")
 
 
 @pytest.mark.parametrize(
@@ -76,32 +71,6 @@ def test_a_head_beside_its_model_is_taken_only_as_a_drafter(snapshot: Path) -> N
     with pytest.raises(CheckpointError, match="Big-Q8_0-00001-of-00002"):
         open_from_hub(HubId("someone/m", "Q8_0"))
     assert fetch_from_hub(HubId("someone/m", "Q8_0")).name == "mtp-Big-Q8_0.gguf"
-
-
-def with_template(template: str) -> dict[str, bytes]:
-    settings = json.dumps({"chat_template": template, "added_tokens_decoder": {}})
-    return WEIGHTS | {"tokenizer_config.json": settings.encode()}
-
-
-@pytest.fixture
-def hub(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Hub]:
-    with Hub() as server:
-        settings = {
-            "ENDPOINT": server.url,
-            "HUGGINGFACE_CO_URL_TEMPLATE": server.url + "/{repo_id}/resolve/{revision}/{filename}",
-            "HF_HUB_CACHE": str(tmp_path),
-            "HF_HUB_OFFLINE": False,
-            "HF_HUB_DISABLE_IMPLICIT_TOKEN": True,
-            "HF_HUB_DISABLE_TELEMETRY": True,
-            "HF_HUB_ETAG_TIMEOUT": 10,
-        }
-        for name, value in settings.items():
-            monkeypatch.setattr(constants, name, value)
-        monkeypatch.setattr(hf_api.api, "endpoint", server.url)
-        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
-        server.publish(with_template("first") | UNREAD)
-        yield server
-        server.shutdown()
 
 
 def test_the_shards_that_the_index_names_are_fetched_and_no_others(hub: Hub) -> None:

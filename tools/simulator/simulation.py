@@ -60,6 +60,7 @@ class Simulation:
     spares: int = 1  # In each city.
     # Off as `ServingOptions.standby` is, which says why. See journal/twins.md.
     standby: bool = False
+    names_sites: bool = True  # As `--sites` does. Otherwise the planner makes the shortest rings.
     gateway_count: int = 1  # One to a city, in turn.
     profile: Profile = field(default_factory=lambda: load_profile(DEFAULT_PROFILE))
     speculation: SpeculationConfig = field(default_factory=SpeculationConfig)
@@ -219,7 +220,7 @@ class Simulation:
             stages=self.stages,
             rings=self.rings,
             standby=self.standby,
-            sites=self.profile.sites,
+            sites=self.profile.sites if self.names_sites else (),
             footprint=FOOTPRINT,
             least_pages=LEAST_PAGES,
             timing=Timing(self.suspect_after_s, self.stall_s, self.max_queue_s, self.min_stream_speed),

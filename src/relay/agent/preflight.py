@@ -34,31 +34,39 @@ def find_model(model: str, terminal: Terminal, served: Collection[str] = ()) -> 
     """And its Hub id without a revision, if that is how it was named. `served` has the last start's paths."""
     if model == "toy":
         return open_checkpoint(), None
-    if not (path := Path(model).expanduser()).exists() and path.suffix != ".gguf":
-        from relay.model.hub import HubId, open_from_hub
+    if not (found := hub_id_of(model)):
+        return open_checkpoint(Path(model)), None
+    from relay.model.hub import open_from_hub
 
-        if found := HubId.parse(model):
-            terminal.wait(f"Fetching what the cache lacks of {model} from the Hub")
-            checkpoint = open_from_hub(_as_last_served(found, served, terminal), terminal.say)
-            terminal.say(f"Model: {checkpoint.path}")
-            if (last := found.commit_among(served)) not in (None, found.commit_among([str(checkpoint.path)])):
-                terminal.say(
-                    f"The last start served the commit {last}. Its streams must not be resumed here."
-                )
-            return checkpoint, found.name
-    return open_checkpoint(path), None
+    terminal.wait(f"Fetching what the cache lacks of {model} from the Hub")
+    checkpoint = open_from_hub(_as_last_served(found, served, terminal), terminal.say)
+    terminal.say(f"Model: {checkpoint.path}")
+    if (last := found.commit_among(served)) not in (None, found.commit_among([str(checkpoint.path)])):
+        terminal.say(f"The last start served the commit {last}. Its streams must not be resumed here.")
+    return checkpoint, found.name
 
 
-def find_draft_model(path: Path | None, terminal: Terminal, served: Collection[str] = ()) -> Path | None:
+def find_draft_model(path: Path, terminal: Terminal, served: Collection[str] = ()) -> Path:
     """The path itself, unless it is a Hub id."""
-    if path is None or path.expanduser().exists() or path.suffix == ".gguf":
+    if not (found := hub_id_of(str(path))):
         return path
-    from relay.model.hub import HubId, fetch_from_hub
+    from relay.model.hub import fetch_from_hub
 
-    if not (found := HubId.parse(str(path))):
-        return path
     terminal.wait(f"Fetching what the cache lacks of {path} from the Hub")
     return fetch_from_hub(_as_last_served(found, served, terminal))
+
+
+def hub_id_of(name: str) -> "HubId | None":
+    """A file of that name comes first, and then the Hub's library, which is slow to load, is not needed."""
+    if (path := Path(name).expanduser()).exists() or path.suffix == ".gguf" or "/" not in name:
+        return None
+    from relay.model.hub import HubId
+
+    return HubId.parse(name)
+
+
+def may_draft(serving: ServingOptions, stages: int) -> bool:
+    return stages > 1 and SpeculationConfig.parse(serving.speculation).mode == "adaptive"
 
 
 def _as_last_served(model: "HubId", served: Collection[str], terminal: Terminal) -> "HubId":
@@ -81,7 +89,7 @@ def check_serving(
         raise UserError(f"the model's context is {context:,} tokens, so --max-model-len can be no more")
     token_bytes_of(checkpoint.tokenizer(), checkpoint.config.vocabulary)  # Or nodes would fail at each start.
     _tell_defaults(generation_defaults(checkpoint, serving.override_generation_config), tell)
-    speculation = SpeculationConfig.parse(serving.speculation)
+    SpeculationConfig.parse(serving.speculation)
     for option in (field.name for field in fields(ServingOptions)):
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
             raise UserError(f"there is no {value}; check --{option.replace('_', '-')}")
@@ -89,10 +97,10 @@ def check_serving(
     _tell_conversions(checkpoint, serving.quantize, tell)
     if serving.draft_model and serving.drafter:
         raise UserError("give --draft-model or --drafter, not both")
-    drafts = stages > 1 and speculation.mode == "adaptive"
+    drafts = may_draft(serving, stages)
     if serving.draft_model and (draft := open_draft_model(serving.draft_model, checkpoint)):
         tell(_IF_IT_FITS if drafts else f"{draft.checkpoint.name} is unused: {_WHEN_IT_DRAFTS}")
-    elif drafts and not serving.drafter and usable_draft_model(None, checkpoint, tell):
+    elif drafts and usable_draft_model(serving, checkpoint, tell):
         tell(_IF_IT_FITS)
     elif drafts and (advice := _advice_on_distilling(checkpoint, serving.drafter)):
         tell(advice)

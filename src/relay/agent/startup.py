@@ -46,6 +46,10 @@ def last_served(layout: Layout, node: NodeOptions) -> list[str]:
     return [*last.paths.values()] if last else []
 
 
+def has_other_gateways(layout: Layout, node: NodeOptions) -> bool:
+    return len(first_folder(node.state_dir, _kind_of_serve(layout)).roster.current_gateways) > 1
+
+
 def _kind_of_serve(layout: Layout) -> str:
     return f"serve-{layout.port}"
 

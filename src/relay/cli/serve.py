@@ -45,7 +45,8 @@ def serve(
         terminal.wait(f"Opening {model}")
         from relay.agent import startup
         from relay.agent.agent import run_agent
-        from relay.agent.preflight import check_api, check_serving, find_draft_model, find_model
+        from relay.agent.draft_choice import fetch_sibling, with_draft_model
+        from relay.agent.preflight import check_api, check_serving, find_model
         from relay.control.joining.messages import Layout
         from relay.transport.tls import Credentials
 
@@ -53,9 +54,13 @@ def serve(
         layout = Layout(stages or len(named) or 1, rings, named, port, tuple(filter(None, etcd.split(","))))
         check_api(api)
         last_paths = startup.last_served(layout, node)
+        sibling = fetch_sibling(model, serving, layout.stages)
         checkpoint, hub_id = find_model(model, terminal, last_paths)
         serving = replace(serving, served_model_name=serving.served_model_name or hub_id)
-        serving = replace(serving, draft_model=find_draft_model(serving.draft_model, terminal, last_paths))
+        has_others = startup.has_other_gateways(layout, node)
+        serving = with_draft_model(
+            serving, checkpoint, layout.stages, terminal, last_paths, sibling, has_other_gateways=has_others
+        )
         check_serving(checkpoint, serving, layout.stages, terminal.say)
         credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
         work = None if no_worker else compute

@@ -312,7 +312,7 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
     if settings.stages > config.layers:
         raise UserError(f"this model has {config.layers} layers: give --stages no more than that")
     speculating = serving.speculation != "off"
-    draft = None if serving.drafter else usable_draft_model(serving.draft_model, checkpoint, log.warning)
+    draft = usable_draft_model(serving, checkpoint, log.warning)
     fitted = fitted_layers(checkpoint, serving.drafter) if speculating and not draft else None
     asked = (
         fingerprint,

@@ -23,6 +23,7 @@ from relay.model.fused import Tensors, unfuse
 from relay.model.ledger import harmless
 from relay.model.quantization import in_eight_bits
 from relay.model.stored import TOKEN_IDS, Source
+from relay.options import NO_DRAFT_MODEL, ServingOptions
 from relay.user_files import read_json
 
 # Members of one family may name a few special tokens differently. That costs only the drafts of those.
@@ -67,6 +68,7 @@ class DraftModel(NamedTuple):
     norms_residual: bool = False  # EAGLE-3's `norm_before_residual`.
     norms_output: bool = False  # Its `norm_output`: the next level takes the state that the readout does.
     ids_are_offsets: bool = False  # In a folder, `TOKEN_IDS` holds each token less its index.
+    is_unasked: bool = False  # Relay found it, so it may take none of the longest context's memory.
 
     def describe(self) -> str:
         kinds = {None: "draft model", "eagle3": "EAGLE-3 head", "mtp": "MTP head of"}
@@ -99,14 +101,17 @@ def open_draft_model(
 
 
 def usable_draft_model(
-    path: Path | None, served: Checkpoint, tell: Callable[[str], object], *, checks_tokens: bool = False
+    serving: ServingOptions, served: Checkpoint, tell: Callable[[str], object], *, checks_tokens: bool = False
 ) -> DraftModel | None:
     """A drafter decides no token, so one that cannot be opened is reported, and the ring does without."""
+    if serving.drafter or serving.draft_choice == "declined" or serving.draft_model == NO_DRAFT_MODEL:
+        return None
     try:
-        return open_draft_model(path, served, checks_tokens=checks_tokens)
+        draft = open_draft_model(serving.draft_model, served, checks_tokens=checks_tokens)
     except CheckpointError as error:
         tell(f"passing over the draft model: {error}")
         return None
+    return draft and draft._replace(is_unasked=serving.draft_choice == "found")
 
 
 def _sibling(draft: Checkpoint, served: Checkpoint, checks_tokens: bool) -> DraftModel:

@@ -9,7 +9,8 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
-from typing import NamedTuple
+from threading import current_thread, main_thread
+from typing import Any, NamedTuple
 
 from huggingface_hub import (
     constants,
@@ -27,7 +28,7 @@ from huggingface_hub.errors import (
     RevisionNotFoundError,
 )
 from huggingface_hub.file_download import repo_folder_name
-from huggingface_hub.utils.tqdm import disable_progress_bars
+from huggingface_hub.utils.tqdm import tqdm
 
 from relay.model.checkpoint import Checkpoint, open_checkpoint, reading
 from relay.model.errors import CONVERT_A_HEAD, CheckpointError
@@ -95,6 +96,13 @@ def fetch_from_hub(model: HubId) -> Path:
     return _fetch_folder(snapshot)
 
 
+class _NoBar(tqdm):
+    """The library's own switch is for the whole process, and two threads may fetch at once."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options | {"disable": True})  # type: ignore[no-untyped-call]
+
+
 class _Snapshot:
     """One revision of a repository. Its `names` are of the Hub's files, or else of the cache's."""
 
@@ -112,12 +120,13 @@ class _Snapshot:
     def fetch(self, names: list[str]) -> Path:
         """Those of them that the repository has. Returns its folder."""
         shows_bars = sys.stderr.isatty() and any(name.endswith((".safetensors", ".gguf")) for name in names)
-        with self._explaining(), nullcontext() if shows_bars else disable_progress_bars():
+        with self._explaining():
             folder = snapshot_download(
                 self.model.repository,
                 revision=self.model.revision,
                 allow_patterns=[*map(glob.escape, names)],
                 local_files_only=self.silence is not None,
+                tqdm_class=None if shows_bars and current_thread() is main_thread() else _NoBar,
             )
         return Path(folder)
 

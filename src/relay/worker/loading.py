@@ -61,12 +61,12 @@ def load(
     speculates = len(layers) < config.layers and serving.speculation == "adaptive"
     drafts = speculates and layers.start == 0
     draft = None
-    if speculates and not serving.drafter:
-        draft = usable_draft_model(serving.draft_model, checkpoint, log.warning, checks_tokens=drafts)
-    for_drafter = drafts and not draft  # A draft model has a KV cache of its own.
+    if speculates:
+        draft = usable_draft_model(serving, checkpoint, log.warning, checks_tokens=drafts)
     if draft and not has_room:
         log.warning(f"passing over the draft model: {_NO_ROOM}")
-        draft, drafts = None, False
+        draft = None
+    for_drafter = drafts and not draft  # A draft model has a KV cache of its own.
     checkpoint.supply(sorted(unpacked_extents(checkpoint, config.shapes_of(layers))))
     taps = draft.taps if draft else (config.layers - 1,)  # A distilled drafter may come at any time.
     loaded = LayerRange(

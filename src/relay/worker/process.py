@@ -143,7 +143,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
 
 def _footprints(checkpoint: Checkpoint, serving: ServingOptions, *, is_distilled: bool) -> Footprints:
     """As the planner has them, so that what a spare has loaded is what it is then asked for."""
-    draft = None if serving.drafter else usable_draft_model(serving.draft_model, checkpoint, log.debug)
+    draft = usable_draft_model(serving, checkpoint, log.debug)
     speculating = serving.speculation != "off"
     return cache(
         partial(

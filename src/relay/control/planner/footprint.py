@@ -159,7 +159,7 @@ def footprint_of(
     if speculating and stages > 1 and draft_model:
         drafter = _draft_model(draft_model, checkpoint)
         work = DRAFT_RUNS * work_in_layers(draft_model.checkpoint.config, config)
-        first = first._replace(work_in_layers=work)
+        first = End(embedding_bytes, 4 * sketch_slot_words(config), work)
     elif speculating and stages > 1:
         drafter = _distilled(checkpoint, ROOMY_CAPACITY_PAGES if is_distilled else AMPLE_CAPACITY_PAGES)
         first = End(embedding_bytes, 4 * sketch_slot_words(config), DRAFTING_SHARE * config.layers / stages)
@@ -193,9 +193,9 @@ def _draft_model(draft: DraftModel, served: Checkpoint) -> DrafterMemory:
     weight_bytes += DRAFTER_STATES * 4 * config.width
     weight_bytes += sum(least_cache_bytes(config, layer) for layer in range(config.layers))
     taps = frozenset(draft.taps) - {served.config.layers - 1}  # The last layer's output is kept anyway.
-    return DrafterMemory(
-        weight_bytes, slot_bytes(config, range(config.layers)), taps, row_bytes(served.config)
-    )
+    after_pages = max(ROOMY_CAPACITY_PAGES, draft.is_unasked * (served.config.context // PAGE_SLOTS + 1))
+    beyond_sketch_bytes = max(slot_bytes(config, range(config.layers)) - 4 * sketch_slot_words(served.config), 0)
+    return DrafterMemory(weight_bytes, beyond_sketch_bytes, taps, row_bytes(served.config), after_pages)
 
 
 def _distilled(checkpoint: Checkpoint, after_pages: int) -> DrafterMemory:

@@ -25,9 +25,10 @@ from relay.agent import startup
 from relay.agent.admin import new_token
 from relay.agent.agent import GATEWAY_GRACE_S, Agent
 from relay.agent.child import Child
+from relay.agent.draft_choice import with_draft_model
 from relay.agent.first_keys import gather_keys, make_first_keys
 from relay.agent.network import Listeners
-from relay.agent.preflight import check_api, check_serving, find_draft_model
+from relay.agent.preflight import check_api, check_serving
 from relay.agent.state_folder import TOPOLOGY, StateFolder
 from relay.control.joining.messages import Layout
 from relay.control.joining.replica import Replica
@@ -270,7 +271,7 @@ def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
     profile = load_profile(options.profile)
     checkpoint = _open_model(options)
     stages = min(len(profile.sites), checkpoint.config.layers) if options.stages is None else options.stages
-    options = replace(options, draft_model=find_draft_model(options.draft_model, terminal))
+    options = with_draft_model(options, checkpoint, stages, terminal)
     check_api(options)
     check_serving(checkpoint, options, stages, terminal.say)
     with ExitStack() as stack:
