@@ -194,7 +194,9 @@ def _draft_model(draft: DraftModel, served: Checkpoint) -> DrafterMemory:
     weight_bytes += sum(least_cache_bytes(config, layer) for layer in range(config.layers))
     taps = frozenset(draft.taps) - {served.config.layers - 1}  # The last layer's output is kept anyway.
     after_pages = max(ROOMY_CAPACITY_PAGES, draft.is_unasked * (served.config.context // PAGE_SLOTS + 1))
-    beyond_sketch_bytes = max(slot_bytes(config, range(config.layers)) - 4 * sketch_slot_words(served.config), 0)
+    beyond_sketch_bytes = max(
+        slot_bytes(config, range(config.layers)) - 4 * sketch_slot_words(served.config), 0
+    )
     return DrafterMemory(weight_bytes, beyond_sketch_bytes, taps, row_bytes(served.config), after_pages)
 
 
