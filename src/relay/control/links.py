@@ -71,15 +71,20 @@ class Links:
         self._open: dict[Peer, _Open] = {}
         self._plans: dict[Peer, Plan | None] = {}
         self._warm: Container[Peer] = ()
+        self._bulk: Container[Peer] = ()
         # Only a gateway's first stages answer with more than heartbeats and echoes.
         self._trusted: set[Peer] = set()
 
-    def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = ()) -> None:
-        """Have links to these peers and no others, and tell each its plan. Those in `warm` take batches."""
+    def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = (), bulk: Container[Peer] = ()) -> None:
+        """Have links to these peers and no others, and tell each its plan. Those in `warm` take batches.
+
+        Those in `bulk` take only pages, over a short path. TCP carries them for far less of our time.
+        """
         before, self._plans, self._warm = self._plans, wanted, warm
+        was_bulk, self._bulk = self._bulk, bulk
         if self._me.role == "gateway":
             self._trusted = {peer for peer, plan in wanted.items() if plan or peer in self._trusted}
-        for peer in [peer for peer in self._dialers if peer not in wanted]:
+        for peer in [peer for peer in self._dialers if peer not in wanted or (peer in bulk) != (peer in was_bulk)]:
             self._dialers.pop(peer).close()
             self._open.pop(peer, None)
         for peer, plan in wanted.items():
@@ -124,7 +129,7 @@ class Links:
             on_open=partial(self._opened, peer),
             on_frame=partial(self._received, peer),
             on_close=partial(self._closed, peer),
-            datagrams=len(self._dialers) < self._datagram_links,
+            datagrams=peer not in self._bulk and len(self._dialers) < self._datagram_links,
         )
 
     def _opened(self, peer: Peer, connection: Connection) -> None:

@@ -142,6 +142,11 @@ class Assignments:
         return [each.spec.worker for each in self._covered]
 
     @property
+    def near_partners(self) -> list[Peer]:
+        """Those in its own site, unless its windows go there too."""
+        return [peer for peer in self.partners if peer.site == self._me.site and peer != self.next_stage]
+
+    @property
     def downstream(self) -> list[Peer]:
         """The next stage and its likeliest replacements, so that a failover need not wait for a link."""
         following = self.assignment and self.assignment.neighbour(1)
