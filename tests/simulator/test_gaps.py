@@ -22,6 +22,19 @@ def test_twins_keep_every_gap_of_300_streams_within_a_second():
     assert twins_gap_s(row_us=320) <= 1
 
 
+def test_a_hiccup_of_busy_twins_hedges_at_most_one_stream_in_a_hundred():
+    sim = cluster(0.0004, standby=True, max_queue_s=10, capacity_pages=20_000, poison=False)
+    for number in range(140):
+        sim.submit_job(job(sim.rng, f"t{number % 40}", 238, 128), number / 14, retries=False)
+    sim.run_for(8)
+    (process := sim.workers[sim.stage(2)].process).pause()
+    sim.run_for(0.35)
+    process.resume()
+    sim.run_for(2)
+
+    assert sim.gateways["gateway-0"].placement_counts.hedges <= 0.01 * len(sim.streams)
+
+
 def test_a_hedge_does_not_wait_for_long_steps_that_no_prompt_could_cause():
     sim = busy_twins(profile=Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=15, layer_row_us=40))
     pause(sim, sim.stage(2))

@@ -6,6 +6,7 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.placement.backups import recompute_s
 from tests.simulator.load import cluster, job, longest_gap_s
 from tests.simulator.stored_pages import rows_computed
+from tests.simulator.twins import placed
 from tools.simulator import Simulation
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
@@ -148,3 +149,38 @@ def test_a_deaf_stage_is_replaced_though_its_link_to_the_gateway_soon_falls_sile
 
     assert sim.stage(1) != deaf
     assert max(each.arrivals_s[-1] for each in sim.streams) > sim.clock.now_s - 1
+
+
+def test_spares_that_nobody_asked_to_keep_become_a_twin_and_are_spares_again_when_it_breaks():
+    sim = busy(20e-6, max_tokens=200, rings=None)
+    sim.run_until(lambda: len(sim.plans) == 2 and all(placed(sim)), limit_s=15)
+    assert [plan.twin for plan in sim.plans.values()] == [1, 0]
+
+    sim.crash(lost := sim.stage(2), power_loss=True)
+    sim.run_until(lambda: list(sim.plans) == [1], limit_s=8)
+    sim.run_for(3)
+    sim.crash(sim.stage(1, ring=1), power_loss=True)
+
+    assert_exact(sim)
+    assert longest_gap_s(sim.streams) <= 2.5
+    for name in sim.workers:
+        sim.restart(name)
+    sim.run_until(lambda: len(sim.plans) == 2 and sim.stage(2) == lost, limit_s=60)
+
+
+@pytest.mark.parametrize("rings", [1, None])
+@pytest.mark.parametrize("pause_s", [0.5, 11])
+def test_a_rolling_restart_leaves_only_short_gaps(pause_s, rings):
+    sim = cluster(ROW_S / 2, rings=rings, poison=False)
+    for number in range(round(10 + 5 * pause_s)):
+        sim.submit_job(job(sim.rng, f"t{number}", PROMPT_TOKENS, 100), 2 * number, retries=False)
+    sim.run_for(15)
+
+    for name in list(sim.workers):
+        sim.drain(name)
+        sim.run_until(lambda name=name: not sim.workers[name].process.alive, limit_s=10)
+        sim.restart(name)
+        sim.run_for(pause_s)
+
+    assert_exact(sim)
+    assert longest_gap_s(sim.streams) <= 1.5

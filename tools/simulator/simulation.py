@@ -56,7 +56,9 @@ class Simulation:
 
     seed: int = 0
     stages: int = 4
-    rings: int = 1
+    rings: int | None = (
+        1  # With None there are machines for one, and the planner decides, as in `relay serve`.
+    )
     spares: int = 1  # In each city.
     # Off as `ServingOptions.standby` is, which says why. See journal/twins.md.
     standby: bool = False
@@ -95,7 +97,7 @@ class Simulation:
         for number in range(self.gateway_count):
             self.start_gateway(f"gateway-{number}", sites[number % len(sites)])
         ring = [sites[stage % len(sites)] for stage in range(self.stages)]
-        for number, site in enumerate([*ring * self.rings * (1 + self.standby), *sites * self.spares]):
+        for number, site in enumerate([*ring * (self.rings or 1) * (1 + self.standby), *sites * self.spares]):
             self.start_worker(f"{site}-{number}", site)
         self.run_until(lambda: self.is_whole, "the rings to form")
 
@@ -108,7 +110,7 @@ class Simulation:
     def is_whole(self) -> bool:
         """Whether every live gateway would admit a request to every ring."""
         live = [g.placer.monitor.rings for g in self.gateways.values() if g.process.alive]
-        count = self.rings * (1 + self.standby)
+        count = self.rings * (1 + self.standby) if self.rings else max(len(self.plans), 1)
         return all(len(each) == count and all(ring.takes("start") for ring in each.values()) for each in live)
 
     @property

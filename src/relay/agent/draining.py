@@ -37,7 +37,8 @@ def drainable(view: View, name: str) -> Member:
     """Raises ApiError if there is no such node, or the cluster could not do without it."""
     if not (member := view.members.get(name)):
         raise ApiError(404, "no_such_node", f"no running node is called {name}; `relay status` lists them")
-    is_needed = member.role == "gateway" or view.generation_of(member.peer)
+    needed = {spec.worker for plan in view.plans.values() if not plan.may_part for spec in plan.stages}
+    is_needed = member.role == "gateway" or member.peer in needed
     others = (each for each in view.members.values() if each.role == member.role and each != member)
     has_heir = any(not (each.draining or view.generation_of(each.peer)) for each in others)
     if is_needed and not (has_heir or member.draining):

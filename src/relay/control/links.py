@@ -75,7 +75,9 @@ class Links:
         # Only a gateway's first stages answer with more than heartbeats and echoes.
         self._trusted: set[Peer] = set()
 
-    def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = (), bulk: Container[Peer] = ()) -> None:
+    def keep(
+        self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = (), bulk: Container[Peer] = ()
+    ) -> None:
         """Have links to these peers and no others, and tell each its plan. Those in `warm` take batches.
 
         Those in `bulk` take only pages, over a short path. TCP carries them for far less of our time.
@@ -84,7 +86,9 @@ class Links:
         was_bulk, self._bulk = self._bulk, bulk
         if self._me.role == "gateway":
             self._trusted = {peer for peer, plan in wanted.items() if plan or peer in self._trusted}
-        for peer in [peer for peer in self._dialers if peer not in wanted or (peer in bulk) != (peer in was_bulk)]:
+        for peer in [
+            peer for peer in self._dialers if peer not in wanted or (peer in bulk) != (peer in was_bulk)
+        ]:
             self._dialers.pop(peer).close()
             self._open.pop(peer, None)
         for peer, plan in wanted.items():

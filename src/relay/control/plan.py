@@ -115,6 +115,7 @@ class Plan(Struct, frozen=True, tag=True):
     draining: bool = False  # It takes no new streams, and those that it has move to other rings.
     earlier_pages: Count = 0  # The largest capacity of its earlier generations.
     asked: Asked = Asked()
+    may_part: bool = False  # Nobody asked for its twin, so either may go back to being the other's spares.
 
     @property
     def most_pages(self) -> int:

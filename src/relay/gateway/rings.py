@@ -287,8 +287,7 @@ class Rings:
             raise ProtocolError(f"a gateway takes no {type(message).__name__}")
 
     def _on_link_lost(self, worker: Peer) -> None:
-        if contact := self._placer.monitor.contacts.get(worker):
-            contact.on_link_lost()
+        self._placer.monitor.on_link_lost(worker, self._now_s())
         self._perform(self._placer.on_link_lost(worker, self._now_s()))
 
     def _perform(self, effects: list[Effect]) -> None:

@@ -86,6 +86,13 @@ class Monitor:
         by_age = sorted(self.rings.values(), key=lambda ring: ring.plan.generation)
         self.by_first_stage = {ring.first_stage: ring for ring in by_age}
 
+    def on_link_lost(self, worker: Peer, now_s: float) -> None:
+        if (contact := self.contacts.get(worker)) and contact.was_heard:
+            contact.on_link_lost()
+            for ring in self.rings.values():
+                if any(spec.worker == worker for spec in ring.plan.stages):
+                    ring.hung_up_s = now_s
+
     def tick(self, now_s: float) -> None:
         """Call at every heartbeat."""
         self._now_s, late_s = now_s, lateness_s(self.contacts.items())

@@ -21,22 +21,22 @@ def hedges(ring: Ring, twin: Ring, now_s: float) -> Iterator[Record]:
     """Call when the twin has just answered, so that nothing is hedged while everything is down."""
     ring.look(now_s)
     if POLICIES[ring.state].left_by == "hedge":
-        yield from _hedged(ring.overdue(now_s), twin, now_s)
+        yield from _hedged(ring.overdue(now_s), twin, now_s, is_needed=ring.is_surely_broken(now_s))
 
 
 def lone_hedges(ring: Ring, twin: Ring, now_s: float) -> Iterator[Record]:
     """Streams that have stalled while their ring answers others. No other is preempted for one."""
     if ring.state is State.SERVING and twin.state is State.SERVING and not twin.is_being_left:
         late = (each for each in ring.passed_over(now_s) if twin.candidate().has_room(each.length))
-        yield from _hedged(late, twin, now_s)
+        yield from _hedged(late, twin, now_s, is_needed=False)
 
 
-def _hedged(records: Iterable[Record], twin: Ring, now_s: float) -> Iterator[Record]:
+def _hedged(records: Iterable[Record], twin: Ring, now_s: float, *, is_needed: bool) -> Iterator[Record]:
     """The longest gap first, and prompts last. The caller places each before it asks for the next."""
     if twin.takes("hedge"):
         records = _movable(filter(_may_be_hedged, records), twin, now_s)
         in_order = sorted(records, key=lambda each: (not each.tokens, each.advanced_s))
-        yield from takewhile(lambda _: twin.can_hedge_more(), in_order)
+        yield from takewhile(lambda _: twin.can_hedge_more(is_needed=is_needed), in_order)
 
 
 def moves(monitor: Monitor, ring: Ring, now_s: float) -> Iterator[tuple[Record, Ring]]:

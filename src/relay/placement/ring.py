@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 Lane = Literal["short", "medium", "long", "spare"]
 
 WINDOW_TIMEOUTS = 3  # Enough is owed to cover a trip, and to keep the first stage's steps at their longest.
+LEAST_SPARE = 0.01
 
 
 class Ring:
@@ -50,6 +51,7 @@ class Ring:
         self.copy: Ring | None = None  # Its twin, while that has its streams' pages.
         self.inherited: dict[int, float] = {}  # By earlier generation: the share of its pages that this has.
         self.refused_s = -math.inf  # When its KV cache last had no room.
+        self.hung_up_s = -math.inf  # When one of its stages last closed its link to us, as the killed do.
         self._own_spare = 0.0  # Its spare share, as it was before it took on any of another ring's work.
         self.stragglers = Stragglers(plan, timing)
         self.answered_s = self._reported_s = self._uncopied_s = now_s
@@ -88,19 +90,30 @@ class Ring:
         quiet_s = now_s - self.answered_s
         if quiet_s > max(self._timing.confirm_s, self.window_s):
             self.see(Seen.SILENCE)
-        elif quiet_s > max(self._present_steps_s / 2, HEARTBEAT_S) and (
-            quiet_s > self.timeout_s or self.overdue(now_s)
-        ):
+        elif self._has_just_hung_up(now_s) or self._is_late(quiet_s, now_s):
             self.see(Seen.OVERDUE)
         elif quiet_s > self._timing.unheard_s:
             self.see(Seen.PAUSE)
+
+    def _is_late(self, quiet_s: float, now_s: float) -> bool:
+        return quiet_s > self._patience_s and bool(quiet_s > self.timeout_s or self.overdue(now_s))
+
+    def _has_just_hung_up(self, now_s: float) -> bool:
+        return self.plan.twin is not None and now_s - self.hung_up_s < self._timing.retry_s
+
+    @property
+    def _patience_s(self) -> float:
+        """A silence may be a hiccup, so it is waited out for as long as hedging would take a like twin."""
+        hedging_s = len(self.placements) * PAGE_SLOTS * self._row_s / max(self.status.spare, LEAST_SPARE)
+        worth_s = 0 if self.plan.twin is None else min(hedging_s, self._timing.retry_s)
+        return max(self._present_steps_s / 2, HEARTBEAT_S, worth_s)
 
     def overdue(self, now_s: float) -> list["Record"]:
         """On a ring that is quiet. A token is overdue a little before a trip of full steps would end."""
         steps_s = self._present_steps_s
         late_s = max(steps_s / 2, steps_s - 1.5 * HEARTBEAT_S, HEARTBEAT_S)
         due_s = now_s - max(self.status.trip_s + late_s, self._timing.min_timeout_s - HEARTBEAT_S / 2)
-        if self.answered_s < due_s:
+        if self.answered_s < due_s or self._has_just_hung_up(now_s):
             return [each.record for each in self.placements.values()]
         return self._streams_silent_since(due_s)
 
@@ -190,9 +203,14 @@ class Ring:
         others_share = max(everyones - ours, 0) / max(everyones, 1)
         return self.can_owe_more(lane, work_s + others_share * self.window_s)
 
-    def can_hedge_more(self) -> bool:
-        """Hedges may fill the spare share of a window, and do not count as load that has used it up."""
-        return sum(self.owed_s["spare"].values()) < self.our_share * self._own_spare * self.window_s
+    def is_surely_broken(self, now_s: float) -> bool:
+        has_hung_up = now_s - self.hung_up_s < self._timing.sure_s
+        return now_s - self.answered_s > (HEARTBEAT_S if has_hung_up else self._timing.sure_s)
+
+    def can_hedge_more(self, *, is_needed: bool) -> bool:
+        """Hedges that may be needless get the share of a window that was spare before they came."""
+        share = 1 if is_needed else self._own_spare
+        return sum(self.owed_s["spare"].values()) < self.our_share * share * self.window_s
 
     def has_place_for(self, tenant: str) -> bool:
         """A row for each stream must fit in two timeouts. No tenant takes more places than are left."""

@@ -26,6 +26,7 @@ class Timing:
     retry_s: float = 0.5  # Before a stream that a ring has turned away asks again.
     straggle_s: float = 1.0  # A stage that is slow for this long loses its ring's streams.
     first_contact_s: float = 1.5  # Extra time for a new peer, which must learn its stage and connect.
+    sure_s: float = 2.0  # A ring that is silent this long has its streams hedged even on a full twin.
     confirm_s: float = 3.0  # Before anything that costs caches: giving up a ring, or replacing a straggler.
     reply_s: float = 4.0  # A request that came as the last ring failed is refused by then.
     lease_s: float = 5.0  # Also the grace for a stage that is loading, or whose lease alone has lapsed.
@@ -42,6 +43,7 @@ class Timing:
         # A stage that died is out of etcd before it could be trusted again.
         assert self.straggle_s < self.first_contact_s < self.confirm_s < self.lease_s < self.distrust_s
         assert self.confirm_s < self.reply_s < self.headers_s  # By then a silent ring is known to be down.
+        assert self.first_contact_s < self.sure_s < self.confirm_s
         assert self.distrust_s < min(self.trial_s, self.regrow_s, self.memory_s, self.drain_s)
 
     @property

@@ -20,6 +20,8 @@ BURST_BYTES, LONGEST_STEP_S = 4 * 2**20, 2.0  # Pages leave between steps, so a 
 PARCEL_BYTES = 2**20  # Or one page, if that is more.
 MAX_WAITING_PAGES = 2**17
 DISK_PAGE_S, DISK_BYTE_S = 0.0002, 2e-9
+# Of a core. A spare has its pages in memory, so its disk can wait, and it may share that with a stage.
+SPARES_WRITING_SHARE = 0.05
 DISK_BYTES_PER_S, LINK_BYTES_PER_S = 32 * 2**20, 64 * 2**20  # What each may have even of a full ring.
 
 
@@ -31,8 +33,12 @@ class Prices(NamedTuple):
     slowest_slot_s: float = 0  # What attention adds to a row there, for each slot before it.
 
 
+def writing_s(page_bytes: int) -> float:
+    return DISK_PAGE_S + page_bytes * DISK_BYTE_S
+
+
 def is_worth_writing(page_bytes: int, row_s: float) -> bool:
-    return DISK_PAGE_S + page_bytes * DISK_BYTE_S < PAGE_SLOTS * row_s
+    return writing_s(page_bytes) < PAGE_SLOTS * row_s
 
 
 def idle_bytes_per_s(spare: float) -> float:

@@ -19,10 +19,12 @@ from relay.store.outlets import (
     DISK_BYTES_PER_S,
     LEAST_WRITTEN_S,
     LINK_BYTES_PER_S,
+    SPARES_WRITING_SHARE,
     Outbox,
     Prices,
     idle_bytes_per_s,
     is_worth_writing,
+    writing_s,
 )
 
 TICK_S = 0.1
@@ -56,7 +58,8 @@ class PageStore:
     def serve(self, texts: Mapping[int, Text] | None) -> None:
         """As the stage that has these streams open, so far with no partner. With None, as a spare."""
         self._texts, self._copies, self._partner = {} if texts is None else texts, None, 0
-        self._takes_pages, self._stored_pages, self.spare = texts is None, 0, 1.0
+        self._is_spare = self._takes_pages = texts is None
+        self._stored_pages, self.spare = 0, 1.0
         self.backup = Backup()  # Safe to read from another thread.
 
     def supply(self, partner: int, now_s: float, *, is_twin: bool) -> None:
@@ -185,9 +188,12 @@ class PageStore:
 
     def _write(self, idle_per_s: float, now_s: float) -> list[Update]:
         size = self._layers.page_bytes
+        reserved_per_s: float = DISK_BYTES_PER_S
+        if self._is_spare:
+            reserved_per_s, idle_per_s = SPARES_WRITING_SHARE * size / writing_s(size), 0
         pages = {
             key: (self._stored.address(key), memoryview(contents)[index * size : (index + 1) * size])
-            for keys, contents in self._unwritten.take(DISK_BYTES_PER_S, idle_per_s, now_s)
+            for keys, contents in self._unwritten.take(reserved_per_s, idle_per_s, now_s)
             for index, key in enumerate(keys)
         }
         extras = (key for key in pages if PIECE_KEY.fullmatch(key) and key not in self._needed)

@@ -221,7 +221,9 @@ class Dispatcher:
         self._timed = self._paths.peers
         wanted = dict.fromkeys(assignments.peers, ours.plan if ours else None)
         self.links.keep(
-            wanted | {peer: None for peer in self._timed if peer not in wanted}, assignments.downstream, assignments.near_partners
+            wanted | {peer: None for peer in self._timed if peer not in wanted},
+            assignments.downstream,
+            assignments.near_partners,
         )
 
     def _throttle_pages(self) -> None:

@@ -15,7 +15,7 @@ from relay.control.planner.repair import is_broken, is_restarting, merge, repair
 from relay.control.planner.settings import Settings
 from relay.control.planner.shortening import shorten_rings
 from relay.control.planner.spares import introduce_spares
-from relay.control.planner.twins import form_twins, introduce_twins
+from relay.control.planner.twins import form_twins, introduce_twins, part_twins, twin_with_spares
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
 
@@ -42,6 +42,9 @@ class Planner:
         is_one_moving = shorten_rings(decision)
         self._drain(decision, now_s)
         self._form(decision, partial(form_ring, decision, is_one_moving=is_one_moving))
+        if self.settings.rings is None and not self.settings.standby:
+            twin_with_spares(decision)
+            part_twins(decision, self._beyond_repair.past(self.settings.timing.retry_s))
         introduce_twins(decision)
         introduce_spares(decision)
         return decision.changes()

@@ -1,8 +1,11 @@
 """Gives each ring a twin: a second ring with the same layers in the same cities, which mirrors its KV cache.
 
 Rings 0 and 1 are twins, as are 2 and 3, and so on. Both serve: neither is a passive standby.
+`--standby` asks for twins. Without it, a lone ring whose every stage has a spare makes those its twin, since
+they then serve too. Should either twin lose a worker for good, the rest of it are spares again.
 """
 
+from collections.abc import Container, Mapping
 from functools import partial
 
 from msgspec.structs import replace
@@ -10,7 +13,10 @@ from msgspec.structs import replace
 from relay.control.plan import Member, Plan, StageSpec, twin_of
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import AWAIT_SITES_S
+from relay.control.planner.handover import is_as_large, is_settled
+from relay.control.planner.repair import is_ready
 from relay.control.planner.sizing import (
+    CLEARLY_SLOWER,
     affordable_pages,
     can_hold,
     first_that_leaves_enough,
@@ -25,18 +31,47 @@ def form_twins(decision: Decision, rings: list[int]) -> None:
             _form_twin(decision, decision.plans[ring])
 
 
+def twin_with_spares(decision: Decision) -> None:
+    if len(decision.rings) != 1 or decision.is_full:
+        return
+    plan, liveness = decision.plans[decision.rings[0]], decision.liveness
+    free = {each.peer: each for each in decision.spares() if is_settled(decision, each)}
+    is_at_rest = all(spec.worker.site == spec.home and not spec.successor for spec in plan.stages)
+    chosen = {spec: free[spec.spare] for spec in plan.stages if spec.spare in free}
+    alike = [spec for spec, spare in chosen.items() if _is_as_good(decision, spare, plan, spec)]
+    if is_at_rest and len(alike) == len(plan.stages) and liveness.seen.is_answering(plan):
+        decision.put(replace(plan, may_part=True))
+        decision.put(replace(_twin_of(decision, plan, chosen), may_part=True))
+
+
+def _is_as_good(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
+    """Twins share streams evenly, so a slower or smaller one would make half of them worse off."""
+    own = decision.liveness.member(spec.worker)
+    is_as_quick = own is not None and spare.rated_layer_s <= CLEARLY_SLOWER * own.rated_layer_s
+    return is_as_quick and is_ready(spare, spec) and is_as_large(decision, spare, plan, spec)
+
+
+def part_twins(decision: Decision, beyond_repair: Container[int]) -> None:
+    """`beyond_repair` are generations."""
+    seen = decision.liveness.seen
+    for plan in [decision.plans[ring] for ring in decision.rings]:
+        twin = decision.plans.get(twin_of(plan.ring))
+        is_spent = plan.generation in beyond_repair or (plan.draining and plan.generation in seen.idle)
+        is_covered = twin and twin.stages and not twin.draining and seen.is_answering(twin)
+        if plan.may_part and is_spent and is_covered and not decision.is_full:
+            decision.dissolve(plan.ring)
+
+
 def introduce_twins(decision: Decision) -> None:
     """Tell each stage who its twin is. That changes no generation."""
     for ring in decision.rings:
-        plan, twin = (
-            decision.plans[ring],
-            decision.plans.get(twin_of(ring)) if decision.settings.standby else None,
-        )
-        alike = twin and [spec.layers for spec in twin.stages] == [spec.layers for spec in plan.stages]
+        plan, twin = decision.plans[ring], decision.plans.get(twin_of(ring))
+        is_wanted = twin and (decision.settings.standby or (plan.may_part and twin.may_part))
+        alike = twin and is_wanted and [s.layers for s in twin.stages] == [s.layers for s in plan.stages]
         peers = [spec.worker for spec in twin.stages] if twin and alike else [None] * len(plan.stages)
         specs = (replace(spec, twin=peer) for spec, peer in zip(plan.stages, peers, strict=True))
         if not decision.is_full:
-            decision.put(replace(plan, stages=tuple(specs)))
+            decision.put(replace(plan, stages=tuple(specs), may_part=plan.may_part and bool(alike)))
 
 
 def _form_twin(decision: Decision, plan: Plan) -> None:
@@ -53,9 +88,13 @@ def _form_twin(decision: Decision, plan: Plan) -> None:
                 chosen[spec] = worker
                 spares.remove(worker)
     if len(chosen) == len(plan.stages):
-        specs = (replace(spec_for(chosen[spec], spec.layers), home=spec.home) for spec in plan.stages)
-        pages = (affordable_pages(chosen[spec], spec.layers, decision.settings) for spec in plan.stages)
-        decision.put(Plan(twin_of(plan.ring), 0, 0, tuple(specs), capacity_pages=min(pages)))
+        decision.put(_twin_of(decision, plan, chosen))
+
+
+def _twin_of(decision: Decision, plan: Plan, chosen: Mapping[StageSpec, Member]) -> Plan:
+    specs = (replace(spec_for(chosen[spec], spec.layers), home=spec.home) for spec in plan.stages)
+    pages = (affordable_pages(chosen[spec], spec.layers, decision.settings) for spec in plan.stages)
+    return Plan(twin_of(plan.ring), 0, 0, tuple(specs), capacity_pages=min(pages))
 
 
 def _may_take(decision: Decision, spare: Member, spec: StageSpec, at_home: bool) -> bool:
