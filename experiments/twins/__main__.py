@@ -17,9 +17,12 @@ import os
 from collections.abc import Sequence
 from contextlib import ExitStack
 from fnmatch import fnmatchcase
+from itertools import count, islice
 from pathlib import Path
 
-from experiments.twins.drills import all_drills, wait_until
+from msgspec.structs import replace
+
+from experiments.twins.drills import FAULT_S, all_drills, wait_until
 from experiments.twins.outcome import Arrivals, Played, report
 from experiments.twins.real import RealRig
 from experiments.twins.rival import Duplicating
@@ -80,8 +83,17 @@ def in_virtual_time(
             each.join()
 
 
+def flood(requests: list[Request], per_s: float, for_s: float) -> Load:
+    """Each lap has new tenants, so that no prompt is cached."""
+    laps = (replace(r, id=f"{r.id}@{lap}", tenant=f"{r.tenant}@{lap}") for lap in count() for r in requests)
+    return Load([replace(each, at=n / per_s) for n, each in enumerate(islice(laps, round(per_s * for_s)))])
+
+
 def for_real(names: list[str], requests: list[Request], oracle: Oracle, ask: argparse.Namespace) -> None:
-    chosen = {name: getattr(ask, name) for name in ("profile", "standby", "spares", "threads", "state_dir")}
+    chosen = {
+        name: getattr(ask, name)
+        for name in ("profile", "standby", "spares", "threads", "state_dir", "max_queue_s")
+    }
     options = Options(**chosen)
     with ExitStack() as stack:
         if any(DRILLS[name].needs_packets for name in names):
@@ -89,9 +101,11 @@ def for_real(names: list[str], requests: list[Request], oracle: Oracle, ask: arg
         else:
             cluster, wan = stack.enter_context(local_cluster(options)), None
         rig, load = RealRig(cluster, wan), Load(requests, len(requests), repeat_for_s=float("inf"))
+        if ask.flood:
+            load = flood(requests, ask.flood, RAMP_S + len(names) * (REST_S + FAULT_S + AFTERMATH_S))
         traffic = stack.enter_context(start_traffic(Gateways((cluster.url,)), load))
         rig.wait(RAMP_S - REST_S)
-        wait_until(rig, lambda: traffic.started >= len(requests))
+        wait_until(rig, lambda: ask.flood or traffic.started >= len(requests))
         history = []
         for name in names:
             wait_until(rig, rig.is_whole)
@@ -123,6 +137,9 @@ def main() -> None:
     parser.add_argument("--workload", default="steady")
     parser.add_argument("--limit-s", type=float, help="the longest gap allowed, in place of each drill's own")
     parser.add_argument("--streams", type=int)
+    parser.add_argument("--max-tokens", type=int)
+    parser.add_argument("--flood", type=float, help="send so many requests a second, however many are open")
+    parser.add_argument("--max-queue-s", type=float, default=Options.max_queue_s)
     parser.add_argument("--jobs", type=int, default=3, help="drills at once, in virtual time")
     parser.add_argument("--threads", type=int)
     parser.add_argument("--state-dir", type=Path)
@@ -131,7 +148,7 @@ def main() -> None:
     names = [name for pattern in ask.drills for name in DRILLS if fnmatchcase(name, pattern)]
     if ask.keep:
         ask.keep.mkdir(parents=True, exist_ok=True)
-    requests = find_workload(ask.workload, 0, ask.streams, None)
+    requests = find_workload(ask.workload, 0, ask.streams, ask.max_tokens)
     (in_virtual_time if ask.virtual else for_real)(names, requests, prepared_oracle(None, requests), ask)
 
 

@@ -225,8 +225,10 @@ class Liveness:
         if self._has_stood(accusation := _Accusation(after, suspicion), grace_s):
             self._believed_s[accusation] = self._now_s
             return after if self._is_deaf(accusation) else suspect
-        # One gateway's suspicion may be its own fault, so all must agree.
-        votes = [self._has_stood(_Accusation(gateway, suspicion), grace_s) for gateway in self._gateways]
+        # One gateway's suspicion may be its own fault, so all must agree, but those that fell with it.
+        has_fallen = self.fell_with_its_site(suspect) and bool(self._live_sites)
+        voters = [each for each in self._gateways if not (has_fallen and each.site == suspect.site)]
+        votes = [self._has_stood(_Accusation(each, suspicion), grace_s) for each in voters or self._gateways]
         return suspect if votes and all(votes) else None
 
     def _has_stood(self, accusation: _Accusation, grace_s: float) -> bool:
