@@ -118,6 +118,9 @@ def for_real(names: list[str], requests: list[Request], oracle: Oracle, ask: arg
         (ask.keep / "drills.jsonl").write_text("".join(f"{json.dumps(p._asdict())}\n" for p in history))
     for played in history:
         tell(played, [record.arrivals for record in records], ask.keep)
+    if ask.flood:
+        print(sum(each.exchanges[0].status == 429 for each in records), "requests were refused with a 429")
+        records = [each for each in records if each.exchanges[0].status != 429]
     print(*examine(records, oracle.expected, Judge()).lines(), f"load {os.getloadavg()[0]:.0f}", sep="\n")
 
 

@@ -25,7 +25,7 @@ def machines(site: str, count: int, start: int = 0) -> list[str]:
 
 
 def test_a_distant_machine_is_left_out():
-    assert cities(joined("per0", *machines("syd", 8))) == [["syd"]]
+    assert cities(joined("per0", *machines("syd", 8))) == [["syd"], ["syd"]]  # A ring and its twin.
 
 
 def test_cities_that_can_hold_a_ring_take_turns():
@@ -131,7 +131,7 @@ def test_an_operator_is_told_that_a_ring_waits_for_a_spare():
         cluster = joined(*machines("syd", count))
         return why_no_new_ring(View(cluster.members, cluster.plans), cluster.planner.settings)
 
-    assert told(7) is told(9) is None and "waits for 1 more" in told(8)
+    assert told(11) is told(13) is None and "waits for 1 more" in told(12)
 
 
 @pytest.mark.parametrize("gone", [4, 1])
