@@ -9,10 +9,8 @@ Python's own source. It needs only the HTTP API, so it drives older versions too
 import argparse
 import asyncio
 import itertools
-import json
 import multiprocessing
 import random
-import sysconfig
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -24,47 +22,8 @@ import httpx
 import uvloop
 
 from experiments.overload import figures
-from experiments.overload.figures import OUTPUT_TOKENS, PROMPT_TOKENS, Outcome, Phase
-from relay.backend.interface import Sampling
-from relay.backend.reference import Task, decode_all
-from relay.model.checkpoint import open_checkpoint
-
-TEMPERATURE = 0.8
-MAX_SILENCE_S = 600
-
-
-def body(number: int, text: list[int], seed: int) -> dict:
-    rng = random.Random(f"{seed}/{number}")
-    start = rng.randrange(len(text) - PROMPT_TOKENS)
-    asked = {"prompt": text[start : start + PROMPT_TOKENS], "user": figures.tenant(rng)}
-    fixed = {"max_tokens": OUTPUT_TOKENS, "stream": True, "ignore_eos": True, "return_token_ids": True}
-    return asked | fixed | {"temperature": TEMPERATURE, "seed": rng.getrandbits(50)}
-
-
-async def ask(http: aiohttp.ClientSession, options, text: list[int], zero_s: float, number: int) -> Outcome:
-    sent_s, arrivals_s, tokens, end = time.time() - zero_s, [], [], "truncated"
-    url, silence_s = f"{options.url}/v1/completions", options.hang_up_s or MAX_SILENCE_S
-    try:
-        async with (
-            asyncio.timeout(silence_s) as timer,
-            http.post(url, json=body(number, text, options.seed)) as reply,
-        ):
-            if reply.status != 200:
-                end = "refused" if reply.status == 429 else f"HTTP {reply.status}"
-            async for line in reply.content:
-                if line.startswith(b"data: [DONE]"):
-                    end = "complete"
-                elif line.startswith(b"data: ") and "error" in (event := json.loads(line[6:])):
-                    end = event["error"]["code"]
-                elif line.startswith(b"data: ") and (fresh := event["choices"][0]["token_ids"]):
-                    tokens += fresh
-                    arrivals_s += [time.time() - zero_s] * len(fresh)
-                    timer.reschedule(asyncio.get_running_loop().time() + silence_s)
-    except TimeoutError:
-        end = "hung up"
-    except aiohttp.ClientError as error:
-        end = type(error).__name__
-    return Outcome(number, sent_s, time.time() - zero_s, end, arrivals_s, tokens)
+from experiments.overload.client import ask, body, count_exact, source_text
+from experiments.overload.figures import OUTPUT_TOKENS, Outcome, Phase
 
 
 async def clients(options, text, zero_s, until_s, starts: list[tuple[int, float]]) -> list[Outcome]:
@@ -74,7 +33,8 @@ async def clients(options, text, zero_s, until_s, starts: list[tuple[int, float]
     async def client(number: int, at_s: float) -> None:
         await asyncio.sleep(zero_s + at_s - time.time())
         for lap in itertools.count(bool(until_s)):
-            outcomes.append(await ask(http, options, text, zero_s, number + 10**6 * lap))
+            asked = body(serial := number + 10**6 * lap, text, options.seed)
+            outcomes.append(await ask(http, options.url, asked, zero_s, serial, options.hang_up_s))
             if time.time() - zero_s >= until_s:
                 return
             await asyncio.sleep(outcomes[-1].end != "complete")
@@ -124,9 +84,7 @@ def check(options, text: list[int], outcomes: list[Outcome]) -> None:
     begun = [each for each in outcomes if each.tokens]
     sample = random.Random(0).sample(begun, min(options.sample, len(begun)))
     bodies = [body(each.number, text, options.seed) for each in sample]
-    tasks = [Task(each["prompt"], Sampling(each["seed"], TEMPERATURE), OUTPUT_TOKENS) for each in bodies]
-    pairs = zip(sample, decode_all(options.model, tasks), strict=True)
-    exact = sum(each.tokens == true[: len(each.tokens)] for each, true in pairs)
+    exact = count_exact(options.model, bodies, sample)
     print(f"{exact} of {len(sample)} sampled outputs equal the reference")
 
 
@@ -144,11 +102,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=int(time.time()))
     options = parser.parse_args()
 
-    tokenizer, files = (
-        open_checkpoint(options.model).tokenizer(),
-        Path(sysconfig.get_path("stdlib")).glob("*.py"),
-    )
-    text = [token for file in sorted(files)[:60] for token in tokenizer.encode(file.read_text()).ids]
+    text = source_text(options.model)
     capacity = options.capacity or measure_capacity(options, text)
     print(f"capacity: {capacity:.1f} completions a second", flush=True)
     phases, (before, generations) = figures.phases_of(options.phases), counts(options.url)
