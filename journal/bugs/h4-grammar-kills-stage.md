@@ -2,7 +2,7 @@
 
 State: mended. No grammar can hang or crash a stage, and a sender who varies a harmful request is barred, even with harmless
 ones in between. The helpers' memory
-counts within `--memory-gb`, and a gateway's helpers have a deadline.
+counts within `--memory-gb`, and a gateway's helpers have a deadline. [One rule for tenants](../fair-queue.md#harmful-tenants) has since replaced the retrials and passed-on cases below.
 
 ## How it showed
 

@@ -370,3 +370,17 @@ def test_a_job_that_is_refused_for_its_tenants_bar_keeps_no_suspect_waiting():
 
     assert again and [reason for _, reason in again.failures] == [Reason.FULL]
     assert unlucky.tokens == sim.unsplit(unlucky.job)
+
+
+@pytest.mark.parametrize(("between_s", "is_barred"), [(5, True), (600, False)])
+def test_two_harmful_jobs_in_ten_minutes_bar_their_tenant_for_ten_minutes(between_s, is_barred):
+    sim, _ = fragile_cluster(stages=1)
+    for turn in range(2):
+        job = Job("mallory", (1, 2, turn), 50, Sampling(FATAL_SEED))
+        sim.run_until(sim.submit_job(job, turn * between_s, retries=False).ended, limit_s=720)
+    harmless = Job("mallory", (4, 5), 20, Sampling(1))
+    soon, later = (sim.submit_job(harmless, at_s * is_barred + 5, retries=False) for at_s in (590, 600))
+    sim.finish(limit_s=720)
+
+    assert (bool(soon.tokens), later.tokens) == (not is_barred, sim.unsplit(harmless))
+    assert sim.gateways["gateway-0"].placement_counts.tenants_barred == is_barred

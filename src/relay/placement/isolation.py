@@ -8,30 +8,26 @@ A long prompt can meet failure after failure by bad luck. So the only suspect at
 *accused*, and for a while none is placed. If the ring fails even so, all are cleared. The accused is guilty
 only if the ring works without it, and fails soon after it is back.
 
-A case outlives its request, so cancelling a job and sending it again changes nothing. Nor does
-changing it: a case that was left undecided, or guilty, passes to its tenant's next request, if that comes
-soon, and its progress clears it. If the guilty failures were those of different requests, their tenant is
-barred. But a request is only ever ended for failures of its own, and callers with no name are not a tenant.
-A tenant that clears itself with harmless requests in between is found by `retrials`.
+A case outlives its request, so cancelling a job and sending it again changes nothing. For a tenant that
+varies its jobs, see `offenders`.
 """
 
 import math
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
-from relay.placement.record import Reason, Record
-from relay.placement.retrials import Mark, Retrials
+from msgspec.structs import replace
 
-SUSPECT_AFTER, GUILTY_AFTER = 2, 4  # Failures.
+from relay.placement.offenders import Offenders
+from relay.placement.record import Record
+
+SUSPECT_AFTER = 2  # Failures.
 CLEARING_TOKENS = 8  # One would not do: drafts reach the fatal token early, so the output creeps up to it.
 # Suspects who met a failure together are split into so many groups. Two failures are usually bad luck, and
 # the first groups must all fit in one recovery. Together, the two splits still find one suspect among 64.
 FIRST_GROUPS, LATER_GROUPS = 4, 16
 FEW = 6  # So few go one by one from the start: a second split would cost a failure, and save little time.
-# Among more streams than that, a recovery leaves no time for trials that are not needed. So there one token
-# excuses a first failure, once.
-MANY = FIRST_GROUPS * LATER_GROUPS
 # After a third failure, a harmful request has usually crept as far as it can. So one that makes this many
 # tokens need not keep the next waiting until it is cleared.
 PASSING_TOKENS = 2
@@ -40,8 +36,8 @@ AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as
 MIN_EXPOSURE_S = 0.5
 MAX_CLOSED_CASES, MAX_ANSWERED = 4096, 256
 BARRED_S, BARRED_GROWTH = 20.0, 10  # The first time, and how many times longer for each time after.
-MAX_TENANT_BARRED_S = 600.0  # Its innocent requests are refused too.
-BEQUEST_S = 60.0  # How long a case waits for its tenant's next request, and may then keep that one waiting.
+UNREAD_TOKENS = 32  # A trial with no reader runs this far. Drafts reach the fatal token before the output.
+MAX_UNREAD, MAX_ABANDONED = 8, 256  # Such trials that run, and that wait to.
 
 
 @dataclass(slots=True)
@@ -49,7 +45,6 @@ class _Case:
     """A request at its latest failure."""
 
     failures: int
-    own_failures: int  # The rest were those of its tenant's earlier requests.
     failed_s: float
     ring: int
     generation: int
@@ -59,30 +54,22 @@ class _Case:
     next_bar_s: float
     back_s: float | None = None  # If it is accused, when it may be placed again.
     is_accused: bool = False
-    was_excused: bool = False
     barred_until_s: float = 0  # If found guilty. It may have been unlucky, so it is then tried again.
-
-    @property
-    def has_varied(self) -> bool:
-        return self.own_failures < self.failures
 
     @property
     def group_size(self) -> int:
         groups = FIRST_GROUPS if self.failures == SUSPECT_AFTER else LATER_GROUPS
         return 1 if self.rivals <= FEW else math.ceil(self.rivals / groups)
 
-    @property
-    def ends_request(self) -> bool:
-        return bool(self.barred_until_s) and self.own_failures >= GUILTY_AFTER
-
 
 class Isolation:
     def __init__(self) -> None:
-        self.retrials = Retrials()
+        self.offenders = Offenders()
+        self.unread: dict[Record, int] = {}  # Trials that go on with no reader, with their jobs' digests.
         self._cases: dict[Record, _Case] = {}
         self._closed: dict[int, _Case] = {}  # By their jobs' digests, the oldest first.
-        self._bequeathed: dict[str, _Case] = {}  # By tenant, likewise.
-        self._answered: dict[Record, _Case] = {}  # Likewise.
+        self._abandoned: dict[int, Record] = {}  # Likewise. Their trials are to go on.
+        self._answered: dict[Record, _Case] = {}  # The oldest first.
         self._unproven: set[Record] = set()
         # By the ring on which they met their latest failure.
         self._on_trial: dict[int, list[Record]] = {}
@@ -98,29 +85,31 @@ class Isolation:
         Groups follow each other, so new suspects begin at once. Those that have failed again are likelier to
         break the ring, and wait until they would catch nobody else half recovered.
         """
-        if record in self.retrials.running:
+        if record in self.unread:
             return 3
         failures = self._failures(record)
         return 0 if failures == SUSPECT_AFTER else 1 if failures < SUSPECT_AFTER else 2
 
     @property
     def held_tenants(self) -> set[str]:
-        """Those whose retrial has failed again. Their new requests wait, or they could spoil the evidence."""
-        return {record.job.tenant for record in self.retrials.running if self.is_suspect(record)}
+        """Those whose unread trial has failed again. Their new requests could spoil the evidence."""
+        return {record.job.tenant for record in self.unread if self.is_suspect(record)}
 
-    def begin_retrials(self, now_s: float) -> list[Record]:
-        """There is none for a job that is being tried already, or that its client has sent again."""
-        begun = []
-        for record in self.retrials.take_due(self.held_tenants, now_s):
-            if (digest := _digest(record)) not in self.retrials.running.values():
+    def resume_abandoned(self, now_s: float) -> list[Record]:
+        """New records, with no reader. There is none for a job that its client has sent again."""
+        resumed, held = [], self.held_tenants
+        due = [digest for digest, record in self._abandoned.items() if record.job.tenant not in held]
+        for digest in due[: MAX_UNREAD - len(self.unread)]:
+            record = _continued(self._abandoned.pop(digest), now_s)
+            if not self.is_barred(record, now_s) and digest not in self.unread.values():
                 self.reopen(record, now_s)
             if record in self._cases:
-                self.retrials.running[record] = digest
-                begun.append(record)
-        return begun
+                self.unread[record] = digest
+                resumed.append(record)
+        return resumed
 
     def is_barred(self, record: Record, now_s: float) -> bool:
-        return now_s < self.retrials.barred_until_s(record.job.tenant)
+        return now_s < self.offenders.barred_until_s(record.job.tenant)
 
     def may_place(self, record: Record, has_working_ring: bool, now_s: float) -> bool:
         """Ask when it has no placement, and a ring would take it. Its wait here is not a stall."""
@@ -156,28 +145,25 @@ class Isolation:
             if accusal.generation != generation and worked_s > accusal.failed_s:
                 self._cases = {record: case for record, case in self._cases.items() if case.ring != ring}
         present = [r for r in present if r not in self._cases or self._cases[r].generation != generation]
-        excused = set(filter(self._is_excusable, present)) if len(present) > MANY else set()
-        for record in excused:
-            del self._cases[record]
         met = self._regroup(ring, present)
         suspects = [record for record in present if self._failures(record)]
         suspects = [record for record in suspects if not self._is_passing(record)] or suspects
         for record in present:
             before = self._cases[record] if (failures := self._failures(record)) else None
-            own, bar_s = (before.own_failures, before.next_bar_s) if before else (0, BARRED_S)
-            exposure_s = max(now_s - _exposed_since_s(record, before), MIN_EXPOSURE_S)
+            bar_s = before.next_bar_s if before else BARRED_S
+            exposure_s = max(now_s - _exposed_since_s(record), MIN_EXPOSURE_S)
             tokens, rivals = len(record.tokens), met[failures + 1]
-            case = _Case(failures + 1, own + 1, now_s, ring, generation, tokens, exposure_s, rivals, bar_s)
-            case.was_excused = record in excused
-            if case.has_varied:
-                bar_s = min(bar_s, MAX_TENANT_BARRED_S)
+            case = _Case(failures + 1, now_s, ring, generation, tokens, exposure_s, rivals, bar_s)
             if before and suspects == [record] and failures >= SUSPECT_AFTER:
                 self._accused[ring], case.is_accused = record, True
                 was_away = before.is_accused and before.back_s is not None
                 if was_away and exposure_s <= SOON * before.exposure_s:
                     case.barred_until_s, case.next_bar_s = now_s + bar_s, BARRED_GROWTH * bar_s
             self._cases[record] = case
-        return [record for record in present if self._cases[record].ends_request]
+        guilty = [record for record in present if self._cases[record].barred_until_s]
+        for each in guilty:
+            self.offenders.on_harmful(each.job.tenant, _digest(each), now_s, had_hung_up=each in self.unread)
+        return guilty
 
     def _regroup(self, ring: int, present: Sequence[Record]) -> Counter[int]:
         """How many will have each count of failures. Those who still wait for a trial join the newcomers."""
@@ -189,16 +175,10 @@ class Isolation:
             case.rivals = max(case.rivals, met[case.failures])
         return met
 
-    def _is_excusable(self, record: Record) -> bool:
-        if self._failures(record) != 1:
-            return False
-        case = self._cases[record]
-        return len(record.tokens) > case.tokens and not (case.was_excused or case.has_varied)
-
     def _is_passing(self, record: Record) -> bool:
         """Of one that has a case."""
         case = self._cases[record]
-        is_settled = case.own_failures > SUSPECT_AFTER and not case.is_accused
+        is_settled = case.failures > SUSPECT_AFTER and not case.is_accused
         return is_settled and len(record.tokens) >= case.tokens + PASSING_TOKENS
 
     def on_answered(self, record: Record) -> None:
@@ -211,31 +191,28 @@ class Isolation:
     def on_close(self, record: Record) -> None:
         if self._failures(record) and not record.is_complete:
             case = self._closed[_digest(record)] = self._cases[record]
-            rival = self._bequeathed.get(record.job.tenant)
-            if _passes_on(record, case) and not (rival and rival.failures > case.failures):
-                self._bequeathed[record.job.tenant] = case
-            if case.own_failures and _passes_on(record, case):
-                mark = Mark(_digest(record), case.generation, case.ends_request, case.failed_s)
-                self.retrials.on_case_left(record, mark)
+            if self._is_abandoned(record, case) and self.offenders.on_hang_up(
+                record.job.tenant, _digest(record), case.generation, case.failed_s
+            ):
+                self._abandoned[_digest(record)] = record
         if len(self._closed) > MAX_CLOSED_CASES:
             del self._closed[next(iter(self._closed))]
-        if len(self._bequeathed) > MAX_CLOSED_CASES:
-            del self._bequeathed[next(iter(self._bequeathed))]
+        if len(self._abandoned) > MAX_ABANDONED:
+            del self._abandoned[next(iter(self._abandoned))]
         self._cases.pop(record, None)
-        self.retrials.running.pop(record, None)
+        self.unread.pop(record, None)
         self._unproven.discard(record)
+
+    def _is_abandoned(self, record: Record, case: _Case) -> bool:
+        """Whether its client left between a failure and a token. One that never ran cannot go on."""
+        is_undecided = not case.barred_until_s and len(record.tokens) <= case.tokens
+        has_hung_up = not record.failure and record not in self.unread
+        return is_undecided and has_hung_up and record.last is not None
 
     def is_convicted(self, record: Record, now_s: float) -> bool:
         """Whether the same job has been found guilty, and is still barred."""
         case = self._closed.get(_digest(record)) if self._closed else None
-        return bool(case and now_s < case.barred_until_s and case.ends_request)
-
-    def barred_until_s(self, record: Record, now_s: float) -> float | None:
-        """If its tenant may start nothing just now."""
-        if self.is_barred(record, now_s):
-            return self.retrials.barred_until_s(record.job.tenant)
-        case = self._bequeathed.get(record.job.tenant)
-        return case.barred_until_s if case and case.has_varied and now_s < case.barred_until_s else None
+        return bool(case and now_s < case.barred_until_s)
 
     def reopen(self, record: Record, now_s: float) -> None:
         """Take up the case that the same job left, if any. Only `on_close` puts it down again."""
@@ -244,16 +221,7 @@ class Isolation:
         elif self._closed and (case := self._closed.get(digest := _digest(record))):
             if now_s < case.barred_until_s:
                 return
-            if self._bequeathed.get(record.job.tenant) is case:
-                del self._bequeathed[record.job.tenant]
             self._open(record, self._closed.pop(digest))
-
-    def on_accepted(self, record: Record, now_s: float) -> None:
-        """A new request takes up its job's case, or else its tenant's. It must not be refused after this."""
-        self.reopen(record, now_s)
-        case = None if record in self._cases else self._bequeathed.pop(record.job.tenant, None)
-        if case and now_s < max(case.failed_s, case.barred_until_s) + BEQUEST_S:
-            self._open(record, replace(case, own_failures=0, barred_until_s=0))
 
     def _open(self, record: Record, case: _Case) -> None:
         self._cases[record] = case
@@ -270,22 +238,15 @@ class Isolation:
         return case.failures if case and len(record.tokens) < case.tokens + CLEARING_TOKENS else 0
 
 
-def _exposed_since_s(record: Record, case: _Case | None) -> float:
-    """With another's case its tokens do not count, or any failure while it streams would have come soon."""
-    placed_s = [placement.placed_s for placement in record.placements]
-    if case and not case.own_failures:
-        return min(placed_s, default=max(record.arrived_s, case.back_s or 0))
-    return max([record.advanced_s, *placed_s])
+def _exposed_since_s(record: Record) -> float:
+    return max([record.advanced_s, *(placement.placed_s for placement in record.placements)])
 
 
-def _passes_on(record: Record, case: _Case) -> bool:
-    """Whether a request that is closing leaves its case to its tenant's next."""
-    if not record.job.tenant or AWAY * case.exposure_s > BEQUEST_S:
-        return False
-    if not case.own_failures:
-        return not record.tokens
-    has_got_on = len(record.tokens) > case.tokens
-    return not has_got_on and record.failure in (None, Reason.HARMFUL)
+def _continued(record: Record, now_s: float) -> Record:
+    job = replace(record.job, max_tokens=min(record.job.max_tokens, len(record.tokens) + UNREAD_TOKENS))
+    return Record(
+        job, list(record.tokens), now_s, now_s, record.room_slots, is_accepted=True, last=record.last
+    )
 
 
 def _digest(record: Record) -> int:

@@ -45,6 +45,7 @@ class Placer:
         self._rings, self._isolation = self.monitor.rings, Isolation()
         self.admission = Queues(timing)
         self._bound, self._deadlines = QueueBound(timing), Deadlines(timing)
+        self.offenders = self._isolation.offenders
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
         self._count = 0
         self._versions: dict[int, int] = {}
@@ -77,10 +78,10 @@ class Placer:
             return record, self._turn_away(record, now_s)
         if self._isolation.is_convicted(record, now_s):
             return record, self.fail(record, Reason.HARMFUL)
-        if barred_until_s := self._isolation.barred_until_s(record, now_s):
-            record.retry_s = barred_until_s
+        if self._isolation.is_barred(record, now_s):
+            record.retry_s = self._isolation.offenders.barred_until_s(job.tenant)
             return record, self.fail(record, Reason.FULL)
-        self._isolation.on_accepted(record, now_s)
+        self._isolation.reopen(record, now_s)
         self._open(record, now_s)
         if self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
@@ -320,7 +321,7 @@ class Placer:
         self._deadlines.see_rings(_most_slots(taking), _most_slots(loading), now_s)
         self._bound.tick([ring for ring in self._rings.values() if self._is_working(ring, now_s)], now_s)
         self.admission.speed_floor.tick(list(self._rings.values()), now_s)
-        effects += self._retry_abandoned(now_s) + self._resume_lost(now_s) + self._end_queue_waits(now_s)
+        effects += self._try_abandoned(now_s) + self._resume_lost(now_s) + self._end_queue_waits(now_s)
         return effects + self._start_queued(now_s) + self._keep_deadlines(now_s)
 
     def _end_queue_waits(self, now_s: float) -> list[Effect]:
@@ -352,13 +353,11 @@ class Placer:
         )
         return lacks_a_ring or self._isolation.is_suspect(record) or is_being_prefilled(record, rings)
 
-    def _retry_abandoned(self, now_s: float) -> list[Effect]:
-        for record in self._isolation.begin_retrials(now_s):
+    def _try_abandoned(self, now_s: float) -> list[Effect]:
+        for record in self._isolation.resume_abandoned(now_s):
             self._open(record, now_s)
             self.placements.lost[record] = None
-        needless = [
-            each for each in self._isolation.retrials.running if self._isolation.is_barred(each, now_s)
-        ]
+        needless = [each for each in self._isolation.unread if self._isolation.is_barred(each, now_s)]
         return [effect for record in needless for effect in self.close(record)]
 
     def _keep_deadlines(self, now_s: float) -> list[Effect]:
