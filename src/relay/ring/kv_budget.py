@@ -2,7 +2,7 @@
 
 The first stage grants each sequence pages a little ahead of its text, and sends no row beyond the grant.
 So later stages, which have the same capacity, never run out. When the pages do, the newest sequence of the
-tenant that holds the most is preempted, as in vLLM: it gives up its pages, waits, and is recomputed from
+tenant that holds the most for its weight is preempted, as in vLLM: it waits, and is recomputed from
 its committed text, which changes no token. One that has had to claim its pages (`page_waiters`) is
 *protected* for a turn, or the next small request would take them back.
 
@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from relay.backend.interface import PAGE_SLOTS
+from relay.ring.messages import Job
 from relay.ring.sequence import Sequence
 from relay.ring.stage_cache import pages_for
 
@@ -35,6 +36,7 @@ class KvBudget:
         self._least_pages = -(-capacity_pages // max_sequences)
         self._grants: dict[str, dict[Sequence, int]] = {}  # By tenant, the oldest first.
         self._held: Counter[str] = Counter()
+        self._weights: dict[str, float] = {}  # Each tenant's latest.
         self._running: dict[Sequence, None] = {}  # The oldest first.
         self._protected: dict[Sequence, tuple[float, float]] = {}  # From when, and until when.
 
@@ -67,8 +69,14 @@ class KvBudget:
             held[sequence.job.tenant] -= self._pages_of(sequence)
         return held
 
-    def held_by(self, tenant: str) -> int:
-        return self._held[tenant]
+    def held_by(self, tenant: str) -> float:
+        """For its weight."""
+        return self._held[tenant] / self._weights.get(tenant, 1)
+
+    def _largest(self, held: Counter[str]) -> tuple[str, float]:
+        """The tenant that holds the most for its weight, and how much that is."""
+        shares = ((tenant, pages / self._weights[tenant]) for tenant, pages in held.items())
+        return max(shares, key=lambda each: each[1], default=("", 0))
 
     def slots_of(self, sequence: Sequence) -> int:
         return min(self._pages_of(sequence) * PAGE_SLOTS, sequence.limit_slots)
@@ -80,16 +88,16 @@ class KvBudget:
         if lacking <= 0:
             return []
         ours, held = self._held[sequence.job.tenant] + pages, self._preemptible_pages()
-        most = max(_CLEARLY_MORE * ours, _LARGE_SHARE * self.capacity_pages)
+        most = max(_CLEARLY_MORE * ours, _LARGE_SHARE * self.capacity_pages) / sequence.job.weight
         newest_first = {tenant: self.preemptible(tenant) for tenant in self._grants}
         victims = []
         while lacking > 0:
-            ((tenant, theirs),) = held.most_common(1)
+            tenant, theirs = self._largest(held)
             if theirs <= most:
                 return None
             victim, freed = next(newest_first[tenant])
             victims.append(victim)
-            held[tenant], lacking = theirs - freed, lacking - freed
+            held[tenant], lacking = held[tenant] - freed, lacking - freed
         return victims
 
     def _wanted_slots(self, sequence: Sequence) -> int:
@@ -107,19 +115,19 @@ class KvBudget:
         pages = self._pages_of(sequence)
         most = pages + self.free_pages
         if most < pages_for(len(sequence.text)) or (
-            most < self.pages_to_start(sequence) and self._is_outweighed(sequence.job.tenant)
+            most < self.pages_to_start(sequence) and self._is_outweighed(sequence.job)
         ):
             return False
         if (more := min(self._pages_for(self._wanted_slots(sequence)), most) - pages) > 0:
             self._grants.setdefault(sequence.job.tenant, {})[sequence] = pages + more
-            self._running[sequence] = None
+            self._running[sequence], self._weights[sequence.job.tenant] = None, sequence.job.weight
             self._held[sequence.job.tenant] += more
             self.granted_pages += more
         return True
 
     def victim(self) -> Sequence:
         """Whom to preempt so that another can grow."""
-        ((tenant, pages),) = self._preemptible_pages().most_common(1)
+        tenant, pages = self._largest(self._preemptible_pages())
         return next(self.preemptible(tenant))[0] if pages else next(reversed(self._running))
 
     def release(self, sequence: Sequence) -> None:
@@ -130,13 +138,12 @@ class KvBudget:
         self._held[tenant] -= pages
         self.granted_pages -= pages
         if not self._grants[tenant]:
-            del self._grants[tenant], self._held[tenant]
+            del self._grants[tenant], self._held[tenant], self._weights[tenant]
 
-    def _is_outweighed(self, tenant: str) -> bool:
+    def _is_outweighed(self, job: Job) -> bool:
         """Whether another tenant holds clearly more. That one is preempted, so that this one can draft."""
-        return max(self._preemptible_pages().values(), default=0) > _CLEARLY_MORE * (
-            self._held[tenant] + pages_for(LEAN_SLOTS)
-        )
+        ours = (self._held[job.tenant] + pages_for(LEAN_SLOTS)) / job.weight
+        return self._largest(self._preemptible_pages())[1] > _CLEARLY_MORE * ours
 
     def _pages_of(self, sequence: Sequence) -> int:
         grants = self._grants.get(sequence.job.tenant)
