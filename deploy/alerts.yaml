@@ -66,6 +66,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Streams have ended as {{ $labels.outcome }}.
+      - alert: RelayTenantBarred
+        expr: increase(relay:tenants_barred_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A tenant's requests keep killing stages. The log of {{ $labels.instance }} names it. Revoke its key.
       - alert: RelayOverloaded
         expr: sum(relay:queued_requests) > 0 or sum(rate(relay:requests_total{outcome="full"}[2m])) > 0
         for: 10m

@@ -40,3 +40,4 @@ class PlacementCounts(NamedTuple):
     hedges: int  # Those of them that were placed on a twin while their own ring still had them.
     moves: int  # Streams placed on another ring by choice.
     disagreements: int  # Two placements of a stream gave different tokens, so some machine is broken.
+    tenants_barred: int  # For harmful jobs.

@@ -206,7 +206,11 @@ class Rings:
     def placement_counts(self) -> PlacementCounts:
         placer, counts = self._placer, self._placer.admissions
         return PlacementCounts(
-            placer.recoveries, counts["hedge"], counts["move"], placer.placements.disagreements
+            placer.recoveries,
+            counts["hedge"],
+            counts["move"],
+            placer.placements.disagreements,
+            placer.offenders.bars,
         )
 
     async def start(self, job: Job, committed: Sequence[int]) -> Stream:
@@ -245,13 +249,15 @@ class Rings:
         return self._clock.at(self._host.now_s())
 
     async def _tick(self) -> None:
-        monitor, straggling = self._placer.monitor, list[int]()
+        monitor, straggling, bars = self._placer.monitor, list[int](), 0
         while True:
             self._links.heartbeat(self._host.now_s())
             monitor.tick(now_s := self._now_s())
             self._perform(self._placer.tick(now_s))
             if straggling != (straggling := [n for n, r in monitor.rings.items() if r.stragglers.has_one]):
                 log.warning("rings with a straggler", rings=straggling)
+            if bars != (bars := self._placer.offenders.bars):
+                log.warning("tenant barred for harmful jobs", tenant=self._placer.offenders.last_barred)
             if (suspicions := tuple(monitor.suspicions())) != self.membership.member.suspicions:
                 log.warning("stages", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)

@@ -102,7 +102,7 @@ class Queues:
                 self.add(record, now_s)
                 self._deferred.add(record)
             elif not (ready := self._ready_for(record, openings, now_s)):
-                if not _is_held_up_alone(record, openings.open):
+                if not any(self._may_take_another(record, ring) for ring in openings.open):
                     return
                 passed.add(record.job.tenant)
             elif (ring := self._choose(record, ready, openings, now_s)) in ready:
@@ -115,6 +115,11 @@ class Queues:
                 choosy.add(record)
             else:
                 passed.add(record.job.tenant)
+
+    def _may_take_another(self, record: Record, ring: Ring) -> bool:
+        """Though not this one: its tenant has had its share, it is too large, or only resumed ones start."""
+        is_too_large = record.length >= ring.slots
+        return record.job.tenant in ring.streams or is_too_large or not self.speed_floor.lets_start(ring)
 
     def _choose(self, record: Record, ready: Sequence[Ring], openings: Openings, now_s: float) -> Ring:
         """One that is not `ready` has its pages, and is worth waiting for. But not until it is late."""
@@ -164,11 +169,6 @@ def is_being_prefilled(record: Record, rings: Iterable[Ring]) -> bool:
             ):
                 return True
     return False
-
-
-def _is_held_up_alone(record: Record, rings: Sequence[Ring]) -> bool:
-    """Whether another tenant might start though it cannot: it has had its share, or needs a larger ring."""
-    return any(record.job.tenant in ring.streams or record.length >= ring.slots for ring in rings)
 
 
 def _can_start(record: Record, ring: Ring, now_s: float) -> bool:

@@ -25,6 +25,7 @@ _PLACEMENT_COUNTERS = {
     "hedges": "Those of them that were hedged on a twin.",
     "moves": "Streams moved off a ring that was draining, straggling or the busier twin.",
     "disagreements": "Times that two rings gave different tokens for one stream. Any means a broken machine.",
+    "tenants_barred": "Times that a tenant was barred, for two requests that each kept killing a stage.",
 }
 _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
     "vllm:spec_decode_num_drafts": ("Windows that held a draft.", lambda ring: ring.tally.windows),
