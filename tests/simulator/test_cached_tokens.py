@@ -8,13 +8,14 @@ from tools.simulator.models import tiny_checkpoint
 
 
 def test_what_a_new_stage_must_compute_does_not_count_as_cached():
-    sim = Simulation()
+    sim = Simulation(spares=0)
     sim.submit_job(JOB)
     sim.finish()
     assert cached_tokens(sim) == 192
     generation = sim.plans[0].generation
 
-    sim.crash(sim.stage(2))
+    sim.crash(lost := sim.stage(2))
+    sim.restart(lost)
     sim.run_until(lambda: sim.plans[0].generation > generation and sim.is_whole)
 
     assert [cached_tokens(sim), cached_tokens(sim)] == [0, 192]

@@ -61,6 +61,18 @@ def test_a_spare_has_the_pages_of_a_lost_stage_however_cheap_they_are(stage, row
     assert_moved_warm(sim, within_s=2.5)
 
 
+def test_a_first_stages_spare_has_a_prompt_by_its_first_token():
+    sim = cluster(ROW_S)
+    sim.run_for(2)
+    stream = sim.submit_job(job(sim.rng, "a", PROMPT_TOKENS, 20), retries=False)
+    sim.run_until(lambda: stream.tokens)
+
+    sim.crash(sim.stage(0), power_loss=True)
+
+    assert_exact(sim)
+    assert rows_computed(sim)[0] < 20 + 4 * PAGE_SLOTS
+
+
 @pytest.mark.parametrize("ring", [0, 1])
 def test_one_spare_has_the_pages_of_several_rings(ring):
     sim = busy(rings=2)

@@ -274,7 +274,7 @@ class StageCache:
     def _seal(self, state: SequenceState) -> None:
         if (first := state.sealed_slots // PAGE_SLOTS) < (stop := state.sealable_pages):
             sealed = self.layers.seal(state.handle, first, state.keys[first:stop])
-            self._store.on_sealed(sealed, len(state.keys))
+            self._store.on_sealed(sealed, len(state.keys), is_prefill=stop - first > 1)
             state.sealed_slots = stop * PAGE_SLOTS
 
     def seal_last(self, ending: Ending) -> None:

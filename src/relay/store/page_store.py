@@ -68,9 +68,11 @@ class PageStore:
         self._copies = Copies(self._layers, self.blank, self._texts, ended, now_s)
         self._partner, self._takes_pages = partner, is_twin
 
-    def on_sealed(self, keys: Sequence[bytes], text_pages: int) -> None:
+    def on_sealed(self, keys: Sequence[bytes], text_pages: int, *, is_prefill: bool = False) -> None:
         """They are written even if the disk has them, since they were computed for want of a sound copy."""
-        if self._copies:
+        if self._copies and is_prefill:
+            self._copies.outbox.add(keys)  # Holding a whole prompt back would risk far more than a trip.
+        elif self._copies:
             self._sealed += keys
         if self._keeps(text_pages):
             self._unwritten.add(keys)
