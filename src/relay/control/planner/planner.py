@@ -12,6 +12,7 @@ from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over, lacks_a_worker
 from relay.control.planner.liveness import Liveness
 from relay.control.planner.repair import is_broken, is_restarting, merge, repair, reshape
+from relay.control.planner.rest import Rest
 from relay.control.planner.settings import Settings
 from relay.control.planner.shortening import shorten_rings
 from relay.control.planner.spares import introduce_spares
@@ -28,6 +29,7 @@ class Planner:
         self._restarting = Stopwatch[int]()
         self._draining = Stopwatch[int]()
         self._lacking = Stopwatch[int]()
+        self._rest = Rest()
 
     def decide(self, view: View, seen: Observation, now_s: float, removed: Container[str] = ()) -> list[Plan]:
         """The plans that should change, to be committed together. Call on every view, and as time passes.
@@ -36,6 +38,8 @@ class Planner:
         """
         view = self._audit.vet(view)
         self._liveness.observe(view, seen, now_s)
+        if self._rest.lasts(view, seen, now_s):
+            return []
         decision = Decision(view, self._liveness, self.settings)
         self._repair(decision, now_s)
         _retire(decision, removed)
@@ -47,7 +51,9 @@ class Planner:
             part_twins(decision, self._beyond_repair.past(self.settings.timing.retry_s))
         introduce_twins(decision)
         introduce_spares(decision)
-        return decision.changes()
+        if changes := decision.changes():
+            self._rest.end()
+        return changes
 
     def cannot_wait(self, old: Plan, new: Plan) -> bool:
         """Whether a change that has just been decided cannot be left to another gateway."""

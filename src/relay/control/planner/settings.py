@@ -1,6 +1,7 @@
 """What an operator and a model ask of the planner."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
+from functools import cached_property
 
 from relay.control.plan import LEAST_HORIZON, Asked
 from relay.control.planner.footprint import LEAST_PAGES, Footprint
@@ -10,7 +11,7 @@ from relay.placement.timing import Timing
 MOST_PAGES = 2**22
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
+@dataclass(frozen=True, kw_only=True)
 class Settings:
     layers: int
     fingerprint: str  # Only workers that have it are assigned.
@@ -32,3 +33,11 @@ class Settings:
     def __post_init__(self) -> None:
         if not 1 <= self.stages <= self.layers:
             raise ValueError(f"stages must be from 1 to the model's {self.layers} layers, not {self.stages}")
+
+    def __hash__(self) -> int:
+        return self._hash
+
+    @cached_property
+    def _hash(self) -> int:
+        """It is in the key of every size that the planner remembers."""
+        return hash(tuple(getattr(self, each.name) for each in fields(self)))

@@ -19,6 +19,7 @@ from relay.control.planner.footprint import ROOMY_CAPACITY_PAGES
 from relay.control.planner.settings import Settings
 from relay.ring.messages import Cost
 
+REMEMBERED_SIZES = 2**14  # One for each machine and stage.
 MAX_TRIED_PLACES = 2**12  # In the search for an order. It is exhaustive for a ring of eight or so.
 CLEARLY_SLOWER = 1.3  # Ratings are rough, so workers that differ by less count as equal.
 # A full ring sends no drafts, and must keep up with one that never does. So layers leave the first stage for
@@ -46,6 +47,7 @@ def affordable_pages(worker: Member, layers: range, settings: Settings) -> int:
     return _pages(worker.memory_bytes, layers, settings)
 
 
+@lru_cache(maxsize=REMEMBERED_SIZES)
 def _pages(memory_bytes: int, layers: range, settings: Settings) -> int:
     if not memory_bytes:
         return settings.capacity_pages
@@ -58,9 +60,13 @@ def can_hold(worker: Member, layers: range, settings: Settings) -> bool:
 
 def lacks_grammars(worker: Member, layers: range, settings: Settings) -> bool:
     """Whether it would be a ring's end with no memory for them, so that structured output is refused."""
-    footprint, pages = settings.footprint, affordable_pages(worker, layers, settings)
-    needed_bytes = footprint.with_grammars().needed_bytes(layers, pages)
-    return 0 < worker.memory_bytes < needed_bytes
+    return _lacks_grammars(worker.memory_bytes, layers, settings)
+
+
+@lru_cache(maxsize=REMEMBERED_SIZES)
+def _lacks_grammars(memory_bytes: int, layers: range, settings: Settings) -> bool:
+    pages = _pages(memory_bytes, layers, settings)
+    return 0 < memory_bytes < settings.footprint.with_grammars().needed_bytes(layers, pages)
 
 
 def spec_for(worker: Member, layers: range) -> StageSpec:
