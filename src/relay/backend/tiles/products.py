@@ -8,6 +8,7 @@ there are (journal/kernels-at-the-limit.md).
 import functools
 from collections.abc import Iterator
 from contextlib import contextmanager
+from enum import Enum, auto
 from typing import NamedTuple
 
 from relay.backend.formats import BLOCK, BLOCK_WORDS, FORMATS, PANEL, WORD, Format, panel_bytes
@@ -72,6 +73,8 @@ class _Shape(NamedTuple):
     rows: int
     lanes: int
     dot: type[PortableDot] = PortableDot
+    lone_rows: int = 0  # A run of up to this many is one pass, and keeps nothing of what it unpacks.
+    fewest_first: int = 1  # Otherwise the first pass has this many rows, and those that the rest leave over.
 
 
 class _Chunk(NamedTuple):
@@ -84,12 +87,18 @@ class _Chunk(NamedTuple):
     ahead: Value  # A variable: how far memory has been asked for the weights that follow.
 
 
+class _Role(Enum):
+    LONE = auto()
+    FIRST = auto()  # It keeps what it unpacks...
+    LATER = auto()  # ...for these.
+
+
 class _Pass(NamedTuple):
     rows: list[Value]  # Their inputs for the chunk.
     totals: list[Value]
     first_lane: Value
     lanes: int
-    unpacks: bool
+    role: _Role
     share: Value  # Its share of the work on the chunk, out of `_WHOLE`.
 
 
@@ -108,16 +117,18 @@ def _shape(kind: str, processor: Processor) -> _Shape:
     if kind not in FORMATS:
         return _Shape(6, PANEL if processor.has("avx512f") else 16)
     if processor.has("avx512vnni"):
-        return _Shape(5, PANEL, VnniDot)
+        return _Shape(5, PANEL, VnniDot, lone_rows=1, fewest_first=2)
     if processor.has("avx2"):
-        return _Shape(2, 16, Avx2SignedDot if FORMATS[kind].level_bits == 8 else Avx2Dot)
+        return _Shape(2, 16, Avx2SignedDot if FORMATS[kind].level_bits == 8 else Avx2Dot, lone_rows=4)
     return _Shape(4, 16, NeonDot) if processor.has("dotprod") else _Shape(2, 8)
 
 
 def _multiply(code: Code, kind: str, shape: _Shape, call: _Call) -> None:
     length = CHUNK if kind in FORMATS else FLOAT_CHUNK
     chunk_bytes = panel_bytes(kind, length)
-    odd_rows = code.add(code.urem(code.sub(call.rows, I64(1)), I64(shape.rows)), I64(1))
+    is_lone = code.icmp_signed("<=", call.rows, I64(shape.lone_rows))
+    left_over = code.urem(code.sub(call.rows, I64(shape.fewest_first)), I64(shape.rows))
+    first_rows = code.add(left_over, I64(shape.fewest_first))
     row_share = code.udiv(I64(_WHOLE), call.rows)
     zeros, carried = code.variable(_OUTPUTS(0.0)), code.buffer(RUN_ROWS * _VECTOR_BYTES)
     unpacked = code.buffer(CHUNK // BLOCK * _UNPACKED_BYTES)
@@ -135,11 +146,15 @@ def _multiply(code: Code, kind: str, shape: _Shape, call: _Call) -> None:
             code.select(is_last, call.out_row_bytes, I64(_VECTOR_BYTES)),
         )
         run_pass = functools.partial(_run_pass, code, call, chunk, x, source, target)
-        for count in range(1, shape.rows + 1):
-            with code.when_equal(odd_rows, count):
-                run_pass(I64(0), count, unpacks=True)
-        with code.loop(odd_rows, call.rows, shape.rows) as row:
-            run_pass(row, shape.rows, unpacks=False)
+        for count in range(1, shape.lone_rows + 1):
+            with code.when_equal(call.rows, count):
+                run_pass(I64(0), count, _Role.LONE)
+        with code.if_then(code.not_(is_lone)):
+            for count in range(shape.fewest_first, shape.fewest_first + shape.rows):
+                with code.when_equal(first_rows, count):
+                    run_pass(I64(0), count, _Role.FIRST)
+            with code.loop(first_rows, call.rows, shape.rows) as row:
+                run_pass(row, shape.rows, _Role.LATER)
 
 
 def _run_pass(
@@ -151,8 +166,7 @@ def _run_pass(
     target: tuple[Value, Value],
     first_row: Value,
     count: int,
-    *,
-    unpacks: bool,
+    role: _Role,
 ) -> None:
     """`source` and `target` are where the first row's sums are, and the bytes to the next one's."""
     rows, sources = [code.add(first_row, I64(row)) for row in range(count)], code.pointer(call.sources)
@@ -164,7 +178,7 @@ def _run_pass(
         before, after = (code.step(sums[0], lane, 4) for sums in (source, target))
         totals = [code.variable(code.read(code.step(before, row, source[1]), 0, floats)) for row in rows]
         body = _quantized if chunk.kind in FORMATS else _floats
-        body(code, chunk, _Pass(starts, totals, lane, lanes, unpacks, share))
+        body(code, chunk, _Pass(starts, totals, lane, lanes, role, share))
         for row, total in zip(rows, totals, strict=True):
             code.write(code.step(after, row, target[1]), 0, code.read(total, 0, floats))
 
@@ -220,7 +234,7 @@ class _Block:
 
     def __init__(self, code: Code, chunk: _Chunk, this: _Pass, index: Value) -> None:
         self._code, self._how, self._lanes = code, (how := FORMATS[chunk.kind]), this.lanes
-        self._lane, self._is_first_pass = this.first_lane, this.unpacks
+        self._lane, self._role = this.first_lane, this.role
         group, within = (index, 0) if how.group_blocks == 1 else (0, index)
         self._units = code.step(chunk.weights, group, how.group_bytes)
         self._stored = code.step(code.step(self._units, how.units_bytes), within, how.block_bytes)
@@ -229,22 +243,23 @@ class _Block:
     def levels(self, word: int) -> Value:
         code, how = self._code, self._how
         is_packed = how.planes != (8,)
-        if is_packed and not self._is_first_pass:
+        if is_packed and self._role is _Role.LATER:
             return code.read(self._unpacked, word * _VECTOR_BYTES, Vector(I32, self._lanes))
         planes = code.step(code.step(self._stored, how.factors_bytes), self._lane, WORD)
         levels = _levels(code, how, planes, word, self._lanes)
-        if is_packed:
+        if is_packed and self._role is _Role.FIRST:
             code.write(self._unpacked, word * _VECTOR_BYTES, levels)
         return levels
 
     def scale(self, term: int) -> Value:
         code, at = self._code, (BLOCK_WORDS + term) * _VECTOR_BYTES
-        if not self._is_first_pass:
+        if self._role is _Role.LATER:
             return code.read(self._unpacked, at, Vector(F32, self._lanes))
         scale = (
             code.fmul(self._unit(term), self._factor(term)) if self._how.factors_bytes else self._unit(term)
         )
-        code.write(self._unpacked, at, scale)
+        if self._role is _Role.FIRST:
+            code.write(self._unpacked, at, scale)
         return scale
 
     def _unit(self, term: int) -> Value:
