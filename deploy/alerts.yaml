@@ -78,7 +78,7 @@ groups:
         annotations:
           summary: Requests have been queued or refused for ten minutes. Add a ring.
       - alert: RelayGatewayLags
-        expr: histogram_quantile(0.99, rate(relay:event_loop_lag_seconds_bucket[5m])) > 0.25
+        expr: histogram_quantile(0.99, rate(relay:event_loop_lag_seconds_bucket[5m])) > 0.25 or histogram_quantile(0.99, rate(relay:core_loop_lag_seconds_bucket[5m])) > 0.25
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -53,9 +53,11 @@ class Machine:
         return probes.is_healthy(self.url)
 
     def nodes(self) -> dict[str, Node]:
-        """As this gateway sees them."""
+        """Its cluster's workers and cores, as this gateway sees them."""
         status = probes.status(self.url)
-        return {node.name: node for node in status.nodes if node.role != "lost"} if status else {}
+        return (
+            {node.name: node for node in status.nodes if node.role not in ("lost", "front")} if status else {}
+        )
 
     def refusal(self) -> str:
         """Its last words, once it has given up."""
@@ -83,7 +85,9 @@ class Machines:
 
     def join(self, label: str, token: str, *arguments: str) -> Machine:
         """A label names a disk: with the same one, it is the same machine."""
-        return self._start(label, ["join", token, *arguments], has_api="--gateway" in arguments)
+        return self._start(
+            label, ["join", token, *arguments], has_api=not {"--gateway", "--front"}.isdisjoint(arguments)
+        )
 
     def reboot(self, machine: Machine) -> None:
         machine.power_off()

@@ -17,7 +17,8 @@ from relay.testbed.traffic.workload import read_lines
 
 SUFFIX = ".usage.jsonl"
 EVERY_S = 2
-PROGRAMS = {"worker": "worker", "gateway": "gateway", "serve": "agent", "join": "agent"}  # By subcommand.
+# By subcommand.
+PROGRAMS = {"worker": "worker", "gateway": "gateway", "front": "front", "serve": "agent", "join": "agent"}
 
 
 class Sample(Struct):

@@ -12,6 +12,7 @@ from typing import Annotated, Any, Literal
 from typer import BadParameter, Option
 
 MAX_DEFAULT_THREADS = 8
+MAX_DEFAULT_FRONTS = 4  # About what one core can feed.
 MEMORY_SHARE = 0.8
 TOKEN_HOURS = 24
 NO_DRAFT_MODEL = Path("none")
@@ -124,7 +125,7 @@ class ServingOptions:
 
 @dataclass(frozen=True, kw_only=True)
 class ApiOptions:
-    """Who may reach one gateway's API."""
+    """Who may reach one machine's API, and how its front runs."""
 
     host: Annotated[str, Option(help="The address that the API listens on.")] = "127.0.0.1"
     # Keys keep strangers out, and name tenants in a way that cannot be forged. There is no gain to measure.
@@ -148,6 +149,13 @@ class ApiOptions:
     # it; journal/bugs/s2-stranger-freezes-worker.md has its bounds on handshakes.
     ssl_certfile: Annotated[Path | None, Option(help="Serve HTTPS, with this certificate.")] = None
     ssl_keyfile: Annotated[Path | None, Option(help="Its key, unless that is in the same file.")] = None
+    front_processes: Annotated[
+        int | None,
+        Option(min=1, max=8, help="Processes that share the API's port.", show_default="1 beside a worker"),
+    ] = None
+    shutdown_delay_s: Annotated[
+        float, Option(min=0, max=300, help="After SIGTERM, how long only /health fails, for load balancers.")
+    ] = 5
 
     def url(self, port: int, host_for_everywhere: str) -> str:
         host = host_for_everywhere if self.host in EVERY_ADDRESS else self.host
@@ -173,9 +181,7 @@ class NodeOptions:
     ] = None
     node_port: Annotated[
         int,
-        Option(
-            min=1, max=65535, help="Other machines use the first free port from here; a gateway's, three."
-        ),
+        Option(min=1, max=65535, help="Other machines use the first free port from here; a gateway's, four."),
     ] = 7400
     state_dir: Annotated[
         Path | None,

@@ -32,7 +32,7 @@ def test_a_token_that_is_revoked_during_the_call_back_admits_nobody(
     monkeypatch.setattr(join_handler, "_call_back", revoke)
     monkeypatch.setattr(certificates, "key_in_request", Mock())
     monkeypatch.setattr(certificates, "key_digest", lambda _: "a thief's")
-    request = Mock(protocol=PROTOCOL_VERSION, token=str(token), gateway=False, site="there")
+    request = Mock(protocol=PROTOCOL_VERSION, token=str(token), role="worker", site="there")
 
     with pytest.raises(UserError, match="revoked"):
         asyncio.run(JoinHandler(folder, gossiper).admit(request, []))

@@ -109,7 +109,7 @@ def test_a_bad_token_or_address_gets_a_clear_error_and_changes_nothing(joined: C
     first, good = joined.first, parse_token(joined.token)
     revoked = first.token()
     assert first.operate("token", f"--revoke={revoked}").returncode == 0
-    promoted = replace(good, permission=replace(good.permission, gateway=True))
+    promoted = replace(good, permission=replace(good.permission, kind=True))
     attempts = {
         "not a whole Relay token": [joined.token[:-4]],
         "for another cluster": [str(replace(good, pin=bytes(16)))],

@@ -81,7 +81,7 @@ def test_with_nowhere_to_keep_kernels_it_says_so_in_one_line() -> None:
     assert "set XDG_CACHE_HOME" in said and "Traceback" not in said
 
 
-@pytest.mark.parametrize("command", ["serve", "join", "worker", "gateway"])
+@pytest.mark.parametrize("command", ["serve", "join", "worker", "gateway", "front"])
 def test_nothing_that_serves_loads_the_testbed(command: str) -> None:
     loaded = subprocess.run(
         [sys.executable, "-v", "-m", "relay", command, "--help"], capture_output=True

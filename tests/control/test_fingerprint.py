@@ -7,8 +7,9 @@ import pytest
 from relay.backend import probe, sampler
 from relay.control.fingerprint import (
     differences,
-    gateway_fingerprint,
+    front_fingerprint,
     system_fingerprint,
+    with_arithmetic,
     worker_fingerprint,
 )
 from relay.gateway.api.served_model import ServedModel
@@ -17,7 +18,9 @@ from relay.model.checkpoint import TOY, open_checkpoint
 
 def fingerprint(folder):
     checkpoint = open_checkpoint(folder)
-    return gateway_fingerprint(checkpoint, checkpoint.chat_templates.get("default"))
+    return with_arithmetic(
+        front_fingerprint(checkpoint, checkpoint.chat_templates.get("default")), checkpoint
+    )
 
 
 @pytest.mark.parametrize(

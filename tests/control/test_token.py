@@ -17,6 +17,6 @@ def test_a_token_of_an_earlier_version_still_admits() -> None:
 
 
 def test_a_token_is_read_back_with_its_gateways() -> None:
-    token = make_token({"first": "a:1"}, ["b:2"], b"authority", SECRET, 100, gateway=False)
+    token = make_token({"first": "a:1"}, ["b:2"], b"authority", SECRET, 100)
 
     assert parse_token(str(token)) == token

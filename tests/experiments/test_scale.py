@@ -29,7 +29,7 @@ def test_the_judge_passes_every_kind_of_request_and_catches_a_wrong_token(tmp_pa
         authority, secret = first.folder.registrar_authority, Authority.at(first.folder.node_authority).secret
         gone, expires_s = {first.name: "127.0.0.1:1"}, token.permission.expires_s
         token = make_token(
-            gone, token.addresses[1:], Authority.at(authority).pem, secret, expires_s, gateway=False
+            gone, token.addresses[1:], Authority.at(authority).pem, secret, expires_s, role="worker"
         )
         worker = machines.join("worker", str(token))
         machines.wait_until(first.is_serving)

@@ -3,12 +3,10 @@
 import asyncio
 from collections.abc import Sequence
 from functools import cache
-from types import SimpleNamespace
 
 import anthropic
 import httpx2
 import openai
-from prometheus_client import CollectorRegistry
 
 from relay.backend.interface import Logprobs
 from relay.gateway.api.admission import AdmissionControl
@@ -17,9 +15,11 @@ from relay.gateway.api.request_handler import RequestHandler
 from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import flaw_under_schema
+from relay.gateway.api.truncation import fitted
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.monitoring.request_metrics import RequestMetrics
+from relay.gateway.monitoring.shared_counts import SharedCounts
 from relay.placement.record import Reason
 
 END = 0  # The toy's end-of-text.
@@ -32,14 +32,14 @@ def scores(tokens: Sequence[int]) -> list[Logprobs]:
 class ScriptedStream:
     """After its tokens it stalls."""
 
-    cached_tokens = 0
+    cached_tokens, has_begun = 0, True
 
     def __init__(self, tokens: Sequence[int], job, is_resumed: bool, has_closed: asyncio.Event) -> None:
         self.close = self.finish = has_closed.set
         self._tokens, self._sampling = tokens, job.sampling
         self._scored = () if is_resumed or job.sampling.prompt_logprobs is None else job.prompt[1:]
 
-    async def read(self, wait_s: float) -> Progress:
+    async def read(self, wait_s: float, at_once=None) -> Progress:
         tokens, self._tokens = self._tokens, ()
         if not tokens:
             raise StreamError(Reason.STALLED)
@@ -52,16 +52,29 @@ async def _check_schema(question: bytes) -> str | None:
     return flaw_under_schema(question)
 
 
+class History:
+    """Implements `ContextHistory`."""
+
+    def __init__(self) -> None:
+        self._contexts = set[int]()
+
+    async def record_context(self, context: int) -> None:
+        self._contexts.add(context)
+
+    async def past_contexts(self) -> set[int]:
+        return self._contexts
+
+
 class ScriptedGateway:
     """The model writes `tokens`, whatever the prompt or the grammar."""
 
-    def __init__(self, model: ServedModel, history=None) -> None:
+    def __init__(self, model: ServedModel) -> None:
         self.model, self.tokens = model, list[int]()
-        self.view, self.cache_slots = SimpleNamespace(plans={}), ()
+        self.ring_count, self.cache_slots, self._history = 0, (), History()
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
         self.check_schema = _check_schema
-        self._admissions = AdmissionControl(self, model.context, history)
-        self._metrics = RequestMetrics(CollectorRegistry(), model.name)
+        self._admissions = AdmissionControl(self, model.context)
+        self._metrics = RequestMetrics(SharedCounts(), model.name)
         self._parsed = cache(lambda path, body: ROUTES[path].prepare(body, model, None))
         self.http = httpx2.Client(base_url="http://relay", transport=httpx2.MockTransport(self._respond))
         options = {"api_key": "k", "max_retries": 0, "http_client": self.http}
@@ -71,7 +84,7 @@ class ScriptedGateway:
     def says(self, text: str) -> None:
         self.tokens = [*self.model.encode(text), END]
 
-    async def start(self, job, committed: Sequence[int]) -> ScriptedStream:
+    async def start(self, job, committed: Sequence[int], keys) -> ScriptedStream:
         return ScriptedStream(self.tokens[len(committed) :], job, bool(committed), self.has_closed_a_stream)
 
     async def serve(self, path: str, body: bytes, send) -> None:
@@ -83,7 +96,7 @@ class ScriptedGateway:
                 has_ended.set()
 
         try:
-            request = await self._admissions.truncated(self._parsed(path, body))
+            request = await fitted(self._parsed(path, body), self._admissions.context, self._history)
             self._admissions.check_share(request)
             self._admissions.check_room(request)
             choices = make_choices(request, self.model)
@@ -93,7 +106,7 @@ class ScriptedGateway:
             )
         except ApiError as error:
             handler = error.response()
-        await handler({"type": "http", "path": path}, has_ended.wait, deliver)
+        await handler({"type": "http", "path": path, "keys": ()}, has_ended.wait, deliver)
 
     def _respond(self, request: httpx2.Request) -> httpx2.Response:
         sent = []

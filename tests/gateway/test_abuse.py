@@ -42,7 +42,7 @@ def status(client: socket.socket) -> int:
 
 
 def gateway_of(cluster) -> psutil.Process:
-    return psutil.Process(next(node.pid for node in cluster.nodes() if node.kind == "gateway"))
+    return psutil.Process(next(node.pid for node in cluster.nodes() if node.kind == "front"))
 
 
 @pytest.mark.parametrize("connection", ["Upgrade, HTTP2-Settings", "Upgrade, close"])

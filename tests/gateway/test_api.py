@@ -287,7 +287,7 @@ def test_metrics_count_requests_and_drafts_under_vllms_names(cluster, http):
 def test_logs_have_the_requests_id_and_not_its_prompt(cluster, http):
     reply = complete(http, prompt="password = 'swordfish'")
 
-    cluster.wait_until(lambda: reply["id"] in cluster.log(cluster.gateway()).read_text())
+    cluster.wait_until(lambda: reply["id"] in cluster.log(cluster.front()).read_text())
     assert not any("swordfish" in log.read_text() for log in cluster.log(cluster.gateway()).parent.iterdir())
 
 
@@ -297,9 +297,12 @@ def test_relay_status_lists_every_process(cluster):
     assert [(node["role"], node["ring"], node["stage"]) for node in nodes] == [
         ("gateway", None, None),
         *[("stage", 0, stage) for stage in range(4)],
+        ("front", None, None),
     ]
     assert {(node["name"], node["site"], node["pid"]) for node in nodes} == {
-        (node.name, node.site, node.pid) for node in cluster.nodes() if node.kind in ("gateway", "worker")
+        (node.name, node.site, node.pid)
+        for node in cluster.nodes()
+        if node.kind in ("gateway", "front", "worker")
     }
     table = relay(cluster, "status")
     assert cluster.url in table and all(str(node["pid"]) in table for node in nodes)

@@ -39,7 +39,7 @@ def unread(lone: LocalCluster) -> Iterator[Reading]:
 
 
 def exits_after(lone: LocalCluster, number: signal.Signals, limit_s: float) -> bool:
-    gateway = psutil.Process(next(node.pid for node in lone.nodes() if node.kind == "gateway"))
+    gateway = psutil.Process(next(node.pid for node in lone.nodes() if node.kind == "front"))
     os.kill(gateway.pid, number)
     return not psutil.wait_procs([gateway], limit_s)[1]
 

@@ -2,8 +2,11 @@
 
 import re
 import shutil
+import socket
 import subprocess
+from collections import Counter
 
+import httpx
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
@@ -102,30 +105,40 @@ def logprobs(reading):
     return [top for choice in reading.choices for top in choice["logprobs"]["top_logprobs"]]
 
 
-def test_the_client_resumes_by_itself_when_its_gateway_dies(guarded):
+def test_the_client_resumes_by_itself_when_its_front_dies(guarded):
     with Client(guarded.gateway_urls, KEY) as client:
         stream = client.complete(PROMPT, max_tokens=TOKENS, speculation="off", stop="é!", **HALF_CHARACTERS)
         chunks = [next(stream) for _ in range(5)]
 
-        guarded.kill(guarded.gateway())
+        guarded.kill(guarded.front(), guarded.gateway())
         chunks += stream
 
     expected = reference(TOKENS, seed=chunks[0].seed, **HALF_CHARACTERS)
     assert [token for chunk in chunks for token in chunk.token_ids] == expected
     assert "".join(chunk.text for chunk in chunks) == TOKENIZER.decode(expected)
-    guarded.wait_until(lambda: '"tenant": "ali-baba"' in guarded.log(guarded.gateway(1)).read_text())
+    guarded.wait_until(lambda: '"tenant": "ali-baba"' in guarded.log(guarded.front(1)).read_text())
 
 
-def test_sigterm_refuses_new_requests_and_finishes_the_open_ones(guarded, http):
-    reading = Reading(http, max_tokens=TOKENS, speculation="off").until(1)
-    before = guarded.nodes()
+def test_sigterm_fails_health_and_only_later_refuses_new_requests_and_finishes_the_open_ones(guarded, http):
+    def ask() -> httpx.Response:
+        return http.post("/v1/completions", json={"prompt": PROMPT, "max_tokens": 1})
 
-    guarded.drain(guarded.gateway())
-    guarded.wait_until(lambda: http.get("/health").status_code == 503)
-    refusal = http.post("/v1/completions", json={"prompt": PROMPT})
+    narrow = httpx.HTTPTransport(socket_options=[(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)])
+    with httpx.Client(
+        base_url=guarded.url, headers=http.headers, transport=narrow, timeout=TIMEOUT_S
+    ) as slow:
+        # More than the kernel will hold, so it is open until we read it.
+        reading, before = Reading(slow, max_tokens=TOKENS, n=32, logprobs=20, temperature=0), guarded.nodes()
 
-    assert (refusal.status_code, refusal.headers["Retry-After"]) == (503, "1")
-    assert reading.until().tokens == reference(TOKENS) and reading.done
+        guarded.drain(guarded.front())
+        guarded.wait_until(lambda: http.get("/health").status_code == 503)
+        served = ask()
+        guarded.wait_until(lambda: ask().status_code == 503)
+
+        assert served.status_code == 200 and ask().headers["Retry-After"] == "1"
+        assert (
+            Counter(reading.until().tokens) == Counter(32 * reference(TOKENS, temperature=0)) and reading.done
+        )
     guarded.wait_until(lambda: guarded.nodes() != before)
 
 

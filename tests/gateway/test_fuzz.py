@@ -20,7 +20,9 @@ def nothing_crashes(cluster):
     with connect(cluster.url) as http:
         assert Reading(http, max_tokens=4).until().tokens == reference(4)
     assert cluster.nodes() == nodes
-    assert "Traceback" not in cluster.log(cluster.gateway()).read_text()
+    assert not any(
+        "Traceback" in cluster.log(each).read_text() for each in (cluster.front(), cluster.gateway())
+    )
 
 
 @pytest.mark.parametrize("path", ROUTES)

@@ -36,7 +36,7 @@ def gateway_of(http: httpx.Client) -> psutil.Process:
     for each in psutil.Process().children(recursive=True):
         with suppress(psutil.NoSuchProcess):  # Such as a zombie that an earlier test left.
             ports = {connection.laddr.port for connection in each.net_connections()}
-            if "gateway" in each.cmdline() and http.base_url.port in ports:
+            if "front" in each.cmdline() and http.base_url.port in ports:
                 return each
     raise AssertionError("no gateway listens there")
 

@@ -11,6 +11,7 @@ from relay.control.joining.keyring import Issue, Keyring, digest_of, id_of
 from relay.control.joining.messages import Access
 from relay.errors import UserError
 from relay.gateway.access import AgentsWord
+from relay.gateway.key_gate import keys_in
 from relay.gateway.key_notices import KeyNotices
 from relay.gateway.keys import ApiKeys
 from relay.gateway.keys_file import read_keys
@@ -38,7 +39,7 @@ class Gateway:
         return "\n".join(self.notices.lines())
 
     def tenants(self, *keys: str, path: str = "/v1/models") -> list[str | None]:
-        found = (self.keys.holder(Headers({"authorization": f"Bearer {key}"}), path) for key in keys)
+        found = (self.keys.holder(keys_in(Headers({"authorization": f"Bearer {key}"})), path) for key in keys)
         return [each.tenant if each else None for each in found]
 
 

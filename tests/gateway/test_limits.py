@@ -96,18 +96,13 @@ def test_a_long_reply_that_is_not_streamed_is_exact_and_however_late_it_fails_is
     assert prefix == reference(len(prefix)) != []
 
 
-def test_listening_beyond_loopback_needs_keys_or_a_flag():
-    with pytest.raises(UserError, match="--api-keys FILE, or --allow-unauthenticated"):
-        open_listener("0.0.0.0", 0, beyond_loopback=False)
-
-
 def test_a_taken_port_gives_advice():
     with socket.create_server(("127.0.0.1", 0)) as taken, pytest.raises(UserError, match="another --port"):
-        open_listener("127.0.0.1", taken.getsockname()[1], beyond_loopback=False)
+        open_listener("127.0.0.1", taken.getsockname()[1])
 
 
 def test_a_gateway_that_cannot_answer_yet_refuses_connections() -> None:
-    with open_listener("127.0.0.1", 0, beyond_loopback=False) as ours, pytest.raises(ConnectionRefusedError):
+    with open_listener("127.0.0.1", 0) as ours, pytest.raises(ConnectionRefusedError):
         socket.create_connection(ours.getsockname())
 
 

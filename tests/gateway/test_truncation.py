@@ -10,20 +10,9 @@ PROMPT = list(range(100, 199))
 BODY = {"prompt": PROMPT, "truncate_prompt_tokens": -1, "max_tokens": 4, "seed": 1, "return_token_ids": True}
 
 
-class History:
-    def __init__(self):
-        self.contexts = set()
-
-    async def record_context(self, context: int):
-        self.contexts.add(context)
-
-    async def past_contexts(self):
-        return self.contexts
-
-
 @pytest.fixture
 def gateway():
-    gateway = ScriptedGateway(ServedModel(CHECKPOINT), History())
+    gateway = ScriptedGateway(ServedModel(CHECKPOINT))
     gateway.tokens, gateway.cache_slots = [7, 8, 9, 10], [64]
     return gateway
 
@@ -44,16 +33,6 @@ def test_a_stream_resumes_from_the_prompt_that_it_began_with(gateway, began_unde
 
     assert reply["choices"][0]["prompt_token_ids"] == PROMPT[-kept:]
     assert reply["system_fingerprint"] == committed["system_fingerprint"]
-
-
-def test_a_gateway_that_cannot_tell_the_others_cuts_no_prompt_to_its_cache():
-    gateway = ScriptedGateway(ServedModel(CHECKPOINT))
-    gateway.tokens, gateway.cache_slots = [7, 8, 9, 10], [64]
-
-    reply = gateway.http.post("/v1/completions", json=BODY)
-
-    assert reply.status_code == 400 and "holds 64 tokens" in reply.json()["error"]["message"]
-    assert gateway.http.post("/v1/completions", json=BODY | {"prompt": PROMPT[:60]}).status_code == 200
 
 
 @pytest.mark.parametrize(

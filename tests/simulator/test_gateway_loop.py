@@ -1,75 +1,83 @@
-"""A flood's answers share a gateway's loop with everyone else's. Waits are counted in passes of that loop."""
+"""A flood's answers share a front's loop with everyone else's. Waits are counted in passes of that loop."""
 
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import pairwise
 
 from relay.backend.interface import Sampling
+from relay.gateway.cores import WAKES_A_PASS
 from relay.gateway.interface import StreamError
-from relay.gateway.rings import WAKES_A_PASS, Rings
-from relay.ring.messages import Commits, Job
+from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import Profile
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 
-STREAMS, PASSES = 200, 60
-TOO_LONG = (1,) * 2**20  # For any ring, so it is refused at once.
-
-
-async def be_refused(gateway: Rings, tenant: str) -> None:
-    with suppress(StreamError):
-        await gateway.start(Job(tenant, TOO_LONG, 1, Sampling(0)), [])
-
-
-async def flood(gateway: Rings, after_each_pass: Callable[[], object]) -> None:
-    """Requests of 64 choices, one in each pass."""
-    async with asyncio.TaskGroup() as tasks:
-        for _ in range(PASSES):
-            for _ in range(64):
-                tasks.create_task(be_refused(gateway, "flood"))
-            await asyncio.sleep(0)
-            after_each_pass()
+STREAMS, FLOOD, PASSES = 200, 1000, 100
+PAGES = 1000
+TOO_LONG = (1,) * 16 * PAGES  # For any ring, so it is refused at once.
 
 
 def busy_cluster() -> tuple[Simulation, list[Stream]]:
-    profile = Profile(hops_ms=(5, 5, 5, 5), layer_step_ms=20)  # Slow steps carry many streams each.
-    sim = Simulation(profile=profile, speculation=SpeculationConfig("off"), poison=False, capacity_pages=8000)
+    profile, off = Profile(hops_ms=(5, 5, 5, 5), layer_step_ms=20), SpeculationConfig("off")
+    sim = Simulation(profile=profile, speculation=off, poison=False, capacity_pages=PAGES, front_count=1)
     streams = [sim.submit_job(Job("a", (1, 2), 20, Sampling(seed))) for seed in range(STREAMS)]
     sim.run_until(lambda: all(stream.tokens for stream in streams))
     return sim, streams
 
 
-def flood_as_many_tokens_come(sim: Simulation, after_each_pass: Callable[[], object]) -> None:
-    """More than a pass can write. Time stands still until the flood is over, so no others come."""
-    gateway = sim.gateways["gateway-0"]
-    receive = gateway.placer.receive
+def ask_too_much(sim: Simulation, tenant: str) -> asyncio.Task[None]:
+    async def be_refused() -> None:
+        with suppress(StreamError):
+            await sim.fronts["front-0"].start(Job(tenant, TOO_LONG, 1, Sampling(0)), [])
 
-    def overhear(worker, message, now_s: float):
-        if isinstance(message, Commits) and len(message.commits) > 3 * WAKES_A_PASS:
-            gateway.placer.receive = receive
-            gateway.process.loop.create_task(flood(gateway, after_each_pass))
-        return receive(worker, message, now_s)
+    return sim.fronts["front-0"].process.loop.create_task(be_refused())
 
-    gateway.placer.receive = overhear
-    sim.finish()
+
+def in_each_pass_of_a_backlog(sim: Simulation, count: Callable[[], int]) -> list[int]:
+    """The front sends what it has been asked, and then finds every answer and a trip's tokens at once."""
+    process, counts = sim.fronts["front-0"].process, list[int]()
+
+    async def watch() -> None:
+        sim.network.mend([(None, process.name)])
+        for end in sim.network.ends_of(process):
+            end.drain()
+        for _ in range(PASSES):
+            counts.append(count())
+            await asyncio.sleep(0)
+
+    sim.network.cut([(None, process.name)])
+    sim.run_for(0.5)
+    sim.run_until(process.loop.create_task(watch()).done)
+    return counts
+
+
+def served_now(sim: Simulation, streams: list[Stream]) -> int:
+    return sum(stream.arrivals_s[-1] == sim.clock.now_s for stream in streams)
+
+
+def test_a_pass_serves_only_a_few_streams():
+    sim, streams = busy_cluster()
+
+    served = in_each_pass_of_a_backlog(sim, lambda: served_now(sim, streams))
+
+    assert max(b - a for a, b in pairwise(served)) == WAKES_A_PASS and served[-1] > 3 * WAKES_A_PASS
 
 
 def test_tokens_do_not_wait_for_a_flood_to_end():
-    (sim, streams), written = busy_cluster(), list[int]()
+    sim, streams = busy_cluster()
+    flood = [ask_too_much(sim, "flood") for _ in range(FLOOD)]
 
-    flood_as_many_tokens_come(sim, lambda: written.append(sum(len(stream.tokens) for stream in streams)))
+    served = in_each_pass_of_a_backlog(sim, lambda: served_now(sim, streams) * (not flood[-1].done()))
 
-    assert written[2 * STREAMS // WAKES_A_PASS] - written[0] > 2 * WAKES_A_PASS
+    assert served[2 * STREAMS // WAKES_A_PASS + 3] == served_now(sim, streams) > 3 * WAKES_A_PASS
 
 
 def test_a_tenants_answer_does_not_wait_behind_anothers_flood():
-    (sim, _), asked, unanswered = busy_cluster(), list[asyncio.Task[None]](), list[int]()
+    sim, _ = busy_cluster()
+    *_, last = [ask_too_much(sim, tenant) for tenant in [*["flood"] * FLOOD, "b"]]
 
-    def ask() -> None:
-        asked.append(asyncio.create_task(be_refused(sim.gateways["gateway-0"], "b")))
-        unanswered.append(sum(not each.done() for each in asked))
+    answered = in_each_pass_of_a_backlog(sim, last.done)
 
-    flood_as_many_tokens_come(sim, ask)
-
-    assert len(unanswered) == PASSES and max(unanswered) <= 5
+    assert not answered[0] and answered[5]

@@ -1,12 +1,11 @@
 """A busy ring is not a broken one. Rows here are dear, as a real model's are."""
 
 from functools import partial
-from itertools import chain, pairwise
+from itertools import chain
 
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.gateway.rings import WAKES_A_PASS
 from relay.placement.placements import Send
 from relay.ring.messages import Job, Submit
 from relay.testbed.emulator.network import Impairment
@@ -298,22 +297,6 @@ def test_a_slow_ring_whose_first_stage_has_gone_is_down_within_seconds():
     sim.run_for(2)
     sim.crash(sim.stage(0), power_loss=True)
     sim.run_until(lambda: not sim.gateways["gateway-0"].ready, limit_s=4)
-
-
-def test_a_pass_of_a_gateways_event_loop_serves_only_a_few_streams():
-    sim = cluster(40e-6, poison=False, capacity_pages=8000)
-    streams = [sim.submit_job(job(sim.rng, "a", 2, 20)) for _ in range(200)]
-    loop, counts = sim.gateways["gateway-0"].process.loop, []
-
-    def count(passes: int) -> None:
-        counts.append(sum(len(stream.tokens) for stream in streams))
-        if passes:
-            loop.call_soon(count, passes - 1)
-
-    receive = sim.gateways["gateway-0"].placer.receive
-    sim.gateways["gateway-0"].placer.receive = lambda *message: count(40) or receive(*message)
-    sim.finish()
-    assert max(b - a for a, b in pairwise(counts)) == WAKES_A_PASS
 
 
 def test_a_lone_tenants_flood_is_mostly_refused_at_once_and_none_of_it_waits_past_the_bound():

@@ -10,7 +10,7 @@ import pytest
 
 import relay
 from relay.worker.warm import warm
-from tools.simulator.random_run import FIRST_MOVING_SEED, FIRST_SCARCE_SEED
+from tools.simulator.random_run import FIRST_MOVING_SEED, FIRST_SCARCE_SEED, FIRST_SEED_WITH_FRONTS
 from tools.simulator.seeds import try_seed
 
 pytestmark = pytest.mark.long
@@ -60,6 +60,11 @@ def test_random_faults_break_no_promise(first):
     outcomes = map(try_seed, range(first, first + SEEDS_A_TEST))
     if failures := [outcome for outcome in outcomes if isinstance(outcome, str)]:
         pytest.fail("\n".join(failures))
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED_WITH_FRONTS + 1, FIRST_SEED_WITH_FRONTS + 40, 2))
+def test_random_faults_among_fronts_too_break_no_promise(seed):
+    assert not isinstance(outcome := try_seed(seed), str), outcome
 
 
 def test_streams_that_wait_while_others_resume_are_not_taken_for_stalled():

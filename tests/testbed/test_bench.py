@@ -60,7 +60,7 @@ def test_behind_api_keys_each_tenant_is_still_its_own(tmp_path: Path) -> None:
     ) as guarded:
         arguments = [*SMALL, f"--url={guarded.url}", f"--api-keys={keys}", f"--out={tmp_path}"]
         result = CliRunner().invoke(build_app(), ["bench", *arguments])
-        log = guarded.log(guarded.gateway()).read_text()
+        log = guarded.log(guarded.front()).read_text()
 
     assert result.exit_code == 0, result.output
     assert set(re.findall(r'tenant"?[=:] ?"?(\w+)', log)) == tenants

@@ -173,7 +173,7 @@ class TestFaults:
             with Client(urls, trust_env=False) as client:
                 assert list(client.complete(PROMPT, max_tokens=1, user="spread"))
 
-        logs = [breakable.log(breakable.gateway(number)) for number in (1, 2)]
+        logs = [breakable.log(breakable.front(number)) for number in (1, 2)]
         breakable.wait_until(lambda: sum(log.read_text().count('"spread"') for log in logs) == 30)
         assert all('"spread"' in log.read_text() for log in logs)
 

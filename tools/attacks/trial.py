@@ -150,7 +150,7 @@ def _cluster_of_two_tenants(profile: str, attack: Attack | Intrusion) -> Iterato
 
 @contextmanager
 def _watch_memory(cluster: LocalCluster) -> Iterator[list[_Memory]]:
-    gateway = psutil.Process(next(node.pid for node in cluster.nodes() if node.kind == "gateway"))
+    gateway = psutil.Process(next(node.pid for node in cluster.nodes() if node.kind == "front"))
     stages = {(stage := psutil.Process(pid)): stage.memory_info().rss for _, pid in _stages(cluster)}
     samples, done = [_Memory(gateway.memory_info().rss, 0)], threading.Event()
 

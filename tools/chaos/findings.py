@@ -72,8 +72,8 @@ def examine(records: Sequence[Record], expected: Callable[[Request], Expected], 
 
 
 def judge_under(faults: Iterable[Fault], urls: Mapping[str, str | None]) -> Judge:
-    """Excuses a broken connection only if its own gateway was killed while it was open."""
-    deaths = [(urls[fault.names[0]], fault.at_s) for fault in faults if fault.action in ("kill", "stop")]
+    """Excuses a broken connection only if its own front was killed while it was open."""
+    deaths = [(urls.get(fault.names[0]), fault.at_s) for fault in faults if fault.action in ("kill", "stop")]
 
     def gateway_died(exchange: Exchange) -> bool:
         return any(

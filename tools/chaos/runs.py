@@ -74,7 +74,9 @@ class Chaos:
                     time.sleep(POLL_S)
                 self._inject(injector, traffic)
                 records, load_average = self._records(traffic), os.getloadavg()[0]
-            judge = judge_under(injector.faults, {node.name: node.url for node in cluster.nodes()})
+            judge = judge_under(
+                injector.faults, {node.name: node.url for node in cluster.nodes() if node.kind == "front"}
+            )
             findings = examine(records, self.oracle.expected, judge)
             findings.faults, findings.load_average = injector.faults, load_average
             findings.breaches += _aftermath(cluster, gateways, injector)

@@ -6,11 +6,13 @@ from collections.abc import Callable
 from contextlib import closing
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.gateway.interface import StreamError
+from relay.gateway import cores
+from relay.gateway.interface import Progress, StreamError
+from relay.gateway.rings import Reader
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.placement.record import Reason
 from relay.ring.messages import Job
-from tools.simulator.nodes import Gateway
+from tools.simulator.nodes import Front, Gateway
 from tools.simulator.virtual_time import Clock, SimulationError, raise_failure
 
 RETRY_S = 0.5
@@ -23,7 +25,7 @@ class Stream:
         self,
         job: Job,
         clock: Clock,
-        pick_gateway: Callable[[], Gateway | None],
+        pick_gateway: Callable[[], Gateway | Front | None],
         at_s: float,
         retries: bool,
         context: float = math.inf,  # The model's, which a trial cannot pass either.
@@ -74,15 +76,15 @@ class Stream:
         else:
             self._clock.after(RETRY_S, self._send)
 
-    async def _read(self, gateway: Gateway) -> None:
-        """In the gateway's process, where its HTTP handler would be."""
+    async def _read(self, gateway: Gateway | Front) -> None:
+        """In a front's process, where its HTTP handler would be. With no fronts, in the core's."""
         if not self.tokens:
             self.promised_slots = _most_slots(gateway)
         try:
             with closing(await gateway.start(self.job, self.tokens)) as reader:
                 self.accepted_s = self.accepted_s or self._clock.now_s
                 while not self.ended():
-                    progress = await reader.read(READ_WAIT_S)
+                    progress = await _next_progress(reader)
                     fresh, self.is_out_of_room = progress.tokens, progress.is_out_of_room
                     self._clock.record(str(fresh).encode())
                     self.tokens += fresh
@@ -101,6 +103,16 @@ class Stream:
             raise SimulationError(f"an answer was cut at {self.length} tokens, and called finished")
 
 
-def _most_slots(gateway: Gateway) -> int:
-    plans = (plan for plan in gateway.view.plans.values() if plan.stages)
-    return PAGE_SLOTS * max((plan.capacity_pages for plan in plans), default=0)
+async def _next_progress(reader: Reader | cores.Stream) -> Progress:
+    if isinstance(reader, cores.Stream):
+        return await reader.read(READ_WAIT_S)
+    while not (progress := reader.take()):
+        reader.on_news = (news := asyncio.Event()).set
+        await news.wait()
+    return progress
+
+
+def _most_slots(gateway: Gateway | Front) -> int:
+    """By the account of the core that knows of the fewest."""
+    pages = ([plan.capacity_pages for plan in view.plans.values() if plan.stages] for view in gateway.views)
+    return PAGE_SLOTS * min(max(each, default=0) for each in pages)

@@ -11,6 +11,7 @@ from relay.backend.interface import Floats, Layers, Rows
 from relay.testbed.emulator.network import Impairment
 from tools.simulator.etcd import ETCD
 from tools.simulator.network import Direction
+from tools.simulator.nodes import Front
 from tools.simulator.simulation import Simulation
 from tools.simulator.virtual_time import Action
 
@@ -22,9 +23,10 @@ HANG_S = 1e6
 def _victim(sim: Simulation) -> str:
     """Usually a stage, since that hurts most."""
     assigned = [spec.worker.name for plan in sim.plans.values() for spec in plan.stages]
-    return sim.rng.choice(
-        sim.rng.choice([assigned, assigned, list(sim.workers), list(sim.gateways)]) or list(sim.workers)
-    )
+    kinds = [assigned, assigned, list(sim.workers), list(sim.gateways)]
+    if sim.fronts:
+        kinds += [list(sim.gateways), list(sim.fronts)]
+    return sim.rng.choice(sim.rng.choice(kinds) or list(sim.workers))
 
 
 def _later(sim: Simulation, undo: Action) -> str:
@@ -48,7 +50,7 @@ def crash(sim: Simulation) -> str:
 
 def lose_city(sim: Simulation) -> str:
     site = sim.rng.choice(sim.profile.sites)
-    names = [name for name in (*sim.workers, *sim.gateways) if sim.node(name).process.site == site]
+    names = [name for name in sim.names if sim.node(name).process.site == site]
     for name in names:
         sim.crash(name, power_loss=True)
     return f"power off {site} {_later(sim, partial(_restart, sim, names))}"
@@ -180,7 +182,7 @@ def cut_link(sim: Simulation) -> str:
 def deafen(sim: Simulation) -> str:
     """It hears etcd, and no other node."""
     name = _victim(sim)
-    return _cut(sim, *((other, name) for other in (*sim.workers, *sim.gateways)))
+    return _cut(sim, *((other, name) for other in sim.names))
 
 
 def reset_links(sim: Simulation) -> str:
@@ -201,7 +203,7 @@ def stop_etcd(sim: Simulation) -> str:
 
 def drain(sim: Simulation) -> str:
     name = _victim(sim)
-    if name in sim.gateways:
+    if name in sim.gateways and not sim.fronts:
         sim.gateways[name].end_streams()
         return f"end the streams of {name}"
     sim.drain(name)
@@ -233,7 +235,7 @@ def mute(sim: Simulation) -> str:
 
 
 def lose_packets(sim: Simulation) -> str:
-    for name in (*sim.workers, *sim.gateways):
+    for name in sim.names:
         sim.network.impairments.setdefault(name, Impairment(loss_share=0.01))
     return "lose 1% of the packets on every link, until healing"
 
@@ -261,9 +263,9 @@ def heal(sim: Simulation) -> None:
     """A worker that is still draining is killed, as its operator would in the end."""
     sim.network.heal()
     sim.etcd.start()
-    for name in (*sim.workers, *sim.gateways):
+    for name in sim.names:
         node = sim.node(name)
         node.process.resume()
-        if node.membership.member.draining:
+        if node.refuses if isinstance(node, Front) else node.membership.member.draining:
             sim.crash(name)
         sim.restart(name)

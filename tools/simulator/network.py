@@ -70,6 +70,8 @@ class End:
         check_size(len(frame))
         network = self._network
         arrival_s = network.arrival_s(self.process, self.other.process, len(frame))
+        if "front" in (self.holder.role, self._side.holder.role):
+            return self.other._expect(frame, arrival_s)
         in_turn, strays, held_s = network.message_faults.fate(self.process.name, frame)
         if in_turn:
             self.other._expect(frame, arrival_s + held_s)

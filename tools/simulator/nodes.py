@@ -1,22 +1,29 @@
-"""The real worker and the real gateway (less its HTTP), each in a process of virtual time."""
+"""The real worker, core and front (less its HTTP and keys), each in a process of virtual time."""
 
 import asyncio
 import math
-from collections.abc import Container
+from collections.abc import Container, Mapping
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from typing import Unpack, cast
 
 from relay.control.etcd import client, endpoint
 from relay.control.host import Closable
-from relay.control.plan import Member, Peer
+from relay.control.plan import Member, Peer, View
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
+from relay.gateway.cores import Cores
+from relay.gateway.fronts import Fronts
+from relay.gateway.protocol import front as protocol
+from relay.gateway.protocol.core_table import CoreTable, FrontTiming
+from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Standing, Start
 from relay.gateway.rings import Rings
 from relay.model.config import Config
 from relay.placement.placements import Effect
 from relay.placement.placer import Placer
+from relay.placement.record import Reason
 from relay.placement.timing import Timing
-from relay.ring.messages import Admission, Commits, Queued, RingStatus
+from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 from relay.transport.connection import Callbacks, OnChange, OnFrame, Redialer
 from relay.transport.tls import Holder
 from relay.worker import process as real
@@ -24,6 +31,7 @@ from relay.worker.stage_runner import StageRunner
 from tools.simulator.disk import VirtualDisk
 from tools.simulator.engine import VirtualEngine
 from tools.simulator.etcd import ETCD, Endpoint, Etcd
+from tools.simulator.invariants import FINGERPRINT
 from tools.simulator.network import Listener, VirtualDialer
 from tools.simulator.virtual_time import Process
 
@@ -31,10 +39,10 @@ from tools.simulator.virtual_time import Process
 class VirtualHost:
     """Implements `Host`."""
 
-    def __init__(self, server: Etcd, me: Member) -> None:
-        self.process = Process(server.network.clock, me.peer.name, me.peer.site)
+    def __init__(self, server: Etcd, holder: Holder, site: str) -> None:
+        self.process = Process(server.network.clock, holder.name, site)
         self.now_s = self.process.loop.time
-        self._server, self._network, self._holder = server, server.network, Holder(me.peer.name, me.role)
+        self._server, self._network, self._holder = server, server.network, holder
 
     def removed(self) -> Container[str]:
         return ()
@@ -64,7 +72,7 @@ class Worker(real.Worker):
         suspect_after_s: float,
         disk: VirtualDisk,
     ) -> None:
-        host = VirtualHost(server, me)
+        host = VirtualHost(server, Holder(me.peer.name, me.role), me.peer.site)
         self.process, make_engine = host.process, partial(VirtualEngine, host.process)
         build = partial(
             super().__init__,
@@ -97,17 +105,79 @@ class _Overheard(Placer):
         return super().receive(worker, message, now_s)
 
 
+class _OpenDesk:
+    """Implements `Desk`, for a cluster with no keys."""
+
+    def __init__(self, rings: Rings) -> None:
+        self._rings = rings
+
+    def standing(self) -> Standing:
+        return self._rings.standing
+
+    def tenant_of(self, front: Hello, keys: Keys, path: str) -> None:
+        return None
+
+    def admitted(self, front: Hello, start: Start) -> AbstractContextManager[Job]:
+        return nullcontext(start.job)
+
+    async def check_grammar(self, job: Job) -> None:
+        """No helper process runs in virtual time."""
+
+    async def answer(self, front: Hello, ask: Ask) -> Answer:
+        return Answer(ask.ticket, 200, "", ask.body)
+
+
 class Gateway(Rings):
     def __init__(self, server: Etcd, me: Member, planning: Settings, vocabulary: int) -> None:
-        host = VirtualHost(server, me)
+        host = VirtualHost(server, Holder(me.peer.name, me.role), me.peer.site)
         self.process, self.placer = host.process, _Overheard(planning.timing)
         super().__init__(host, me, self.placer, planning, vocabulary)
+        self.fronts: Fronts | None = None
+
+    @property
+    def views(self) -> list[View]:
+        return [self.view]
+
+    def take_fronts(self) -> None:
+        """Call before it runs."""
+        self.fronts = Fronts(self._host, self)
 
     async def run(self) -> None:
-        async with self.joined():
+        async with self.joined(), self.fronts.served(_OpenDesk(self)) if self.fronts else nullcontext():
             await asyncio.sleep(math.inf)
 
     def end_streams(self) -> None:
-        """As when its time to drain runs out."""
+        """As when its time to drain runs out. It stands for its front, in a cluster that has none."""
         if self.process.alive:
-            self.process.loop.call_soon(self.shut_down)
+            self.process.loop.call_soon(self._fail_all)
+
+    def _fail_all(self) -> None:
+        for record in list(self._readers):
+            self._perform(self.placer.fail(record, Reason.SHUTDOWN))
+
+
+class Front(Cores):
+    def __init__(
+        self,
+        server: Etcd,
+        name: str,
+        site: str,
+        gateways: Mapping[str, Gateway],
+        timing: FrontTiming,
+        vocabulary: int,
+    ) -> None:
+        """It has a machine of its own, and prefers the nearest gateways."""
+        host, self._gateways = VirtualHost(server, Holder(name, "front"), site), gateways
+        self.process, self.carried = host.process, 0
+        nearest = sorted(gateways, key=lambda each: server.network.delay_s(site, gateways[each].process.site))
+        state = protocol.Front(CoreTable(FINGERPRINT, None, timing), vocabulary, self._count_carried)
+        me = Hello(FINGERPRINT, site, f"http://{name}:8000", 0, demands_keys=False)
+        super().__init__(host, host, me, state, lambda: nearest)
+
+    def _count_carried(self) -> None:
+        self.carried += 1
+
+    @property
+    def views(self) -> list[View]:
+        """Of the gateways that its streams may go through."""
+        return [each.view for each in self._gateways.values()]

@@ -30,6 +30,7 @@ TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real drafters, whose memor
 # be dear, and a flood is offered. Earlier seeds are named by tests, and stay as they are.
 FIRST_SCARCE_SEED = 200
 FIRST_MOVING_SEED, MAX_MOVES = 20_000, 3  # From this one on, stages are also drained and moved on purpose.
+FIRST_SEED_WITH_FRONTS = 30_000  # From this one on, every second run has fronts.
 FLOOD_STREAMS, FLOOD_TOKENS = 60, 6
 FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
@@ -147,6 +148,7 @@ class RandomRun:
             spares=rng.choice([0, 1, 1]),
             standby=rng.random() < 0.4,
             gateway_count=rng.choice([1, 2, 3]),
+            front_count=rng.choice([1, 2, 3]) if seed >= FIRST_SEED_WITH_FRONTS and seed % 2 else 0,
             profile=profile,
             speculation=SpeculationConfig.parse(speculation),
             checkpoint=self._checkpoint,
@@ -159,7 +161,8 @@ class RandomRun:
         )
         self._tell(
             f"{sim.rings} rings of {sim.stages}, {sim.spares} spares a city, standby {sim.standby}, "
-            f"{sim.gateway_count} gateways, {speculation}, {sim.capacity_pages} pages, {profile}"
+            f"{sim.gateway_count} gateways, {sim.front_count} fronts, {speculation}, "
+            f"{sim.capacity_pages} pages, {profile}"
         )
         return sim
 

@@ -4,7 +4,7 @@ import atexit
 import random
 import signal
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import product
@@ -21,6 +21,7 @@ from relay.control.plan import Member, Peer, Plan
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.errors import UserError
+from relay.gateway.protocol.core_table import FrontTiming
 from relay.grammar.constraint import Constraints
 from relay.model.checkpoint import Checkpoint
 from relay.options import ServingOptions
@@ -39,7 +40,7 @@ from tools.simulator.etcd import Etcd
 from tools.simulator.invariants import FINGERPRINT
 from tools.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
 from tools.simulator.network import Direction, Network
-from tools.simulator.nodes import Gateway, Worker
+from tools.simulator.nodes import Front, Gateway, Worker
 from tools.simulator.virtual_time import Clock, SimulationError, raise_failure
 
 PAGE_BYTES, LEAST_PAGES = 2**18, 12  # As the planner is told. Weights take no memory.
@@ -64,6 +65,7 @@ class Simulation:
     standby: bool = False
     names_sites: bool = True  # As `--sites` does. Otherwise the planner makes the shortest rings.
     gateway_count: int = 1  # One to a city, in turn.
+    front_count: int = 0  # Likewise. With none, clients call the cores themselves, which is quicker to run.
     profile: Profile = field(default_factory=lambda: load_profile(DEFAULT_PROFILE))
     speculation: SpeculationConfig = field(default_factory=SpeculationConfig)
     checkpoint: Checkpoint = field(default_factory=tiny_checkpoint)
@@ -91,6 +93,7 @@ class Simulation:
         self.workers: dict[str, Worker] = {}  # The latest life under each name.
         self.disks: dict[str, VirtualDisk] = defaultdict(partial(VirtualDisk, self.clock))
         self.gateways: dict[str, Gateway] = {}
+        self.fronts: dict[str, Front] = {}
         self.streams: list[Stream] = []
         self.every_gateway: list[Gateway] = []  # Earlier lives too.
         sites = self.profile.sites
@@ -100,6 +103,15 @@ class Simulation:
         for number, site in enumerate([*ring * (self.rings or 1) * (1 + self.standby), *sites * self.spares]):
             self.start_worker(f"{site}-{number}", site)
         self.run_until(lambda: self.is_whole, "the rings to form")
+        for number in range(self.front_count):
+            self.start_front(f"front-{number}", sites[number % len(sites)])
+        for front in self.fronts.values():
+            self.run_until(front.has_a_core.is_set, "the fronts to reach a core")
+
+    @property
+    def names(self) -> list[str]:
+        """Of every node."""
+        return [*self.workers, *self.gateways, *self.fronts]
 
     @property
     def plans(self) -> dict[int, Plan]:
@@ -119,8 +131,8 @@ class Simulation:
         heard = (status for gateway in self.every_gateway for status in gateway.placer.statuses.values())
         return list({s.generation: s for s in sorted(heard, key=lambda s: s.tally.committed)}.values())
 
-    def node(self, name: str) -> Worker | Gateway:
-        return self.workers.get(name) or self.gateways[name]
+    def node(self, name: str) -> Worker | Gateway | Front:
+        return self.workers.get(name) or self.fronts.get(name) or self.gateways[name]
 
     def stage(self, stage: int, ring: int = 0) -> str:
         """The name of the worker in a stage."""
@@ -130,7 +142,7 @@ class Simulation:
         """Every path from one city to another. None is every city."""
         processes = [
             self.etcd.process,
-            *(self.node(name).process for name in (*self.workers, *self.gateways)),
+            *(self.node(name).process for name in self.names),
         ]
         return [
             (a.name, b.name)
@@ -176,12 +188,20 @@ class Simulation:
         """Start a dead node again, with nothing but its stored pages."""
         process = self.node(name).process
         if not process.alive:
-            (self.start_worker if name in self.workers else self.start_gateway)(name, process.site)
+            start = self.start_front if name in self.fronts else self.start_gateway
+            (self.start_worker if name in self.workers else start)(name, process.site)
 
     def drain(self, name: str) -> None:
-        """Send a worker SIGTERM. It exits once it is not needed, or at once if it has not yet joined."""
-        process = self.workers[name].process
-        if handler := process.loop.signal_handlers.get(signal.SIGTERM):
+        """Send a worker SIGTERM. It exits once it is not needed, or at once if it has not yet joined.
+
+        A core hands its streams over, and a front's time to drain runs out at once. Neither exits.
+        """
+        process = self.node(name).process
+        if name in self.gateways:
+            process.after(0, self.gateways[name].drain)
+        elif name in self.fronts:
+            process.after(0, self.fronts[name].shut_down)
+        elif handler := process.loop.signal_handlers.get(signal.SIGTERM):
             process.after(0, handler)
         else:
             self.crash(name)
@@ -231,9 +251,19 @@ class Simulation:
         me, vocabulary = self._member(name, site, "gateway"), self.checkpoint.config.vocabulary
         self.gateways[name] = Gateway(self.etcd, me, settings, vocabulary)
         self.every_gateway.append(self.gateways[name])
+        if self.front_count:
+            self.gateways[name].take_fronts()
         self._supervise(self.gateways[name])
 
-    def _supervise(self, node: Worker | Gateway, *, may_be_refused: bool = False) -> None:
+    def start_front(self, name: str, site: str) -> None:
+        timing, vocabulary = (
+            FrontTiming(self.suspect_after_s, self.stall_s),
+            self.checkpoint.config.vocabulary,
+        )
+        self.fronts[name] = Front(self.etcd, name, site, self.gateways, timing, vocabulary)
+        self._supervise(self.fronts[name])
+
+    def _supervise(self, node: Worker | Gateway | Front, *, may_be_refused: bool = False) -> None:
         """Run it, and start it again if it gives up. Any other exception fails the run."""
         process, expected = node.process, (UnfitError, UserError) if may_be_refused else UnfitError
 
@@ -255,8 +285,10 @@ class Simulation:
             peer, role, 0, FINGERPRINT, layer_cost=cost, memory_bytes=self.pages_of(name) * PAGE_BYTES
         )
 
-    def _pick_gateway(self) -> Gateway | None:
-        running = [gateway for gateway in self.gateways.values() if gateway.process.running]
+    def _pick_gateway(self) -> Gateway | Front | None:
+        fronts = (each for each in self.fronts.values() if each.has_a_core.is_set())
+        doors: Iterable[Gateway | Front] = fronts if self.front_count else self.gateways.values()
+        running = [each for each in doors if each.process.running]
         return self.rng.choice(running) if running else None
 
 
@@ -265,7 +297,7 @@ def _end_latest() -> None:
     """Or the garbage collector would end its nodes' coroutines, at any moment of another run."""
     sim, Simulation._latest = Simulation._latest, None
     if sim:
-        for name in (*sim.workers, *sim.gateways):
+        for name in sim.names:
             sim.crash(name, power_loss=True)
 
 

@@ -17,6 +17,7 @@ from relay.control.joining.token import Token, make_token, pin_of
 from relay.errors import UserError
 from relay.options import TOKEN_HOURS
 from relay.transport.certificates import Authority
+from relay.transport.tls import Role
 
 MAX_ROUNDS = 2 * PATIENCE_ROUNDS  # Long enough for a gateway that has just started to have listened.
 STRAGGLERS_S = 0.5  # So that a change usually holds on every gateway by the time that it is confirmed.
@@ -24,7 +25,7 @@ SAVING_A_SHARD_S = 0.1  # On a slow disk.
 
 
 def new_token(
-    folder: StateFolder, hours: float = TOKEN_HOURS, *, gateway: bool = False, via: Sequence[str] = ()
+    folder: StateFolder, hours: float = TOKEN_HOURS, *, role: Role = "worker", via: Sequence[str] = ()
 ) -> Token:
     """It names this machine first, which is likelier than the rest to be up, and `via` last."""
     gateways = folder.roster.current_gateways
@@ -34,7 +35,7 @@ def new_token(
         Authority.load(folder.registrar_authority).pem,
         Authority.load(folder.node_authority).secret,
     )
-    return make_token(addresses, via, authority, secret, time.time() + 3600 * hours, gateway=gateway)
+    return make_token(addresses, via, authority, secret, time.time() + 3600 * hours, role)
 
 
 def revoke(folder: StateFolder, token: Token) -> None:
@@ -46,8 +47,8 @@ def revoke(folder: StateFolder, token: Token) -> None:
 
 def remove(folder: StateFolder, node: str) -> None:
     name, roster = machine_of(node), folder.roster
-    if name not in roster.machines and name not in roster.gateways:
-        known = ", ".join(sorted(roster.machines.keys() - roster.removed))
+    if name not in (everyone := {*roster.machines, *roster.gateways, *roster.fronts}):
+        known = ", ".join(sorted(everyone - roster.removed))
         raise UserError(f"no machine is called {node}; there are {known}")
     if name == _own_name(folder):
         raise UserError(f"{name} is this machine; run this on another gateway's")

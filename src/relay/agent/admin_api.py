@@ -24,8 +24,8 @@ from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys
 from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
 from relay.control.joining.roster import Roster
 from relay.errors import UserError
-from relay.gateway.admin import MAX_ADMIN_BYTES
 from relay.gateway.errors import ApiError
+from relay.gateway.interface import MAX_ADMIN_BYTES
 
 SYNC_LOOK_S = 0.05
 ONLY_ITS_FILE = "This gateway takes only the keys in {}. For this one to work there too, add it to that file."

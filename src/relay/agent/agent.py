@@ -26,7 +26,8 @@ from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
 
 DRAIN_LIMIT_S = 600.0
-GATEWAY_GRACE_S = 8.0  # To end its streams with `shutdown`. It gives slow readers 5 s of that.
+# For a core to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of that.
+GATEWAY_GRACE_S = 8.0
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
 
@@ -79,8 +80,11 @@ class Agent:
         self._poller = NewsPoller(machine, self._follower, self._printer)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
+        self._front = Child("front", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self.services = (
-            GatewayServices(machine, machine.api, model_files, terminal, group) if machine.api else None
+            GatewayServices(machine, machine.api, model_files, terminal, group)
+            if machine.api and is_gateway
+            else None
         )
         self._drain, self._stop = asyncio.Event(), asyncio.Event()
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -89,7 +93,8 @@ class Agent:
     @property
     def children(self) -> dict[str, Child]:
         gateways = {"gateway": self._gateway, "etcd": self.services.etcd} if self.services else {}
-        return ({"worker": self._worker} if self.machine.compute else {}) | gateways
+        fronts = {"front": self._front} if self.machine.api else {}
+        return ({"worker": self._worker} if self.machine.compute else {}) | gateways | fronts
 
     def stop(self) -> None:
         """Any thread may call this."""
@@ -108,7 +113,7 @@ class Agent:
             if self.services:
                 chores = await self.services.begin(stack, self._persist)
             else:
-                chores = [Witness(self.machine.folder).run]
+                chores = [] if self.machine.identity.is_front else [Witness(self.machine.folder).run]
             self._invite()
             on_listening()
             chores += [self._poller.run, self._follower.run, self._keep_nodes, self._drain_when_asked]
@@ -137,7 +142,13 @@ class Agent:
                 command = machine.worker_command(replica, machine.compute)
                 kept.append(self._worker.keep(command, printer.on_worker_event, self._follower.on_failure))
             if machine.api and self.services:
-                kept.append(self._keep_gateway(self.services, machine.gateway_command(replica, machine.api)))
+                command = machine.gateway_command(replica, machine.api, self.services.ports)
+                kept.append(self._keep_gateway(self.services, command))
+            if machine.api:
+                command = machine.front_command(
+                    replica, machine.api, self.services.ports if self.services else None
+                )
+                kept.append(self._front.keep(command, printer.on_front_event, self._follower.on_failure))
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in kept]
                 await self._model_files.changed.wait()
@@ -146,7 +157,6 @@ class Agent:
 
     async def _keep_gateway(self, services: GatewayServices, command: list[str]) -> None:
         await services.catch_up_on_keys()
-        command = [*command, *services.gateway_flags]
         await self._gateway.keep(command, self._printer.on_gateway_event, self._follower.on_failure)
 
     async def _drain_when_asked(self) -> None:
@@ -154,6 +164,7 @@ class Agent:
         self._printer.on_leaving()
         with suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_LIMIT_S):
+                await self._front.drain()
                 await self._gateway.drain()
                 await self._worker.drain()
         self._stop.set()

@@ -8,6 +8,7 @@ import msgspec
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Range, parse, snapshot_of, under
+from relay.control.joining.roster import FRONT_SUFFIX
 from relay.control.plan import Member, View
 from relay.gateway.errors import ApiError
 
@@ -35,6 +36,9 @@ async def drain(etcd: EtcdInUse, name: str) -> None:
 
 def drainable(view: View, name: str) -> Member:
     """Raises ApiError if there is no such node, or the cluster could not do without it."""
+    if name.endswith(FRONT_SUFFIX):
+        advice = "drain its machine's gateway, or if that has none, send its `relay join` SIGTERM"
+        raise ApiError(400, "invalid_value", f"a front is not drained by name; {advice}")
     if not (member := view.members.get(name)):
         raise ApiError(404, "no_such_node", f"no running node is called {name}; `relay status` lists them")
     needed = {spec.worker for plan in view.plans.values() if not plan.may_part for spec in plan.stages}

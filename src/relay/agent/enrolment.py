@@ -16,14 +16,14 @@ from relay.agent.state_folder import Identity, StateFolder
 from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import JoinRequest, JoinResponse
-from relay.control.joining.roster import GATEWAY_SUFFIX, Roster
+from relay.control.joining.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, Roster
 from relay.control.joining.token import Token, pin_of
 from relay.disk import inside, write_whole
 from relay.errors import UserError
 from relay.terminal import Terminal
 from relay.transport import certificates
 from relay.transport.certificates import Authority
-from relay.transport.tls import Credentials, trusting
+from relay.transport.tls import Credentials, Role, trusting
 
 ADMISSION_TIMEOUT_S = 60.0  # For a gateway that may be starting at the same moment.
 RETRY_S = 0.5
@@ -46,13 +46,13 @@ def found_cluster(folder: StateFolder, site: str) -> Identity:
 
 
 def enrol(
-    folder: StateFolder, token: Token, site: str | None, address: str, terminal: Terminal, *, gateway: bool
+    folder: StateFolder, token: Token, site: str | None, address: str, terminal: Terminal, role: Role
 ) -> Identity:
-    """We must be listening at `address`. Raises UserError."""
+    """Any machine but a front must be listening at `address`. Raises UserError."""
     key = _own_key(folder)
     authority, reached = _retrying(lambda: _find_cluster(token), terminal)
     join_request = JoinRequest(
-        certificates.signing_request(key), str(token), gateway, site, own_site(), address, PROTOCOL_VERSION
+        certificates.signing_request(key), str(token), role, site, own_site(), address, PROTOCOL_VERSION
     )
     with closing(Registrars(trusting(authority), TIMEOUT_S)) as registrars:
         addresses = [reached, *token.addresses]
@@ -68,7 +68,7 @@ def enrol(
         write_whole(inside(folder.secrets, name), content)
     if response.roster:
         folder.save_roster(response.roster)
-    identity = Identity(response.name, token.pin, gateway)
+    identity = Identity(response.name, token.pin, role == "gateway", role == "front")
     folder.save_identity(identity)
     return identity
 
@@ -90,6 +90,7 @@ def renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
     life = certificate_life()
     registrars.issue(folder.registrar, name, "gateway", life, [inner_host(host)])
     nodes.issue(folder.gateway, name + GATEWAY_SUFFIX, "gateway", life)
+    nodes.issue(folder.front, name + FRONT_SUFFIX, "front", life)
     nodes.issue(folder.worker, name, "worker", life)
     for credentials in (folder.gateway, folder.worker):
         write_whole(credentials.registrar_authority, registrars.pem)

@@ -1,6 +1,7 @@
 """What a gateway's machine runs besides its nodes: the registrar, gossip and etcd."""
 
 import asyncio
+import hmac
 import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
@@ -16,7 +17,7 @@ from relay.agent.etcd_member import EtcdMember
 from relay.agent.etcd_tunnel import tunnel
 from relay.agent.first_keys import is_stray
 from relay.agent.gossip import Gossiper
-from relay.agent.machine import HttpApi, Machine
+from relay.agent.machine import GatewayPorts, HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.readiness import Readiness
 from relay.agent.registrar import Registrar
@@ -26,9 +27,9 @@ from relay.control.joining.client import Registrars
 from relay.control.joining.messages import Access, News
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Gateway, Roster, next_stamp
-from relay.options import flags
 from relay.processes import LOOPBACK, Ports, ProcessGroup
 from relay.terminal import Terminal
+from relay.transport.certificates import Authority
 from relay.transport.tcp import split_address
 
 TWO_GATEWAYS = "With two gateways, mending a ring needs both. With a third, any one may be lost."
@@ -58,7 +59,8 @@ class GatewayServices:
         self.gossiper = Gossiper(
             self._folder, self._name, catching_up, self._registrars, model_files, self._on_roster
         )
-        self.gateway_flags: list[str] = []  # Known once the registrar has its port.
+        self.ports = GatewayPorts(0, 0, 0)  # Known once it has begun.
+        self._salt = hmac.digest(Authority.load(self._folder.node_authority).secret, b"salt", "sha256")
         self._refusals: dict[str, float] = {}  # When each was told.
         self._announced: Gateway | None = None
         self._outbid: set[str] = set()
@@ -87,12 +89,14 @@ class GatewayServices:
         stamps = [(each.spec_stamp, address) for address, each in self.gossiper.answering.items()]
         stamp, address = max([(self.replica.spec.stamp, roster.gateways[self._name].address), *stamps])
         problem = self.gossiper.problem or self._readiness.problem
-        return News(roster.addresses_for(machine), roster.removed_nodes, stamp, address, problem)
+        cores = roster.cores_for(machine) if machine in roster.gateways or machine in roster.fronts else []
+        return News(roster.addresses_for(machine), roster.removed_nodes, stamp, address, problem, cores)
 
     def access(self) -> Access:
         gossiper, path = self.gossiper, self._folder.old_api_keys
         stray_file = str(path) if is_stray(path, self._api.options.api_keys) else None
-        return Access(gossiper.problem, gossiper.demands_keys, gossiper.roster.longest_context, stray_file)
+        longest = gossiper.roster.longest_context
+        return Access(gossiper.problem, gossiper.demands_keys, longest, stray_file, salt=self._salt)
 
     def on_refusal(self, caller: str, reason: str) -> None:
         """Any stranger can be refused, and can choose some of the reason's words."""
@@ -106,15 +110,14 @@ class GatewayServices:
         """Start the registrar. Returns what must then run for as long as `stack` is open."""
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._registrars))
-        registrar_port = self._announce()
-        self.gateway_flags = flags(agent=listeners.from_here(registrar_port))
+        self._announce()
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
         admin = AdminApi(folder, self.gossiper, self._api.options.api_keys, self._etcd_in_use)
         registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin)
         context = folder.registrar.server_context(clients=folder.worker.authority)
-        await stack.enter_async_context(registrar.listening(listeners.bind, registrar_port, context))
+        await stack.enter_async_context(registrar.listening(listeners.bind, self.ports.registrar, context))
         return [
             self.gossiper.run,
             self._readiness.watch,
@@ -145,19 +148,21 @@ class GatewayServices:
         hosts = [split_address(each.address)[0] for each in gateways.values()]
         return hosts != [machine.listeners.advertise] or bool(has_keys)
 
-    def _announce(self) -> int:
-        """Put this gateway on the roster. Returns the registrar's port: last time's, if that is free."""
-        machine, gateways = self._machine, self.gossiper.roster.gateways
-        before = gateways.get(self._name)
-        last = [split_address(each)[1] for each in (before.address, before.peer_url)] if before else [0, 0]
-        registrar_port, peer_port = (
-            machine.listeners.claim(machine.worker_port + 1, last=port) for port in last
+    def _announce(self) -> None:
+        """Put this gateway on the roster, with last time's ports if they are free."""
+        machine, before = self._machine, self.gossiper.roster.gateways.get(self._name)
+        last = (before.address, before.peer_url, before.core) if before else ("", "", "")
+        last_ports = (split_address(each)[1] if each else None for each in last)
+        self.ports = GatewayPorts(
+            *(machine.listeners.claim(machine.worker_port + 1, last=each) for each in last_ports)
         )
-        self._claim(machine.address(registrar_port), f"https://{machine.address(peer_port)}")
-        return registrar_port
+        self._claim()
 
-    def _claim(self, address: str, peer_url: str) -> None:
-        announcement = self.gossiper.roster.announcement(self._name, address, peer_url, time.time())
+    def _claim(self) -> None:
+        registrar, peer, core = map(self._machine.address, self.ports)
+        announcement = self.gossiper.roster.announcement(
+            self._name, registrar, f"https://{peer}", time.time(), core
+        )
         self._announced = announcement.gateways[self._name]
         try:
             self.gossiper.merge(announcement)
@@ -189,7 +194,7 @@ class GatewayServices:
 
     def _on_roster(self, before: Roster, roster: Roster) -> None:
         if self._announced and self._is_outranked(roster, self._announced):
-            self._claim(self._announced.address, self._announced.peer_url)
+            self._claim()
             roster = self.gossiper.roster
         others = (each for each in roster.addresses_for(self._name) if each in self.gossiper.others)
         addresses = [self._own_address(), *others]

@@ -13,11 +13,12 @@ from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
 from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.messages import JoinRequest, JoinResponse
-from relay.control.joining.roster import Roster, rumour_of, site_of
+from relay.control.joining.roster import FRONT_SUFFIX, Roster, machine_of, rumour_of, site_of
 from relay.control.joining.token import parse_token
 from relay.errors import UserError
 from relay.transport import certificates, tcp
 from relay.transport.certificates import Authority
+from relay.transport.tls import Role
 
 CERTIFICATE_LIFE_S = 30 * 24 * 3600
 CALL_BACK_TIMEOUT_S = 4.0
@@ -58,24 +59,31 @@ class JoinHandler:
             )
         key = certificates.key_in_request(join_request.request)
         digest = certificates.key_digest(key)
-        await self._gossiper.hear_say(self._proof_in(join_request, key))
+        proof, role = self._proof_in(join_request, key)
+        await self._gossiper.hear_say(
+            proof, is_all=role != "front"
+        )  # A front knows nothing, so is no company.
         await self._check(join_request, key)
-        if join_request.token is not None:
+        if join_request.token is not None and role != "front":  # Nobody calls a front.
             await _call_back(join_request.address)
             await self._check(join_request, key)  # The caller chooses how long that takes.
         roster = self._gossiper.roster
         if (name := roster.name_of(digest)) is None:
             if join_request.token is None:
                 raise UserError("another machine has this one's name; join again with an empty --state-dir")
-            name = self._enter(
-                digest, join_request.site or _vacant_site(sites, roster) or join_request.hostname
-            )
+            vacancy = None if role == "front" else _vacant_site(sites, roster)
+            name = self._enter(digest, join_request.site or vacancy or join_request.hostname, role)
             await self._gossiper.spread()
         if name in roster.removed:
             raise UserError(removal_notice(name))
-        certificate = self._authority.sign(key, name, "worker", certificate_life())
+        if (name in self._gossiper.roster.fronts) != (role == "front"):
+            raise UserError(f"{name} cannot become a front, or stop being one; give an empty --state-dir")
+        if role == "front":
+            certificate = self._authority.sign(key, name + FRONT_SUFFIX, "front", certificate_life())
+        else:
+            certificate = self._authority.sign(key, name, "worker", certificate_life())
         response = JoinResponse(name, certificate, self._authority.pem, roster.addresses_for(name))
-        return self._with_secrets(response) if join_request.gateway and join_request.token else response
+        return self._with_secrets(response) if role == "gateway" else response
 
     async def _check(self, join_request: JoinRequest, key: certificates.PublicKey) -> None:
         """Against every revocation that is confirmed by now."""
@@ -86,7 +94,8 @@ class JoinHandler:
                 "start the others, or `relay remove` those that are gone for good"
             )
         if join_request.token is not None:
-            self._check_token(join_request.token, gateway=join_request.gateway)
+            token = parse_token(join_request.token)
+            token.check(self._authority.secret, self._gossiper.roster.revoked, time.time())
             if silent := self._gossiper.awaited_workers:
                 raise NotYetError(
                     "no worker has told this gateway what its disk may lack; "
@@ -101,36 +110,31 @@ class JoinHandler:
         return (
             join_request.token is None
             and self._gossiper.is_level
-            and self._authority.name_in(join_request.certificate, key) is not None
+            and self._authority.issued_to(join_request.certificate, key) is not None
             and timedelta() < certificates.time_left(join_request.certificate) < certificate_life() / 2
         )
 
-    def _proof_in(self, join_request: JoinRequest, key: certificates.PublicKey) -> Roster:
-        """What the cluster once signed, and this gateway's disk may have forgotten."""
+    def _proof_in(self, join_request: JoinRequest, key: certificates.PublicKey) -> tuple[Roster, Role]:
+        """What the cluster once signed, and this gateway's disk may have forgotten; and for which role."""
         if join_request.token is not None:
             token = parse_token(join_request.token)
             token.check_signature(self._authority.secret)
-            return rumour_of(token.gateways)
-        digest = certificates.key_digest(key)
-        if name := self._authority.name_in(join_request.certificate, key):
-            return Roster(machines={name: digest})
-        if self._gossiper.roster.name_of(digest) is None:  # A stranger is no company.
+            token.permission.check_admits(join_request.role)
+            return rumour_of(token.gateways), join_request.role
+        digest, roster = certificates.key_digest(key), self._gossiper.roster
+        if holder := self._authority.issued_to(join_request.certificate, key):
+            if holder.role == "front":
+                return Roster(fronts={machine_of(holder.name): digest}), "front"
+            return Roster(machines={holder.name: digest}), "worker"
+        if (name := roster.name_of(digest)) is None:  # A stranger is no company.
             raise NotYetError("this machine is not on the roster here")
-        return Roster()
+        return Roster(), "front" if name in roster.fronts else "worker"
 
-    def _check_token(self, text: str, *, gateway: bool) -> None:
-        token = parse_token(text)
-        token.check(self._authority.secret, self._gossiper.roster.revoked, time.time())
-        if gateway and not token.permission.gateway:
-            raise UserError(
-                "--gateway takes an operator's token, not a worker's; `relay token --gateway` makes one"
-            )
-
-    def _enter(self, digest: str, site: str) -> str:
-        name = name_for(site, digest, self._authority.secret)
-        if name in self._gossiper.roster.machines:
+    def _enter(self, digest: str, site: str, role: Role) -> str:
+        name, roster = name_for(site, digest, self._authority.secret), self._gossiper.roster
+        if name in roster.machines or name in roster.fronts:
             raise UserError(f"by rare chance the name {name} is taken; run the same command again")
-        self._gossiper.record(Roster(machines={name: digest}))
+        self._gossiper.record(Roster(fronts={name: digest}) if role == "front" else Roster({name: digest}))
         return name
 
     def _with_secrets(self, response: JoinResponse) -> JoinResponse:

@@ -1,12 +1,15 @@
 """One machine's place in a cluster, and the command lines of the nodes that it runs."""
 
-from dataclasses import dataclass
+import sys
+from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 from relay.agent.network import Listeners
 from relay.agent.state_folder import Identity, StateFolder
+from relay.backend.cores import cores
 from relay.control.joining.replica import Replica
-from relay.control.joining.roster import GATEWAY_SUFFIX
-from relay.options import ApiOptions, ComputeOptions, arguments, flags
+from relay.control.joining.roster import FRONT_SUFFIX, GATEWAY_SUFFIX
+from relay.options import MAX_DEFAULT_FRONTS, ApiOptions, ComputeOptions, arguments, flags
 from relay.processes import RELAY
 from relay.transport.tcp import join_address
 from relay.transport.tls import Credentials
@@ -21,6 +24,12 @@ class HttpApi:
         return self.options.url(self.port, host_for_everywhere)
 
 
+class GatewayPorts(NamedTuple):
+    registrar: int
+    etcd_peer: int
+    core: int
+
+
 @dataclass(frozen=True, slots=True)
 class Machine:
     folder: StateFolder
@@ -28,13 +37,20 @@ class Machine:
     listeners: Listeners
     worker_port: int
     compute: ComputeOptions | None  # None if it runs no worker.
-    api: HttpApi | None  # A gateway's machine has one.
+    api: HttpApi | None  # A gateway's machine has one, and so has a front's.
     is_new: bool = False  # It has been admitted since this command began.
     expects_others: bool = False  # It is of no use without some other machine.
 
     @property
     def nodes_credentials(self) -> list[Credentials]:
-        return [self.folder.worker, *([self.folder.gateway] if self.api else [])]
+        return [
+            self.folder.worker,
+            *([self.folder.gateway, self.folder.front] if self.identity.is_gateway else []),
+        ]
+
+    @property
+    def fronts_credentials(self) -> Credentials:
+        return self.folder.front if self.identity.is_gateway else self.folder.worker
 
     def address(self, port: int) -> str:
         return join_address(self.listeners.advertise, port)
@@ -49,11 +65,13 @@ class Machine:
         )
         return [*RELAY, "worker", *own, *arguments(compute), *self._common(replica)]
 
-    def gateway_command(self, replica: Replica, api: HttpApi) -> list[str]:
+    def gateway_command(self, replica: Replica, api: HttpApi, ports: GatewayPorts) -> list[str]:
         layout = replica.spec.layout
         own = flags(
             name=self.identity.name + GATEWAY_SUFFIX,
             tls_dir=self.folder.gateway.directory,
+            agent=self.listeners.from_here(ports.registrar),
+            listen=join_address(self.listeners.bind, ports.core),
             port=api.port,
             advertise=api.url(self.listeners.advertise),
             stages=layout.stages,
@@ -61,6 +79,23 @@ class Machine:
             sites=",".join(layout.sites),
         )
         return [*RELAY, "gateway", *own, *arguments(api.options), *self._common(replica)]
+
+    def front_command(self, replica: Replica, api: HttpApi, ports: GatewayPorts | None) -> list[str]:
+        own = flags(
+            name=self.identity.name + FRONT_SUFFIX,
+            tls_dir=self.fronts_credentials.directory,
+            port=api.port,
+            advertise=api.url(self.listeners.advertise),
+            core=self.listeners.from_here(ports.core) if ports else None,
+        )
+        options = replace(api.options, front_processes=self._front_processes(api.options.front_processes))
+        return [*RELAY, "front", *own, *arguments(options), *self._common(replica)]
+
+    def _front_processes(self, asked: int | None) -> int:
+        if sys.platform != "linux":  # No other kernel deals a port's connections out.
+            return 1
+        free_cores = 1 if self.compute else cores() - self.identity.is_gateway
+        return asked or min(max(free_cores, 1), MAX_DEFAULT_FRONTS)
 
     def _common(self, replica: Replica) -> list[str]:
         spec = replica.spec

@@ -1,13 +1,14 @@
 """The HTTPS server on a gateway's machine by which other machines join, fetch the model and reach etcd.
 
 A caller is identified by its certificate. Only the routes that lead to a certificate are open without one.
+A front's opens only the news, the spec, and what of the model is not weights.
 Until the gateway is level with its cluster, it answers only the routes by which it catches up.
 """
 
 import asyncio
 import ssl
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import aclosing, asynccontextmanager, closing, suppress
 from functools import partial
 from typing import Protocol, cast
@@ -41,7 +42,7 @@ from relay.errors import UserError
 from relay.transport.certificates import Authority, key_digest_in
 from relay.transport.door import Door
 from relay.transport.tcp import listen_on
-from relay.transport.tls import Holder, holder_of
+from relay.transport.tls import Holder, Role, holder_of
 
 MAX_BODY_BYTES = 4 * 2**20
 MAX_GOSSIP_BYTES = 2**30  # Gateways are trusted, and no roster may be too large for a revocation to spread.
@@ -50,6 +51,9 @@ MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
 CONNECTIONS_PER_NODE = 64
 IDLE_CONNECTION_S = 75.0
 ACCESS_LOOK_S = 0.05
+GATEWAYS: Sequence[Role] = ("gateway",)
+NODES: Sequence[Role] = ("worker", "gateway")
+FRONTS_TOO: Sequence[Role] = (*NODES, "front")
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -96,7 +100,7 @@ class Registrar:
         app.router.add_post("/witness", self._witness)
         app.router.add_post("/access", self._access)
         app.router.add_post("/readmit", self._readmit)
-        app.add_routes(self._admin.routes(partial(self._identify, gateway=True)))
+        app.add_routes(self._admin.routes(partial(self._identify, roles=GATEWAYS)))
         runner = web.AppRunner(
             app,
             access_log=None,
@@ -113,19 +117,19 @@ class Registrar:
         finally:
             await runner.cleanup()
 
-    def _caller(self, request: web.Request, *, gateway: bool = False) -> Holder:
+    def _caller(self, request: web.Request, roles: Sequence[Role] = NODES) -> Holder:
         """Raises NotYetError while this gateway is behind, since the caller may have been removed."""
-        holder = self._identify(request, gateway=gateway)
+        holder = self._identify(request, roles)
         if problem := self._gossiper.problem:
             raise NotYetError(problem)
         return holder
 
-    def _identify(self, request: web.Request, *, gateway: bool = False) -> Holder:
+    def _identify(self, request: web.Request, roles: Sequence[Role] = NODES) -> Holder:
         holder = holder_of(_certificate(request))
         if machine_of(holder.name) in self._gossiper.roster.removed:
             raise UserError(removal_notice(machine_of(holder.name)))
-        if gateway and holder.role != "gateway":
-            raise UserError("this takes a gateway's certificate")
+        if holder.role not in roles:
+            raise UserError(f"this takes a {roles[0]}'s certificate")
         return holder
 
     async def _show_authority(self, _: web.Request) -> web.Response:
@@ -145,14 +149,14 @@ class Registrar:
             raise
 
     async def _news(self, request: web.Request) -> web.Response:
-        name = self._identify(request).name
+        name = self._identify(request, FRONTS_TOO).name
         if name != self._gossiper.name:  # Our own agent asks so as to tell the operator what is wrong.
-            self._caller(request)
-        return _json(self._host.news(name))
+            self._caller(request, FRONTS_TOO)
+        return _json(self._host.news(machine_of(name)))
 
     async def _access(self, request: web.Request) -> web.Response:
         """Held until it differs from what the caller has."""
-        self._identify(request, gateway=True)
+        self._identify(request, roles=GATEWAYS)
         held, deadline_s = (
             msgspec.json.decode(await request.read(), type=Access),
             time.monotonic() + ACCESS_HELD_S,
@@ -197,15 +201,21 @@ class Registrar:
         return self._sealed
 
     async def _spec(self, request: web.Request) -> web.Response:
-        self._caller(request)
-        return _json(self._host.replica.spec)
+        is_front, spec = self._caller(request, FRONTS_TOO).role == "front", self._host.replica.spec
+        return _json(spec.for_a_front() if is_front else spec)
 
     async def _file(self, request: web.Request) -> web.StreamResponse:
-        self._caller(request)
+        holder = self._caller(request, FRONTS_TOO)
         replica, name = self._host.replica, request.match_info["name"]
         if name not in replica.spec.files:
             raise web.HTTPNotFound(text=f"the cluster has no file {name}")
-        return web.FileResponse(replica.path(name))
+        if holder.role != "front":
+            return web.FileResponse(replica.path(name))
+        file, wanted = replica.spec.for_a_front().files.get(name), request.http_range
+        for piece in file.pieces if file else ():
+            if (piece.start, piece.stop, piece.is_tensor) == (wanted.start, wanted.stop, False):
+                return web.Response(body=await asyncio.to_thread(piece.read, replica.path(name)))
+        raise UserError("a front is given no weights")
 
     async def _etcd(self, request: web.Request) -> web.StreamResponse:
         holder, call = self._caller(request), request.match_info["call"]
@@ -229,12 +239,12 @@ class Registrar:
         return response
 
     async def _gossip(self, request: web.Request) -> web.Response:
-        self._identify(request, gateway=True)
+        self._identify(request, roles=GATEWAYS)
         body = await request.clone(client_max_size=MAX_GOSSIP_BYTES).read()
         return _json(await self._gossiper.hear(msgspec.json.decode(body, type=Gossip)))
 
     async def _readmit(self, request: web.Request) -> web.Response:
-        self._caller(request, gateway=True)
+        self._caller(request, roles=GATEWAYS)
         if (member := self._in_use.opened.member) is None:
             raise EtcdError("this cluster uses its operator's own etcd")
         return _json(await member.readmit(msgspec.json.decode(await request.read(), type=EtcdRejoin)))

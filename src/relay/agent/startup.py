@@ -7,7 +7,7 @@ before anything is started or written. A machine that comes back as it was needs
 import asyncio
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
@@ -37,7 +37,7 @@ from relay.processes import LOOPBACK, ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.certificates import time_left
 from relay.transport.tcp import is_loopback, join_address, listen_on, split_address
-from relay.transport.tls import Credentials
+from relay.transport.tls import Credentials, Role
 
 
 def last_served(layout: Layout, node: NodeOptions) -> list[str]:
@@ -75,7 +75,9 @@ def serve(
         folder = stack.enter_context(claimed_folder(node.state_dir, _kind_of_serve(layout)))
         identity = folder.identity
         if identity and not identity.is_gateway:
-            raise UserError(f"{folder.path} is a worker's, from `relay join`; choose another --state-dir")
+            raise UserError(
+                f"{folder.path} is a worker's or a front's, from `relay join`; choose another --state-dir"
+            )
         _check_site(identity, node.site, folder)
         migrate(folder, api.api_keys, terminal.say)
         if (wanted or _is_known_to_others(folder)) and not node.advertise:
@@ -107,7 +109,7 @@ def serve(
 def join(
     token: Token,
     own_copy: Path | Replica | None,
-    gateway: bool,
+    role: Role,
     port: int | None,
     api: ApiOptions,
     node: NodeOptions,
@@ -124,14 +126,15 @@ def join(
         listeners = Listeners(node.advertise or find_host(), stack)
         if port:
             hold_api_port(listeners, api.host, port)
-        kind = "-".join(filter(None, ["gateway" if gateway else "worker", token.pin.hex()[:8], node.site]))
+        kind = "-".join(filter(None, [role, token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
         migrate(folder, api.api_keys, terminal.say)
         if not node.advertise:
             _await_network(folder, listeners, find_host, terminal)
-        worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
+        last_port = folder.last_port(node.node_port)
+        worker_port = 0 if role == "front" else listeners.claim(node.node_port, last=last_port)
         before = folder.identity
-        identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, gateway=gateway)
+        identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, role)
         folder.save_port(node.node_port, worker_port)
         spec = _latest_spec(folder, identity, terminal)
         if not (node.advertise or identity.name in folder.roster.gateways):
@@ -141,9 +144,9 @@ def join(
         _introduce(identity, listeners, folder, terminal)
         files = _files_to_start_with(folder, spec, own_copy, terminal)
         own_api = None
-        if identity.is_gateway:
+        if identity.is_gateway or identity.is_front:
             port = port or listeners.claim(spec.layout.port, api.host)
-            own_api = _own_api(api, port, folder, terminal)
+            own_api = _own_api(api, port, folder, terminal) if identity.is_gateway else HttpApi(api, port)
         is_new, has_lost_roster = identity != before, len(folder.roster.gateways) < 2
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, has_lost_roster)
         yield Agent(machine, files, terminal, group)
@@ -204,18 +207,20 @@ def _get_admitted(
     listeners: Listeners,
     port: int,
     terminal: Terminal,
-    *,
-    gateway: bool,
+    role: Role,
 ) -> Identity:
     """To a machine that is already in, the token only says which cluster is meant, and where it may be."""
     identity = folder.identity
     if identity and identity.pin != token.pin:
         raise UserError(f"{folder.path} is of another cluster than this token; choose another --state-dir")
     _check_site(identity, site, folder)
-    if identity is None or (gateway and not identity.is_gateway):
-        with listen_on(listeners.bind, port):
+    if identity and identity.is_front != (role == "front"):
+        whose = "a front's" if identity.is_front else "not a front's"
+        raise UserError(f"{folder.path} is {whose}; choose another --state-dir")
+    if identity is None or (role == "gateway" and not identity.is_gateway):
+        with listen_on(listeners.bind, port) if port else nullcontext():
             address = join_address(listeners.advertise, port)
-            identity = enrolment.enrol(folder, token, site, address, terminal, gateway=gateway)
+            identity = enrolment.enrol(folder, token, site, address, terminal, role)
     else:
         addresses = dict.fromkeys([*folder.worker.gateways(), *token.addresses])
         with suppress(OSError):
@@ -241,7 +246,12 @@ def _renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
         enrolment.renew_as_gateway(folder, name, host)
     except OSError:
         last = folder.roster.gateways.get(name)
-        if not last or split_address(last.address)[0] != host or _has_expired(folder.gateway):
+        if (
+            not last
+            or split_address(last.address)[0] != host
+            or _has_expired(folder.gateway)
+            or not folder.front.certificate.exists()
+        ):
             raise
 
 

@@ -22,6 +22,7 @@ class Identity(Struct, frozen=True):
     name: str
     pin: bytes  # Of its cluster, as in that cluster's tokens.
     is_gateway: bool
+    is_front: bool = False  # It runs a front, and nothing else.
 
     @property
     def site(self) -> str:
@@ -31,7 +32,7 @@ class Identity(Struct, frozen=True):
 class StateFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.worker = Credentials(path / "tls" / "worker")  # The machine's own.
+        self.worker = Credentials(path / "tls" / "worker")  # The machine's own, even if it is a front.
         self.replica = path / "replica.json"
         self.files = path / FETCHED
         self.kv_cache = path / "kv-cache"
@@ -40,6 +41,7 @@ class StateFolder:
         self.sealed_keys = path / "keys.sealed"
         # The rest is on gateways' machines only.
         self.gateway = Credentials(path / "tls" / "gateway")
+        self.front = Credentials(path / "tls" / "front")
         self.registrar = Credentials(path / "tls" / "registrar")  # Its member of etcd uses these too.
         self.secrets = path / "secrets"  # Every gateway has the same.
         self.node_authority = self.secrets / "nodes"

@@ -7,6 +7,7 @@ from relay.agent.child import Event
 from relay.terminal import Terminal
 
 STARTING = "Starting the worker; the first time, this compiles its kernels"
+FRONT_IS_STARTING = "the front is starting, and must reach the last of some gateway's four ports"
 
 
 class StatusPrinter:
@@ -15,6 +16,7 @@ class StatusPrinter:
         self._terminal, self._when_serving = terminal, when_serving
         self._is_aside = False
         self._place = ""
+        self._front_problem: str | None = None
         self._own_wait: tuple[str, int, int] | None = None  # Shown before `problem`, as it may be the cause.
 
     @contextmanager
@@ -27,6 +29,7 @@ class StatusPrinter:
             self._is_aside = False
 
     def on_news(self, problem: str | None) -> None:
+        problem = problem or self._front_problem
         if problem is None and self.problem is not None:
             self._terminal.say(self._when_serving)
         self.problem = problem
@@ -59,6 +62,11 @@ class StatusPrinter:
             self._terminal.say(_sentence(event["reason"]))
         elif notice := event.get("notice"):
             self._terminal.warn(notice)
+
+    def on_front_event(self, event: Event) -> None:
+        if event.get("event") in ("starting", "listening"):
+            self._front_problem = FRONT_IS_STARTING if event["event"] == "starting" else None
+        self.on_gateway_event(event)
 
     def on_leaving(self) -> None:
         self._is_aside = False

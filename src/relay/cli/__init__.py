@@ -13,7 +13,7 @@ import typer
 from relay.errors import UserError, first_of
 
 _FOR_OPERATORS = ("serve", "join", "token", "drain", "remove", "keys", "up", "status", "complete", "chat")
-_NODES = ("worker", "gateway")  # Agents start these.
+_NODES = ("worker", "gateway", "front")  # Agents start these.
 COMMANDS = (*_FOR_OPERATORS, "reference", "distill", "bench", "fault", *_NODES)
 _MODULES = {"token": "join", "remove": "join", "complete": "talk", "chat": "talk"}  # Others have their own.
 # Children get only flags, so these alone read the environment: `--state-dir` is RELAY_STATE_DIR.

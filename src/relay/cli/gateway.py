@@ -1,6 +1,6 @@
-"""`relay gateway`: serve the HTTP API in front of a cluster."""
+"""`relay gateway`: a gateway's core, which runs its fronts' streams on the rings."""
 
-import socket
+from pathlib import Path
 from typing import Annotated
 
 from typer import Option
@@ -17,52 +17,46 @@ def gateway(
     name: node.Name,
     site: node.Site,
     tls_dir: node.TlsDir,
-    port: Annotated[int, Option(min=1, max=65535)] = 8000,
-    advertise: node.Advertise = None,
+    port: node.ApiPort,
+    advertise: node.ApiUrl,
+    listen: Annotated[str, Option(help="HOST:PORT, for fronts.")],
+    replica: Annotated[Path, Option(help="The agent's record of the model's files.")],
+    agent: Annotated[str, Option(help="The registrar of its agent, which says whom it may answer.")],
     proxy: node.Proxy = None,
-    model: options.Model = None,
-    replica: node.Replica = None,
-    agent: Annotated[
-        str | None, Option(help="The registrar of its agent, which says whom it may answer.")
-    ] = None,
     stages: Annotated[int, Option(min=1, help="Stages in a ring.")] = 4,
     rings: options.MostRings = None,
     sites: Annotated[str, Option(help="The preferred order of sites, separated by commas.")] = "",
     emulated: Annotated[str | None, Option(help="What is not real about the cluster, to show.")] = None,
-    drain_s: Annotated[float, Option(min=0, help="How long SIGTERM waits for open streams.")] = 600,
+    drain_s: node.DrainLimit = 600,
 ) -> None:
-    """Serve the OpenAI-compatible API in front of a cluster."""
+    """Talk to the rings, for this machine's front and for any other."""
     import uvloop
 
     from relay import logs
+    from relay.control.fingerprint import with_arithmetic
     from relay.control.host import RealHost
     from relay.control.joining.replica import Replica, open_replica
     from relay.gateway.access import AgentsWord
-    from relay.gateway.api.served_model import ServedModel
-    from relay.gateway.keys import ApiKeys, is_exposed
-    from relay.gateway.rings import GatewaySettings
-    from relay.gateway.server import open_listener, serve
-    from relay.model.checkpoint import open_checkpoint
+    from relay.gateway.api.served_model import fingerprint_of
+    from relay.gateway.core import run_core
+    from relay.gateway.desk import ModelLimits
+    from relay.gateway.keys import ApiKeys
+    from relay.gateway.rings import GatewaySettings, Rings
+    from relay.transport.tcp import split_address
     from relay.transport.tls import Credentials
 
     logs.configure(name)
-    credentials = Credentials.load(tls_dir, name)
-    word = AgentsWord(agent, credentials) if agent else None
-    keys = ApiKeys(api, port, word)
-    address, order = advertise or api.url(port, socket.gethostname()), tuple(options.listed(sites))
-    stamp = Replica.load(replica).spec.stamp if replica else 0
-    settings = GatewaySettings(name, site, address, stages, rings, order, serving, emulated, stamp)
-    beyond_loopback = bool(api.api_keys or (word and is_exposed(api)) or api.allow_unauthenticated)
-    with open_listener(api.host, port, beyond_loopback=beyond_loopback) as listener:
-        checkpoint = open_replica(replica) if replica else open_checkpoint(model)
-        checkpoint = checkpoint.quantized(serving.quantize)
-        names = options.listed(serving.served_model_name)
-        served = ServedModel(
-            checkpoint,
-            names,
-            serving.chat_template,
-            serving.max_model_len,
-            serving.override_generation_config,
-        )
-        host = RealHost(credentials, [], proxy, datagrams=not serving.tcp_only)
-        uvloop.run(serve(listener, host, settings, checkpoint, served, keys, word, api, drain_s))
+    credentials, checkpoint = (
+        Credentials.load(tls_dir, name),
+        open_replica(replica).quantized(serving.quantize),
+    )
+    word, stamp = AgentsWord(agent, credentials), Replica.load(replica).spec.stamp
+    order = tuple(options.listed(sites))
+    settings = GatewaySettings(name, site, advertise, stages, rings, order, serving, emulated, stamp)
+    context, config = serving.max_model_len, checkpoint.config
+    of_fronts = fingerprint_of(checkpoint, serving.chat_template, context, serving.override_generation_config)
+    host = RealHost(credentials, [], proxy, datagrams=not serving.tcp_only, listen_at=split_address(listen))
+    cluster = Rings.of(host, settings, checkpoint, with_arithmetic(of_fronts, checkpoint))
+    model_name = (*options.listed(serving.served_model_name), checkpoint.name)[0]
+    limits = ModelLimits(context or config.context, config.vocabulary)
+    uvloop.run(run_core(host, cluster, model_name, limits, ApiKeys(api, port, word), word, drain_s))

@@ -13,6 +13,7 @@ from relay import options
 from relay.cli.groups import with_groups
 from relay.errors import UserError
 from relay.terminal import open_terminal
+from relay.transport.tls import Role
 
 GatewaysFolder = Annotated[
     Path | None,
@@ -32,13 +33,18 @@ def join(
     gateway: Annotated[
         bool, Option("--gateway", help="Also serve the API, and keep all that the cluster needs to go on.")
     ] = False,
+    # Through a front on a machine of its own, clients outlive any gateway's machine or city. Off because most
+    # machines join to run a stage. Turn it on for a machine beside the clients. See journal/fronts.md.
+    front: Annotated[
+        bool, Option("--front", help="Only serve the API, through any gateway. It holds no weights or keys.")
+    ] = False,
     no_worker: options.NoWorker = False,
     port: Annotated[
         int | None,
         Option(
             min=1,
             max=65535,
-            help="The API's port, with --gateway.",
+            help="The API's port, with --gateway or --front.",
             show_default="the cluster's, or the next",
         ),
     ] = None,
@@ -47,10 +53,17 @@ def join(
     ] = None,
 ) -> None:
     """Add this machine to a cluster. It learns the settings from there, and fetches only its own layers."""
-    if not gateway and (port or api != options.ApiOptions()):
-        raise UserError("only a gateway has an API; add --gateway, or leave out the API's options")
-    if no_worker and not gateway:
+    role = _role(gateway, front)
+    if role == "worker" and (port or api != options.ApiOptions()):
+        raise UserError(
+            "only a gateway has an API, or a front; add --gateway, or leave out the API's options"
+        )
+    if role == "worker" and no_worker:
         raise UserError("with --no-worker and no --gateway, this machine would run nothing")
+    if front and api.api_keys:
+        raise UserError("a front holds no keys; give --api-keys to the gateways, or use `relay keys`")
+    if front and model:
+        raise UserError("a front holds no weights; leave out --model")
     _hide(token)
     with open_terminal() as terminal:
         terminal.wait("Starting")
@@ -60,8 +73,14 @@ def join(
         from relay.control.joining.token import parse_token
 
         check_api(api)
-        work = None if no_worker else compute
-        run_agent(partial(startup.join, parse_token(token), model, gateway, port, api, node, work, terminal))
+        work = None if no_worker or front else compute
+        run_agent(partial(startup.join, parse_token(token), model, role, port, api, node, work, terminal))
+
+
+def _role(gateway: bool, front: bool) -> Role:
+    if gateway and front:
+        raise UserError("give --gateway or --front, not both; a gateway has a front of its own")
+    return "gateway" if gateway else "front" if front else "worker"
 
 
 def _hide(token: str) -> None:
@@ -80,6 +99,9 @@ def token(
         bool,
         Option("--gateway", help="A token for `join --gateway`. Its holder controls the whole cluster."),
     ] = False,
+    # Lets the holder add a front, and nothing else. There is no gain to measure. Off because most machines
+    # join as workers. Turn it on only for `join --front`. See journal/fronts.md.
+    front: Annotated[bool, Option("--front", help="A token for `join --front`, and nothing else.")] = False,
     hours: Annotated[float, Option(min=0, max=1e6, help="Hours until it expires.")] = options.TOKEN_HOURS,
     # Lets a token outlive today's gateways. There is no gain to measure. Unset because it needs an address
     # that lasts. Set it for a long-lived token, to a name in DNS. See journal/many-machines.md.
@@ -105,7 +127,7 @@ def token(
         admin.revoke(folder, parse_token(revoke))
         typer.echo("That token admits nobody now.")
     else:
-        typer.echo(made := admin.new_token(folder, hours, gateway=gateway, via=via or ()))
+        typer.echo(made := admin.new_token(folder, hours, role=_role(gateway, front), via=via or ()))
         if all(is_loopback(split_address(address)[0]) for address in made.addresses):
             typer.echo("Only this machine can join. For others, serve with --advertise HOST.", err=True)
 

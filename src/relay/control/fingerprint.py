@@ -1,6 +1,6 @@
 """What nodes must agree on before they work together, as named parts, so that a refusal can say what differs.
 
-A fingerprint reads `protocol=3 weights=9f.. arithmetic=41.. tokenizer=0c..`. Drafters are left out on
+A fingerprint reads `protocol=3 weights=9f.. tokenizer=0c.. arithmetic=41..`. Drafters are left out on
 purpose: they decide no token, so nodes with different ones may serve together.
 """
 
@@ -21,25 +21,32 @@ _GATEWAY_PARTS = ("template", "sampling", "context", "prompting")
 
 
 def worker_fingerprint(checkpoint: Checkpoint) -> str:
+    return with_arithmetic(_model_fingerprint(checkpoint), checkpoint)
+
+
+def _model_fingerprint(checkpoint: Checkpoint) -> str:
+    model = f"weights={checkpoint.loaded_digest()} tokenizer={_digest(checkpoint.tokenizer_json())}"
+    return f"protocol={PROTOCOL_VERSION} {model} {grammars_fingerprint()}"
+
+
+def with_arithmetic(fingerprint: str, checkpoint: Checkpoint) -> str:
+    """It compiles the kernels, so a front leaves this part to its cores."""
     from relay.backend.probe import probe_arithmetic  # It needs Numba, which is slow to import.
 
-    weights, arithmetic = checkpoint.loaded_digest(), probe_arithmetic(checkpoint)
-    tokenizer = _digest(checkpoint.tokenizer_json())
-    model = f"weights={weights} arithmetic={arithmetic} tokenizer={tokenizer}"
-    return f"protocol={PROTOCOL_VERSION} {model} {grammars_fingerprint()}"
+    return f"{fingerprint} arithmetic={probe_arithmetic(checkpoint)}"
 
 
 def grammars_fingerprint() -> str:
     return f"recognizer={RECOGNIZER_VERSION} llguidance={version('llguidance')}"
 
 
-def gateway_fingerprint(
+def front_fingerprint(
     checkpoint: Checkpoint, chat_template: str | None, sampling: object = None, context: int | None = None
 ) -> str:
     template = _digest([chat_template, sorted(checkpoint.special_tokens.items())])
     limit = "full" if context in (None, checkpoint.config.context) else context
     settings = f"template={template} sampling={_digest(sampling)} context={limit}"
-    return f"{worker_fingerprint(checkpoint)} {settings} prompting={PROMPTING_VERSION}"
+    return f"{_model_fingerprint(checkpoint)} {settings} prompting={PROMPTING_VERSION}"
 
 
 def workers_share(fingerprint: str) -> str:

@@ -10,7 +10,6 @@ from collections.abc import Callable, Set
 import httpx
 import msgspec
 from msgspec.structs import replace
-from starlette.types import ASGIApp, Receive, Scope, Send
 
 from relay.control.joining.keyring import Keyring, Offer
 from relay.control.joining.messages import ACCESS_HELD_S, Access
@@ -115,18 +114,3 @@ class AgentsWord:
             )
             advice = "." if new else ", or resume with the stream's system_fingerprint."
             raise ApiError(503, Reason.UNAVAILABLE.value, f"{NOT_SERVING}{problem}{advice}") from None
-
-
-class CatchUpGate:
-    """Stands before every route."""
-
-    def __init__(self, app: ASGIApp, word: AgentsWord) -> None:
-        self._app, self._word = app, word
-
-    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan" or self._word.access.problem is None:
-            await self._app(scope, receive, send)
-            return
-        # The reason names machines, and there is no telling yet who is an operator.
-        message = f"{NOT_SERVING}this gateway is catching up with its cluster; its terminal says more"
-        await ApiError(503, Reason.UNAVAILABLE.value, message).response()(scope, receive, send)

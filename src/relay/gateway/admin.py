@@ -1,45 +1,26 @@
-"""`/admin`: the one guard before every route that reads or changes the cluster. The agent does the rest."""
+"""`/admin`: a front only carries these. A core checks the key, and its agent does the rest."""
 
-from urllib.parse import quote
-
-import httpx
 from fastapi import APIRouter, Request, Response
 
-from relay.gateway.access import AgentsWord
+from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
-
-ADMIN_PREFIX = "/admin/"
-MAX_ADMIN_BYTES = 64 * 2**20  # Enough to import as many keys as a cluster may have.
-ADMIN_TIMEOUT = httpx.Timeout(900.0, connect=5.0)  # A route answers only once its change is confirmed.
+from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES
+from relay.gateway.protocol.messages import Ask
 
 
-def admin_router(word: AgentsWord | None) -> APIRouter:
+def admin_router(cores: Cores) -> APIRouter:
     router = APIRouter()
 
     @router.api_route(
         ADMIN_PREFIX + "{path:path}", methods=["GET", "POST", "PUT", "DELETE"], include_in_schema=False
     )
     async def forward(request: Request, path: str) -> Response:
-        if not (word and request.scope.get("is_admin")):
-            advice = "Make one on a gateway's machine: relay keys create TENANT --admin"
-            raise ApiError(403, "admin_only", f"Only an admin key may do that. {advice}")
-        if {".", ".."} & set(path.split("/")):  # It would lead to the registrar's other routes.
-            raise ApiError(404, "not_found", f"Not Found: {request.method} {request.scope['path']}")
-        body, query = await _body_of(request), request.query_params.multi_items()
-        try:
-            reply = await word.http.request(
-                request.method,
-                quote(ADMIN_PREFIX + path),
-                content=body,
-                params=tuple(query),
-                timeout=ADMIN_TIMEOUT,
-            )
-        except (httpx.HTTPError, OSError):
-            raise ApiError(
-                503, "not_confirmed", "This gateway's agent does not answer. Try another."
-            ) from None
+        scope, body = request.scope, await _body_of(request)
+        query = scope["query_string"].decode("latin-1")
+        ask = Ask(0, scope["keys"], ADMIN_PREFIX + path, scope["method"], query, body)
+        answer = await cores.ask(ask, own_core=True)
         headers = {"Cache-Control": "no-store"}  # It may hold a new key.
-        return Response(reply.content, reply.status_code, headers, reply.headers.get("Content-Type"))
+        return Response(answer.body, answer.status, headers, answer.content_type)
 
     return router
 

@@ -8,36 +8,29 @@ import ipaddress
 from collections.abc import Collection
 
 from starlette.datastructures import Headers
-from starlette.types import ASGIApp, Receive, Scope, Send
 
 from relay.gateway.errors import ApiError
 
 _PRIVATE_DOMAINS = (".localhost", ".internal")  # Nobody can register a name under these.
 
 
-class BrowserGate:
-    def __init__(self, app: ASGIApp, allowed_origins: Collection[str], *, any_host: bool) -> None:
-        self._app = app
-        self._allowed_origins = allowed_origins
-        self._any_host = any_host
+class BrowserRules:
+    def __init__(self, allowed_origins: Collection[str], *, any_host: bool) -> None:
+        self._allowed_origins, self._any_host = allowed_origins, any_host
 
-    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        refusal = self._check(scope["method"], Headers(scope=scope)) if scope["type"] == "http" else None
-        await (refusal.response() if refusal else self._app)(scope, receive, send)
-
-    def _check(self, method: str, headers: Headers) -> ApiError | None:
+    def check(self, method: str, headers: Headers) -> None:
+        """Raises ApiError."""
         host, origin = headers.get("host", ""), headers.get("origin")
         if not (self._any_host or _is_private(host)):
             advice = "Use its IP address or localhost, or start it with --api-keys."
-            return ApiError(403, "host_not_allowed", f"This gateway has no key, and no such name. {advice}")
+            raise ApiError(403, "host_not_allowed", f"This gateway has no key, and no such name. {advice}")
         if origin is None:  # Not from a browser, or a GET whose reply no other site can read.
-            return None
+            return
         if origin.partition("://")[2] != host and not {origin, "*"} & {*self._allowed_origins}:
-            return ApiError(403, "origin_not_allowed", "Name this page's origin in --allowed-origins.")
+            raise ApiError(403, "origin_not_allowed", "Name this page's origin in --allowed-origins.")
         # Browsers send any other type without first asking whether they may.
         if method == "POST" and not headers.get("content-type", "").lower().startswith("application/json"):
-            return ApiError(415, "unsupported_media_type", "Send 'Content-Type: application/json'.")
-        return None
+            raise ApiError(415, "unsupported_media_type", "Send 'Content-Type: application/json'.")
 
 
 def _is_private(host: str) -> bool:

@@ -97,7 +97,15 @@ class BoundedConnection(HttpToolsProtocol):
     def on_headers_complete(self) -> None:
         if not self.parser.should_upgrade():
             self._stop_waiting()
+            self.scope["write_at_once"] = self._write_at_once  # type: ignore[typeddict-unknown-key]
             super().on_headers_complete()
+
+    def _write_at_once(self, part: bytes) -> bool:
+        """Some more of a streamed reply, past ASGI's layers. False if it must wait its turn there."""
+        if self.flow.write_paused or not self.cycle.chunked_encoding or self.transport.is_closing():
+            return False
+        self.transport.write(b"%x\r\n%b\r\n" % (len(part), part))
+        return True
 
     def on_body(self, body: bytes) -> None:
         self._head_bytes = 0

@@ -15,7 +15,6 @@ NO_ETCD = Problem(
     "no ring can be mended while most gateways are down or cut off; "
     "start them, or `relay remove` those gone for good"
 )
-DRAINING = Problem("this gateway is shutting down; use another")
 
 
 def diagnose(view: View, settings: Settings) -> Problem:

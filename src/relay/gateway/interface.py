@@ -1,4 +1,4 @@
-"""What `Rings` tells the HTTP API. Failover happens on the far side of this line."""
+"""What the HTTP API is told of the cluster. Failover, of stages and of cores, is on the far side of this."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -6,6 +6,10 @@ from typing import NamedTuple
 from relay.backend.interface import Logprobs
 from relay.placement.record import Reason
 from relay.ring.messages import TraceEvent
+
+ADMIN_PREFIX = "/admin/"
+MAX_ADMIN_BYTES = 64 * 2**20  # Enough to import as many keys as a cluster may have.
+CONTEXTS_PATH = "contexts"  # Not a client's. By it a front asks a core about `api.truncation`'s history.
 
 
 class Problem(NamedTuple):
@@ -17,6 +21,9 @@ class Problem(NamedTuple):
 
     def told(self, *, to_operator: bool) -> str:
         return (to_operator and self.detail) or self.summary
+
+
+DRAINING = Problem("this gateway is shutting down; use another")
 
 
 class StreamError(Exception):

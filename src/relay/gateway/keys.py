@@ -1,4 +1,4 @@
-"""Which API keys a gateway takes, and the gate that asks for one. A key names its tenant.
+"""Which API keys a gateway's core takes, and what each opens. A key names its tenant.
 
 It takes the cluster's keys, as its agent tells them, or in their place those of its own file. Either way it
 takes none that is revoked. Once the cluster has had a key or such a file, it demands one wherever it listens.
@@ -8,25 +8,21 @@ import hmac
 import os
 import secrets
 import threading
-from collections.abc import Callable
+from collections.abc import Iterable
 from contextlib import suppress
 from urllib.parse import urlsplit
-
-from starlette.datastructures import Headers
-from starlette.responses import HTMLResponse
-from starlette.types import ASGIApp, Receive, Scope, Send
 
 from relay.control.joining.keyring import OPERATOR, Issue, Keyring, digest_of
 from relay.disk import state_home, write_whole
 from relay.gateway.access import AgentsWord
-from relay.gateway.admin import ADMIN_PREFIX
 from relay.gateway.errors import ApiError
+from relay.gateway.interface import ADMIN_PREFIX
 from relay.gateway.keys_file import KeysFile, read_lines
-from relay.gateway.live_page import live_page
 from relay.options import ApiOptions
 from relay.transport.tcp import is_loopback, is_own
 
 OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
+NOBODY = ""  # The tenant of whoever asks for /health with no valid key.
 SECRET_VARIABLE = "_RELAY_OPERATOR_SECRET"
 _CHOOSING_SECRET = threading.Lock()  # The agents of `relay up` are threads.
 
@@ -48,12 +44,33 @@ class ApiKeys:
     def of_cluster(self) -> Keyring:
         return self.word.keys if self.word else Keyring()
 
-    def holder(self, headers: Headers, path: str = "") -> Issue | None:
-        """OpenAI's clients send a bearer token, and Anthropic's a header of their own."""
-        scheme, _, bearer = headers.get("authorization", "").partition(" ")
-        given = (bearer if scheme.lower() == "bearer" else "", headers.get("x-api-key", ""))
-        found = (self._look_up(digest_of(key), path) for each in given if (key := each.strip()))
-        return next(filter(None, found), None)
+    @property
+    def are_synced(self) -> bool:
+        return self.word is None or self.word.access.problem is None
+
+    @property
+    def file_digest(self) -> bytes:
+        """The same on gateways whose files list the same keys. Fronts see it, so it must not help a guess."""
+        salt = self.word.access.salt if self.word else b""
+        return hmac.digest(salt, self.file.digest, "sha256") if self.file else b""
+
+    def tenant_of(self, keys: Iterable[str], path: str, *, is_demanded: bool = False) -> str | None:
+        """None if no key is demanded, by the cluster or by the front that asks. Raises ApiError."""
+        is_demanded = is_demanded or bool(self.file or (self.word and self.word.demands_keys))
+        holder = self.holder(keys, path) if is_demanded else None
+        if is_demanded and holder is None:
+            if path == "/health":
+                return NOBODY
+            raise ApiError(401, "invalid_api_key", "Send a valid API key, as 'Authorization: Bearer KEY'.")
+        if path.startswith(ADMIN_PREFIX) and not (holder and holder.is_admin):  # Even where none is demanded.
+            advice = "Make one on a gateway's machine: relay keys create TENANT --admin"
+            raise ApiError(403, "admin_only", f"Only an admin key may do that. {advice}")
+        if path in OPERATORS_PATHS and holder and not (holder.tenant == OPERATOR or holder.is_admin):
+            raise ApiError(403, "operator_only", f"Only a key of the tenant '{OPERATOR}' may do that.")
+        return holder.tenant if holder else None
+
+    def holder(self, keys: Iterable[str], path: str = "") -> Issue | None:
+        return next(filter(None, (self._look_up(digest_of(key), path) for key in keys)), None)
 
     def _look_up(self, digest: str, path: str) -> Issue | None:
         if digest == self._own:
@@ -62,30 +79,6 @@ class ApiKeys:
         if issue and issue.is_admin and path.startswith((ADMIN_PREFIX, *OPERATORS_PATHS)):
             return issue  # Whatever the file lists, or this gateway could take no command.
         return self.of_cluster.look_up(digest, self.file.tenants if self.file else None)
-
-
-class KeyGate:
-    """Stands before every route but /health, and leaves in the request's scope what its key is good for."""
-
-    def __init__(self, app: ASGIApp, keys: ApiKeys, without_keys: Callable[[ASGIApp], ASGIApp]) -> None:
-        self._app, self._keys, self._keyless_app = app, keys, without_keys(app)
-
-    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan" or not self._keys.are_demanded:
-            await self._keyless_app(scope, receive, send)
-            return
-        holder = self._keys.holder(Headers(scope=scope), scope["path"])
-        tenant, is_admin = (holder.tenant, holder.is_admin) if holder else (None, False)
-        if tenant is None and scope["path"] != "/health":
-            error = ApiError(401, "invalid_api_key", "Send a valid API key, as 'Authorization: Bearer KEY'.")
-        elif scope["path"] in OPERATORS_PATHS and not (tenant == OPERATOR or is_admin):
-            error = ApiError(403, "operator_only", f"Only a key of the tenant '{OPERATOR}' may do that.")
-        else:
-            await self._app({**scope, "tenant": tenant, "is_admin": is_admin}, receive, send)
-            return
-        # A browser cannot send a key until it has the page that asks for one. The page holds no data.
-        refusal = HTMLResponse(live_page(), 401, error.headers) if scope["path"] == "/" else error.response()
-        await refusal(scope, receive, send)
 
 
 def own_key(port: int) -> str:

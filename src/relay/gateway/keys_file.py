@@ -5,6 +5,7 @@ It is named by its number and never quoted, since it may hold one.
 """
 
 import asyncio
+import hashlib
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -113,7 +114,7 @@ class KeysFile:
 
     def __init__(self, path: Path) -> None:
         self.path, self.tenants, self.problem = path, dict[str, str](), ""
-        self.warning = ""
+        self.warning, self.digest = "", b""
         self._text: str | None = ""
         self._parsed: dict[str, Line] = {}  # By their texts, so that an edit parses only what it changed.
         self._ends_its_lines = False  # Some tools never end the last, so only the first text can tell.
@@ -149,6 +150,7 @@ class KeysFile:
             self.problem = f"{self.path} is missing or cannot be read, so this gateway takes none of its keys"
         else:
             self.problem = f"Some lines of {self.path} give no key: {some_of(flaws)}" if flaws else ""
+        self.digest = hashlib.sha256(repr(sorted(tenants.items())).encode()).digest()
         self._text, self.tenants, self.warning = text, tenants, about_short_keys(listing.items())
 
     def _read(self) -> str | None:

@@ -1,11 +1,11 @@
-"""The gateway's shell towards the cluster: links to every worker, etcd and the clock, around a `Placer`."""
+"""A core's shell towards the cluster: links to every worker, etcd and the clock, around a `Placer`."""
 
 import asyncio
 import os
 import secrets
 import time
 import zlib
-from collections.abc import AsyncIterator, Container, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Mapping, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
@@ -15,6 +15,7 @@ from relay.control import wire
 from relay.control.election import Candidacy, run_planner
 from relay.control.fingerprint import workers_share
 from relay.control.host import Host
+from relay.control.keys import drain_key
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import LEAST_HORIZON, Asked, Member, Peer, View
@@ -23,10 +24,10 @@ from relay.control.planner.footprint import footprint_of
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import MOST_PAGES, Settings
 from relay.errors import UserError
-from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
+from relay.gateway.diagnosis import NO_ETCD, diagnose
 from relay.gateway.inquiries import Inquiries
-from relay.gateway.interface import PlacementCounts, Problem, Progress, StreamError
-from relay.gateway.wake_queue import WakeQueue
+from relay.gateway.interface import DRAINING, PlacementCounts, Problem, Progress, StreamError
+from relay.gateway.protocol.messages import Standing
 from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
@@ -40,10 +41,6 @@ from relay.ring.checks import check_commits
 from relay.ring.messages import Cached, Commits, Job, LinkReport, ProtocolError, RingStatus
 from relay.ring.stage_cache import pages_for
 from relay.speculation.drafters.distilled.file import fitted_layers
-
-# Readers that are woken in one pass of the event loop. With more tokens than it can write one by one, each
-# stream's then leave a few at a time, and passes stay short for refusals, pings and etcd.
-WAKES_A_PASS = 8
 
 log = structlog.get_logger()
 
@@ -61,17 +58,13 @@ class GatewaySettings:
     spec_stamp: int = 0  # Under an agent, that of the cluster spec which these settings are from.
 
 
-class Stream:
-    """One client's place in its record. However slowly it reads, it holds up nobody else."""
+class Reader:
+    """One stream's place in its record."""
 
-    def __init__(self, rings: "Rings", record: Record) -> None:
-        self.news = asyncio.Event()
+    def __init__(self, rings: "Rings", record: Record, on_news: Callable[[], None]) -> None:
+        self.on_news = on_news  # It is called whenever there may be something to `take`.
         self._rings, self._record = rings, record
-        self._read = self._resumed = len(record.tokens)
-
-    @property
-    def has_begun(self) -> bool:
-        return self._read > self._resumed
+        self.taken = self._resumed = len(record.tokens)
 
     @property
     def was_full(self) -> bool:
@@ -86,25 +79,20 @@ class Stream:
     def cached_tokens(self) -> int:
         return self._record.cached_tokens
 
-    async def read(self, wait_s: float) -> Progress:
-        """All that is new, or nothing after `wait_s`. Raises StreamError once every token has been read."""
+    def take(self) -> Progress | None:
+        """All that is new. Raises StreamError once every token has been taken."""
         record = self._record
-        if self._read == len(record.tokens) and not record.failure:
-            self.news.clear()
-            timer = asyncio.get_running_loop().call_later(wait_s, self.news.set)
-            try:
-                await self.news.wait()
-            finally:
-                timer.cancel()
-        if self._read == len(record.tokens) and record.failure:
-            if record.failure is Reason.TOO_LARGE and (self.has_begun or self.was_full):
-                return Progress((), (), (), is_out_of_room=True)
+        if self.taken < len(record.tokens):
+            progress = Progress(
+                record.tokens[self.taken :], record.logprobs, record.trace, record.prompt_logprobs
+            )
+            self.taken, record.logprobs, record.trace, record.prompt_logprobs = len(record.tokens), [], [], ()
+            return progress
+        if record.failure is Reason.TOO_LARGE and (self.taken > self._resumed or self.was_full):
+            return Progress((), (), (), is_out_of_room=True)
+        if record.failure:
             raise StreamError(record.failure)
-        progress = Progress(
-            record.tokens[self._read :], record.logprobs, record.trace, record.prompt_logprobs
-        )
-        self._read, record.logprobs, record.trace, record.prompt_logprobs = len(record.tokens), [], [], ()
-        return progress
+        return None
 
     def close(self) -> None:
         """Free the request on every stage. Must be called, however the stream ends."""
@@ -129,11 +117,12 @@ class Rings:
         self._planning, self._vocabulary, self.emulated = planning, vocabulary, emulated
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)
-        self._readers: dict[Record, Stream] = {}
+        self._readers: dict[Record, Reader] = {}
+        self._is_retired = False
+        self.front_has_streams = (
+            False  # That of this machine, through whichever core; or it may yet take some.
+        )
         self._inquiries = Inquiries(self._links.send)
-        self._unwoken = WakeQueue()
-        self._is_waking = False
-        self.out_of_time = asyncio.Event()  # The gateway is about to exit.
 
     @classmethod
     def of(cls, host: Host, settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> "Rings":
@@ -144,7 +133,6 @@ class Rings:
 
     @asynccontextmanager
     async def joined(self) -> AsyncIterator[None]:
-        self._loop = asyncio.get_running_loop()
         await self.membership.join()
         try:
             async with asyncio.TaskGroup() as group:
@@ -166,6 +154,18 @@ class Rings:
     @property
     def ready(self) -> bool:
         return self._placer.ready and not self.membership.member.draining
+
+    @property
+    def standing(self) -> Standing:
+        return Standing(
+            self.membership.member.fingerprint,
+            is_ready=self.ready,
+            hears_a_ring=not {State.SERVING, State.STRAGGLING}.isdisjoint(self.states.values()),
+            is_retired=self._is_retired,
+            rings=len(self.view.plans),
+            cache_slots=tuple(self.cache_slots),
+            is_emulated=self.emulated is not None,
+        )
 
     @property
     def problem(self) -> Problem | None:
@@ -213,17 +213,18 @@ class Rings:
             placer.offenders.bars,
         )
 
-    async def start(self, job: Job, committed: Sequence[int]) -> Stream:
+    async def start(self, job: Job, committed: Sequence[int]) -> Reader:
         """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
         began_s = self._now_s()
         route = Route(job, await self._inquiries.held_tokens(job, self._placer.monitor.rings.values()))
         if self.membership.member.draining:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
         record, effects = self._placer.start(job, committed, now_s := self._now_s(), now_s - began_s, route)
-        reader = self._readers[record] = Stream(self, record)
+        answered = asyncio.Event()
+        reader = self._readers[record] = Reader(self, record, answered.set)
         try:
             self._perform(effects)
-            await reader.news.wait()
+            await answered.wait()
             if record.failure and not (
                 record.is_accepted or (record.failure is Reason.TOO_LARGE and reader.was_full)
             ):
@@ -239,11 +240,6 @@ class Rings:
 
     def drain(self) -> None:
         self.membership.publish(draining=True)
-
-    def shut_down(self) -> None:
-        self.out_of_time.set()
-        for record in list(self._readers):
-            self._perform(self._placer.fail(record, Reason.SHUTDOWN))
 
     def _now_s(self) -> float:
         return self._clock.at(self._host.now_s())
@@ -261,7 +257,8 @@ class Rings:
             if (suspicions := tuple(monitor.suspicions())) != self.membership.member.suspicions:
                 log.warning("stages", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
-            self.membership.publish(has_streams=self.membership.member.draining and bool(self._readers))
+            has_streams = bool(self._readers) or self.front_has_streams
+            self.membership.publish(has_streams=self.membership.member.draining and has_streams)
             await asyncio.sleep(HEARTBEAT_S)
 
     async def _ping(self) -> None:
@@ -271,6 +268,7 @@ class Rings:
             await asyncio.sleep(self._placer.timing.ping_s)
 
     def _on_view(self, view: View) -> None:
+        self._is_retired |= drain_key(self.membership.member.peer) in self.membership.snapshot.entries
         self._placer.monitor.watch(view, now_s := self._now_s())
         effects = self._placer.on_plans((plan for plan in view.plans.values() if not flaw(plan)), now_s)
         self._links.keep(self._placer.monitor.links)
@@ -301,15 +299,7 @@ class Rings:
             if isinstance(effect, Send):
                 self._links.send(effect.worker, effect.message)
             elif reader := self._readers.get(effect.record):
-                self._unwoken.add(reader.news, effect.record.job.tenant, has_begun=reader.has_begun)
-        if not self._is_waking:
-            self._wake_readers()
-
-    def _wake_readers(self) -> None:
-        self._unwoken.wake(WAKES_A_PASS)
-        self._is_waking = bool(self._unwoken)
-        if self._is_waking:
-            self._loop.call_soon(self._wake_readers)
+                reader.on_news()
 
 
 def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> Settings:

@@ -1,41 +1,34 @@
-"""The gateway's process: its listening socket, its place in the cluster, and how it stops."""
+"""A front's process: its listening socket, its links to the cores, and how it stops."""
 
 import asyncio
 import contextlib
-import gc
 import ipaddress
 import signal
 import socket
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import partial
 
 import structlog
 import uvicorn
 from fastapi import FastAPI
 
-from relay.control.host import RealHost
 from relay.errors import UserError
-from relay.gateway.access import AgentsWord
 from relay.gateway.api.routes import open_preprocessor
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.app import build_app
 from relay.gateway.connections import IDLE_S, BoundedConnection
-from relay.gateway.keys import ApiKeys
-from relay.gateway.rings import GatewaySettings, Rings
-from relay.logs import report
-from relay.model.checkpoint import Checkpoint
+from relay.gateway.cores import Cores
+from relay.gateway.event_loop import prepare_loop, settle_memory, watch_lag
+from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.options import ApiOptions, listed
-from relay.processes import return_freed_memory
 from relay.transport.door import API_PORT, Door
-from relay.transport.tcp import allow_many_connections
+from relay.transport.tls import Credentials
 
 BACKLOG_CONNECTIONS = 4096
 # The event loop accepts one connection for each descriptor in a pass. With only one, a flood of connections
 # waits in the kernel's queue, which knows no tenants, and everyone else waits behind it.
 ACCEPTS_A_PASS = 32
-# With a thousand requests open, a full collection takes 0.1 to 0.3 s, and by default comes every second.
-GC_THRESHOLDS = (5000, 4, 200)
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 LAST_WRITES_S = 5  # For endings to reach slow readers, once the drain is over.
 DRAIN_POLL_S = 0.1
@@ -45,16 +38,14 @@ KERNEL_UNSENT_BYTES = 256 * 2**10
 log = structlog.get_logger()
 
 
-def open_listener(host: str, port: int, *, beyond_loopback: bool) -> socket.socket:
-    """It is bound, but refuses connections until `serve` can answer them, so clients try another gateway."""
+def open_listener(host: str, port: int, *, is_shared: bool = False) -> socket.socket:
+    """It is bound, but refuses connections until `serve` can answer them, so clients try another gateway.
+
+    The kernel deals connections out evenly between sockets that share a port.
+    """
     try:
         family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        if not (beyond_loopback or ipaddress.ip_address(address[0]).is_loopback):
-            raise UserError(
-                f"Anyone who can reach {host} could use this gateway. "
-                "Pass --api-keys FILE, or --allow-unauthenticated."
-            )
-        listener = _bind(family, address)
+        listener = _bind(family, address, is_shared=is_shared)
     except OSError as error:
         reason = (error.strerror or "").partition(" (")[0]
         raise UserError(
@@ -71,10 +62,11 @@ def _limit_unsent(connection: socket.socket, limit_bytes: int) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, limit_bytes)
 
 
-def _bind(family: socket.AddressFamily, address: tuple[object, ...]) -> socket.socket:
+def _bind(family: socket.AddressFamily, address: tuple[object, ...], *, is_shared: bool) -> socket.socket:
     with contextlib.ExitStack() as unless_bound:
         listener = unless_bound.enter_context(socket.socket(family))
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, is_shared)
         listener.bind(address)
         unless_bound.pop_all()
     return listener
@@ -82,58 +74,57 @@ def _bind(family: socket.AddressFamily, address: tuple[object, ...]) -> socket.s
 
 async def serve(
     listener: socket.socket,
-    host: RealHost,
-    settings: GatewaySettings,
-    checkpoint: Checkpoint,
+    credentials: Credentials,
+    cores: Cores,
     model: ServedModel,
-    keys: ApiKeys,
-    word: AgentsWord | None,
+    metrics: RequestMetrics,
     api: ApiOptions,
     drain_s: float,
 ) -> None:
     """Returns after SIGTERM once the open replies have been sent, or after SIGINT at once."""
-    asyncio.get_running_loop().set_exception_handler(report)
-    allow_many_connections()
-    return_freed_memory()  # Before the helpers fork, or they would hold on to it.
-    preprocessor = open_preprocessor(model)
-    any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
-    log.info("joining the cluster", model=model.name)
-    rings = Rings.of(host, settings, checkpoint, model.fingerprint)
-    async with rings.joined(), asyncio.TaskGroup() as tasks:
-        renewing = tasks.create_task(host.credentials.keep_fresh())
-        following = tasks.create_task(word.follow(rings.on_earlier_cache)) if word else None
-        if word:
-            await word.has_opened.wait()
+    prepare_loop()
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(chore) for chore in (credentials.keep_fresh(), cores.run())]
+        log.info("waiting for a core", model=model.name)
+        await cores.has_a_core.wait()
+        model.adopt(cores.standing.fingerprint)
+        any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
         origins = listed(api.allowed_origins)
-        server = _Server(build_app(model, preprocessor, rings, keys, word, origins, any_host=any_host), api)
+        server = _Server(
+            build_app(model, open_preprocessor(model), cores, metrics, origins, any_host=any_host), api
+        )
 
-        async def stop(limit_s: float) -> None:
-            log.info("draining", limit_s=limit_s)
-            rings.drain()
-            await server.replies_sent(limit_s)
-            rings.shut_down()
+        async def drain() -> None:
+            log.info("draining", limit_s=drain_s)
+            await cores.give_notice()
+            await server.replies_sent(drain_s)
+            stop()
+
+        def stop() -> None:
+            cores.shut_down()
             server.flush_to_kernel()
             server.should_exit = True
 
         loop = asyncio.get_running_loop()
-        loop.add_signal_handler(signal.SIGTERM, lambda: tasks.create_task(stop(drain_s)))
-        loop.add_signal_handler(signal.SIGINT, lambda: tasks.create_task(stop(0)))
-        gc.freeze()  # Without this, each full collection walks every imported module while tokens wait.
-        gc.set_threshold(*GC_THRESHOLDS)
-        log.info("listening", url=settings.address)
+        loop.add_signal_handler(signal.SIGTERM, lambda: tasks.append(group.create_task(drain())))
+        loop.add_signal_handler(signal.SIGINT, stop)
+        settle_memory()
+        tasks.append(group.create_task(watch_lag(metrics.lag_s.observe)))
+        listener.listen(BACKLOG_CONNECTIONS)
+        log.info("listening")
         sockets = [listener.dup() for _ in range(ACCEPTS_A_PASS)]
-        await _ended_by(partial(stop, 0), asyncio.create_task(server.serve(sockets)))
-        for task in filter(None, (renewing, following)):
+        await _ended_by(stop, asyncio.create_task(server.serve(sockets)))
+        for task in tasks:
             task.cancel()
     log.info("stopped")
 
 
-async def _ended_by(stop: Callable[[], Awaitable[None]], serving: asyncio.Task[None]) -> None:
-    """A gateway that cannot go on, as when its cluster refuses it, still tells its clients."""
+async def _ended_by(stop: Callable[[], None], serving: asyncio.Task[None]) -> None:
+    """A front that cannot go on still tells its clients."""
     try:
         await asyncio.shield(serving)
     except asyncio.CancelledError:
-        await stop()
+        stop()
         await serving
         raise
 
@@ -144,6 +135,7 @@ class _Server(uvicorn.Server):
             app,
             http=BoundedConnection,
             ws="none",
+            lifespan="off",
             ssl_certfile=api.ssl_certfile,
             ssl_keyfile=api.ssl_keyfile,
             log_config=None,

@@ -1,6 +1,7 @@
 """Checks a peer's message against the model before it is acted on. A failure raises ProtocolError."""
 
 import math
+from typing import Protocol
 
 from relay.backend.interface import Layers, Logprobs, Sampling
 from relay.fields import Tokens
@@ -11,7 +12,16 @@ SPARE_SLOTS = 128  # Slots that a sequence may use beyond its length, for its dr
 MAX_LOGPROBS = 20
 
 
-def check_submit(submit: Submit, layers: Layers) -> None:
+class Limits(Protocol):
+    """All of the model that a job is checked against."""
+
+    @property
+    def context(self) -> int: ...
+    @property
+    def vocabulary(self) -> int: ...
+
+
+def check_submit(submit: Submit, layers: Limits) -> None:
     job = submit.job
     _require(bool(job.prompt) and len(submit.committed) < job.max_tokens, "nothing to do")
     _require(len(job.prompt) + job.max_tokens <= layers.context, "longer than the context")
@@ -81,11 +91,11 @@ def _check_moved(moved: tuple[int, ...], stop: int) -> None:
     _require(0 <= stop - len(moved) <= moved[0], "slots move only towards the start")
 
 
-def _check_tokens(tokens: Tokens, layers: Layers) -> None:
+def _check_tokens(tokens: Tokens, layers: Limits) -> None:
     _require(not tokens or max(tokens) < layers.vocabulary, "no such token")
 
 
-def _check_sampling(sampling: Sampling, layers: Layers) -> None:
+def _check_sampling(sampling: Sampling, layers: Limits) -> None:
     _require(
         0 <= sampling.seed < 2**64
         and 0 <= sampling.temperature < math.inf

@@ -24,7 +24,7 @@ REPLY_TIMEOUT_S = 30.0
 Action = Literal[
     "nodes", "kill", "stop", "drain", "pause", "resume", "wipe", "cut", "impair", "reset", "heal"
 ]
-Kind = Literal["worker", "gateway", "etcd", "emulator"]
+Kind = Literal["worker", "gateway", "front", "etcd", "emulator"]
 
 
 class Command(Struct, frozen=True):
@@ -41,7 +41,7 @@ class NodeState(Struct, frozen=True):
     name: str
     kind: Kind
     site: str
-    url: str | None  # Of a gateway or an etcd member.
+    url: str | None  # Of a gateway, a front or an etcd member.
     pid: int | None  # None while it is down.
 
 

@@ -19,7 +19,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from relay.disk import write_whole
-from relay.transport.tls import Credentials, CredentialsError, Role, holder_of
+from relay.transport.tls import Credentials, CredentialsError, Holder, Role, holder_of
 
 AUTHORITY_LIFE = timedelta(days=36500)  # Nothing renews it, so it must not end.
 VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)  # So that no clock, ours or a peer's, finds it too early.
@@ -90,15 +90,15 @@ class Authority:
             .public_bytes(_PEM)
         )
 
-    def name_in(self, pem: bytes, key: PublicKey) -> str | None:
-        """Of the worker to which this authority issued that certificate for that key, however long ago."""
+    def issued_to(self, pem: bytes, key: PublicKey) -> Holder | None:
+        """The worker or front to which this authority issued that for that key, however long ago."""
         try:
             certificate = x509.load_pem_x509_certificate(pem)
             certificate.verify_directly_issued_by(self.certificate)
         except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
             return None
         holder = holder_of(certificate.public_bytes(serialization.Encoding.DER))
-        return holder.name if holder.role == "worker" and certificate.public_key() == key else None
+        return holder if holder.role in ("worker", "front") and certificate.public_key() == key else None
 
     def issue(
         self, credentials: Credentials, name: str, role: Role, life: timedelta, hosts: Sequence[str] = ()

@@ -25,7 +25,7 @@ LOOK_EVERY_S = 1.0
 WARN_EVERY = timedelta(hours=1)
 WARN_AT_SHARE = 0.9  # Of the life that a certificate came with. It should have been renewed long before.
 
-Role = Literal["worker", "gateway"]
+Role = Literal["worker", "gateway", "front"]
 
 log = structlog.get_logger()
 
@@ -57,6 +57,8 @@ class Credentials:
         self.registrar_authority = directory / "registrar-ca.pem"
         self.gateways_file = directory / "gateways"
         self.gateways = Watched(self.gateways_file, str.split)  # The addresses of their registrars.
+        self.cores_file = directory / "cores"
+        self.cores = Watched(self.cores_file, str.split)  # For a front, the addresses of gateways' cores.
         self.removed = Names(directory / "removed")  # Of nodes.
         self._contexts: WeakSet[ssl.SSLContext] = WeakSet()
 

@@ -35,7 +35,10 @@ class Piece(Struct, frozen=True, array_like=True):
         return hashlib.sha256(content).digest() == self.sha256
 
     def is_in(self, path: Path) -> bool:
-        return self.matches(_read(path, self.start, self.stop))
+        return self.matches(self.read(path))
+
+    def read(self, path: Path) -> bytes:
+        return _read(path, self.start, self.stop)
 
 
 class File(Struct, frozen=True):

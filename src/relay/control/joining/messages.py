@@ -11,6 +11,7 @@ from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
 from relay.disk import NAME_PATTERN
 from relay.options import SITE_PATTERN
+from relay.transport.tls import Role
 
 ACCESS_HELD_S = 1.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
 
@@ -25,7 +26,7 @@ class JoinRequest(Struct, frozen=True):
 
     request: bytes  # A certificate signing request, which proves that the sender has the key.
     token: str | None = None
-    gateway: bool = False
+    role: Role = "worker"  # With a token. A renewal is of the role that it had.
     site: Annotated[str, Meta(pattern=SITE_PATTERN)] | None = None
     hostname: Annotated[str, Meta(pattern=SITE_PATTERN)] = "site"  # The site, if there is no better.
     address: str = ""  # Where it is listening, to be called back.
@@ -66,6 +67,13 @@ class ClusterSpec(Struct, frozen=True):
         """Any change needs a restart, except a new drafter, which a running worker picks up."""
         return self._but_for_drafter() != later._but_for_drafter()
 
+    def for_a_front(self) -> "ClusterSpec":
+        """With no drafter of any kind, since their files are weights throughout."""
+        options = {option: name for option, name in self.file_options.items() if option == "chat_template"}
+        wanted = (name for name in self.files if name.startswith("model/") or name in options.values())
+        files = {name: self.files[name] for name in wanted if name != self.drafter}
+        return replace(self, files=files, file_options=options, layout=replace(self.layout, etcd=()))
+
     def _but_for_drafter(self) -> "ClusterSpec":
         return replace(self, stamp=0, files={n: file for n, file in self.files.items() if n != self.drafter})
 
@@ -78,6 +86,7 @@ class News(Struct, frozen=True):
     spec_stamp: int  # The stamp of the latest cluster spec...
     spec_at: str  # ...and the address of a gateway that has it.
     problem: str | None  # Why the cluster is not serving.
+    cores: list[str] = []  # The addresses that its front should use, the nearest first.
 
 
 class EtcdState(Struct, frozen=True):
@@ -124,6 +133,7 @@ class Access(Struct, frozen=True):
     longest_context: int = 0  # As in the roster.
     stray_file: str | None = None  # A file that lies where older versions read their keys.
     keys: Offer = Offer()
+    salt: bytes = b""  # The same on every gateway, and known to nobody else.
 
 
 class EtcdRejoin(Struct, frozen=True):

@@ -9,12 +9,13 @@ The API keys are kept and shared beside it, as a `Keyring`.
 import hashlib
 from collections import Counter
 from collections.abc import Mapping
+from itertools import chain
 from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
 
-GATEWAY_SUFFIX = "-gateway"
+GATEWAY_SUFFIX, FRONT_SUFFIX = "-gateway", "-front"
 
 Value = TypeVar("Value", "Gateway", str)
 
@@ -23,6 +24,7 @@ class Gateway(Struct, frozen=True, order=True):
     stamp: int  # Of two records of one thing, that with the higher stamp is the later.
     address: str  # HOST:PORT of its registrar.
     peer_url: str  # Of its member of etcd.
+    core: str = ""  # HOST:PORT, for fronts.
 
 
 class EtcdChoice(Struct, frozen=True, order=True):
@@ -45,6 +47,7 @@ class Roster(Struct, frozen=True):
     longest_context: int = 0  # That any gateway has shown. An answer that is resumed may have begun with it.
     fitted_contexts: frozenset[int] = frozenset()  # KV caches' sizes, under which a prompt may have been cut.
     confirmed_contexts: frozenset[int] = frozenset()  # Those of them that most gateways are known to have.
+    fronts: dict[str, str] = {}  # As `machines`, for those that run only a front. They witness nothing.
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -60,13 +63,15 @@ class Roster(Struct, frozen=True):
             longest_context=max(self.longest_context, other.longest_context),
             fitted_contexts=self.fitted_contexts | other.fitted_contexts,
             confirmed_contexts=self.confirmed_contexts | other.confirmed_contexts,
+            fronts=_greatest(self.fronts, other.fronts),
         )
 
     def digest(self) -> bytes:
         return hashlib.sha256(msgspec.json.encode(self, order="sorted")).digest()
 
     def name_of(self, key_digest: str) -> str | None:
-        return next((name for name, known in self.machines.items() if known == key_digest), None)
+        everyone = chain(self.fronts.items(), self.machines.items())
+        return next((name for name, known in everyone if known == key_digest), None)
 
     @property
     def current_gateways(self) -> dict[str, Gateway]:
@@ -91,10 +96,10 @@ class Roster(Struct, frozen=True):
         oldest_first = sorted(self.gateways.items(), key=lambda entry: (entry[1], entry[0]))
         return {gateway.address: name for name, gateway in oldest_first}
 
-    def announcement(self, name: str, address: str, peer_url: str, now_s: float) -> "Roster":
+    def announcement(self, name: str, address: str, peer_url: str, now_s: float, core: str = "") -> "Roster":
         """What the gateway that has this roster adds to it, to say where it is."""
         last = max((each.stamp for each in self.gateways.values()), default=0)
-        record, successors = Gateway(next_stamp(last, now_s), address, peer_url), {}
+        record, successors = Gateway(next_stamp(last, now_s), address, peer_url, core), {}
         if not self.addresses_used:  # It is from Relay 0.3, in which any later holder was a successor.
             heirs = {each: self._holders[gateway.address] for each, gateway in self.gateways.items()}
             successors = {each: self.gateways[heir] for each, heir in heirs.items() if each != heir}
@@ -121,6 +126,14 @@ class Roster(Struct, frozen=True):
         return Roster(successors=dict.fromkeys(stand_ins, ours))
 
     def addresses_for(self, machine: str) -> list[str]:
+        return [each.address for each in self._in_order_for(machine)]
+
+    def cores_for(self, machine: str) -> list[str]:
+        """But for its own."""
+        own = self.gateways.get(machine)
+        return [each.core for each in self._in_order_for(machine) if each.core and each is not own]
+
+    def _in_order_for(self, machine: str) -> list[Gateway]:
         """The gateways in the order that it should use them: its own site's first, and then a site at a time.
 
         So the first few are never lost together. Each machine has its own order, which spreads the load.
@@ -129,12 +142,12 @@ class Roster(Struct, frozen=True):
         for name in sorted(gateways, key=lambda name: (name != machine, _draw(machine, name))):
             turns[name] = taken[site_of(name)], site_of(name) != site_of(machine)
             taken[site_of(name)] += 1
-        return [gateways[name].address for name in sorted(turns, key=turns.__getitem__)]
+        return [gateways[name] for name in sorted(turns, key=turns.__getitem__)]
 
     @property
     def removed_nodes(self) -> list[str]:
         """The names in the certificates that are no longer good."""
-        return sorted(name + suffix for name in self.removed for suffix in ("", GATEWAY_SUFFIX))
+        return sorted(name + suffix for name in self.removed for suffix in ("", GATEWAY_SUFFIX, FRONT_SUFFIX))
 
 
 def rumour_of(gateways: Mapping[str, str]) -> Roster:
@@ -143,8 +156,8 @@ def rumour_of(gateways: Mapping[str, str]) -> Roster:
 
 
 def machine_of(node: str) -> str:
-    """A machine's worker bears its name, and its gateway, if it has one, that name with a suffix."""
-    return node.removesuffix(GATEWAY_SUFFIX)
+    """A machine's worker bears its name, and its core and its front that name with a suffix."""
+    return node.removesuffix(GATEWAY_SUFFIX).removesuffix(FRONT_SUFFIX)
 
 
 def site_of(name: str) -> str:

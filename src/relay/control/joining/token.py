@@ -11,22 +11,36 @@ import hmac
 import secrets
 from collections.abc import Container, Mapping, Sequence
 from datetime import UTC, datetime
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
 from relay.errors import UserError
+from relay.transport.tls import Role
 
 PREFIX = "relay1_"
 DIGEST_BYTES = 16
 ID_BYTES = 6
 ADVICE = "run `relay token` on a gateway's machine for a new one"
+_KINDS: dict[Role, bool | Literal["front"]] = {"gateway": True, "worker": False, "front": "front"}
+_NEEDS = {
+    "gateway": "--gateway takes an operator's token, not {}; `relay token --gateway` makes one",
+    "front": "--front takes a front's token, not {}; `relay token --front` makes one",
+    "worker": "this token is {}; add --front, or have `relay token` make a worker's",
+}
 
 
 class Permission(Struct, frozen=True, array_like=True):
     id: bytes
     expires_s: int  # Unix time.
-    gateway: bool  # An operator's token: its holder may have the signing authority.
+    # True in an operator's token, whose holder may have the signing authority, and False in a worker's.
+    kind: bool | Literal["front"]
+
+    def check_admits(self, role: Role) -> None:
+        """Raises UserError."""
+        if self.kind is not True and self.kind != _KINDS[role]:
+            raise UserError(_NEEDS[role].format("a front's" if self.kind else "a worker's"))
 
 
 class Token(Struct, frozen=True, array_like=True):
@@ -66,10 +80,9 @@ def make_token(
     authority: bytes,
     secret: bytes,
     expires_s: float,
-    *,
-    gateway: bool,
+    role: Role = "worker",
 ) -> Token:
-    permission = Permission(secrets.token_bytes(ID_BYTES), int(expires_s), gateway)
+    permission = Permission(secrets.token_bytes(ID_BYTES), int(expires_s), _KINDS[role])
     signature = _sign(permission, gateways, secret)
     return Token((*gateways.values(), *via), pin_of(authority), permission, signature, tuple(gateways))
 

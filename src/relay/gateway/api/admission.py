@@ -1,4 +1,4 @@
-"""How many requests one tenant may have open at a gateway. When each begins is for `relay.placement`."""
+"""How many requests one tenant may have open at a front. When each begins is for `relay.placement`."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -6,9 +6,8 @@ from contextlib import contextmanager
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import room_for_output
-from relay.gateway.api.truncation import ContextHistory, NoHistory, fitted
+from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
-from relay.gateway.rings import Rings
 
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
 MAX_OPEN_CHOICES = 2048
@@ -19,8 +18,8 @@ FREE_KEPT_BYTES = 16 * 2**10  # A request that keeps no more is bounded by the o
 
 
 class AdmissionControl:
-    def __init__(self, cluster: Rings, most_context: int, history: ContextHistory | None = None) -> None:
-        self._most_context, self._history = most_context, history or NoHistory()
+    def __init__(self, cluster: Cores, most_context: int) -> None:
+        self._most_context = most_context
         self.unsent_bytes = Ledger()
         self.cluster = cluster
         self._choices, self._prompt_tokens, self._kept_bytes = Ledger(), Ledger(), Ledger()
@@ -31,7 +30,7 @@ class AdmissionControl:
         return min(self._most_context, max(self.cluster.cache_slots, default=self._most_context))
 
     def check_share(self, request: ParsedRequest) -> None:
-        rings = max(1, len(self.cluster.view.plans))
+        rings = max(1, self.cluster.ring_count)
         if (
             self._choices.held(request.tenant) >= rings * MAX_OPEN_CHOICES
             or self._prompt_tokens.held(request.tenant) >= rings * MAX_OPEN_PROMPT_TOKENS
@@ -41,9 +40,6 @@ class AdmissionControl:
             )
         ):
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
-
-    async def truncated(self, request: ParsedRequest) -> ParsedRequest:
-        return await fitted(request, self.context, self._history)
 
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse one whose choices could never all fit, each with its whole prompt."""

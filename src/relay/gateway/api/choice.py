@@ -63,6 +63,7 @@ class Choice:
         self._unchecked: list[int] = []  # Finished calls that have yet to be held to their schemas.
         self._held: list[Delta] = []  # All from the first call's `end` on, until the output has ended.
         self._replayed: Sequence[Delta] = ()  # Those, if it ended among the tokens that were resumed.
+        self._declined: Piece | None = None  # It has been read, and has yet to be taken.
         self._answer_schema = request.answer_schema  # Until the answer has been held to it.
         self._end_tokens = model.end_tokens
         self._is_call_cut = False  # By a stop string.
@@ -102,8 +103,16 @@ class Choice:
 
     def take(self, progress: Progress) -> Piece:
         """Detokenize and parse new tokens. Any past the choice's end are dropped. See `checked` too."""
-        piece = self._read(progress)
+        piece, self._declined = self._declined or self._read(progress), None
         return piece if self._needs_check else self._commit(piece)
+
+    def take_if_plain(self, progress: Progress) -> Piece | None:
+        """`take`, unless they end the choice or need a check. Then the next call must `take` the same."""
+        piece = self._read(progress)
+        if self._unchecked or self.has_ended:
+            self._declined = piece
+            return None
+        return self._commit(piece)
 
     async def checked(self, piece: Piece, check: SchemaCheck) -> Piece:
         """What may be sent of the piece just taken, once what it finishes has been held to its schema."""

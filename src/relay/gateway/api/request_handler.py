@@ -22,10 +22,11 @@ from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.tools.checks import SchemaCheck
 from relay.gateway.api.writers import KEEP_ALIVE_S, EventWriter, WholeWriter, Writer
+from relay.gateway.cores import AtOnce, Stream
 from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.monitoring.request_metrics import ChoiceTimer, RequestMetrics
-from relay.gateway.rings import Stream
+from relay.gateway.protocol.messages import Keys
 from relay.placement.record import Reason
 
 log = structlog.get_logger()
@@ -65,10 +66,13 @@ class RequestHandler(Response):
             self._account()
 
     async def _serve(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if refusal := await self._for_each_choice(self._admit(choice) for choice in self._choices):
+        keys = scope["keys"]
+        if refusal := await self._for_each_choice(self._admit(choice, keys) for choice in self._choices):
             await refusal.response()(scope, receive, send)
             return
-        buffer = SendBuffer(send, self._admissions.unsent_bytes, self._request.tenant)
+        buffer = SendBuffer(
+            send, self._admissions.unsent_bytes, self._request.tenant, scope.get("write_at_once")
+        )
         try:
             async with asyncio.TaskGroup() as tasks:
                 delivering = tasks.create_task(buffer.deliver())
@@ -127,14 +131,15 @@ class RequestHandler(Response):
             500, "internal_error", f"The gateway failed. Its log has more, under {self._reply.id}."
         )
 
-    async def _admit(self, choice: Choice) -> None:
+    async def _admit(self, choice: Choice, keys: Keys) -> None:
         resumed = self._request.resumed
         async for part in time_sliced(_in_parts(Progress(resumed, (), ())), self._request.tenant):
             choice.pass_over(part)
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
         if not choice.has_ended or self._awaits_prefill(choice):
-            stream = self._streams[choice.index] = await self._admissions.cluster.start(choice.job, resumed)
+            stream = await self._admissions.cluster.start(choice.job, resumed, keys)
+            self._streams[choice.index] = stream
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
 
     def _awaits_prefill(self, choice: Choice) -> bool:
@@ -148,6 +153,7 @@ class RequestHandler(Response):
         stream = self._streams[choice.index]
         timer = ChoiceTimer(self._metrics, len(choice.job.prompt), self._arrived_s)
         progress = await self._first_progress(choice, stream, writer, buffer)
+        write_if_plain = partial(_write_if_plain, choice, writer, buffer, timer)
         while True:
             for number, part in enumerate(_in_parts(progress)):
                 if number:
@@ -160,7 +166,7 @@ class RequestHandler(Response):
                 if choice.finish_reason is not None:
                     self._streams.pop(choice.index).finish()
                     return
-            progress = await stream.read(writer.wait_s)
+            progress = await _next_progress(stream, writer, write_if_plain)
 
     async def _pass_on(self, choice: Choice, progress: Progress, writer: Writer) -> Piece:
         piece = await choice.checked(choice.take(progress), partial(self._check_keeping_alive, writer))
@@ -210,6 +216,27 @@ class RequestHandler(Response):
             completion_tokens=sum(len(choice.output.tokens) for choice in self._choices),
             duration_s=round(time.monotonic() - self._arrived_s, 3),
         )
+
+
+def _write_if_plain(
+    choice: Choice, writer: Writer, buffer: SendBuffer, timer: ChoiceTimer, progress: Progress
+) -> bool:
+    """Nearly every token comes this way, from the core's link to the client's socket, and wakes no task."""
+    buffer.check_share()
+    if len(progress.tokens) > PIECE_TOKENS or (piece := choice.take_if_plain(progress)) is None:
+        return False
+    writer.put(choice, piece)
+    timer.lap(len(piece.tokens), None, time.monotonic())
+    return True
+
+
+async def _next_progress(stream: Stream, writer: Writer, at_once: AtOnce) -> Progress:
+    """The next that needs the choice's own task, or none if it is time for a keep-alive."""
+    while True:
+        # With the first token comes the count of those that were cached.
+        progress = await stream.read(writer.wait_s, at_once if stream.has_begun else None)
+        if progress.tokens or progress.is_out_of_room or not writer.wait_s:
+            return progress
 
 
 async def _until_cancelled(work: Coroutine[None, None, None]) -> None:

@@ -32,6 +32,7 @@ from relay.gateway.api.request_handler import RequestHandler
 from relay.gateway.api.send_buffer import DirectResponse
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import flaw_under_schema
+from relay.gateway.api.truncation import ClustersHistory, fitted
 from relay.gateway.errors import ApiError
 from relay.gateway.monitoring.request_metrics import RequestMetrics
 
@@ -145,7 +146,10 @@ class Api:
             if parsed.truncation:
                 self._admissions.check_share(parsed)
                 with self._admissions.counting(parsed):  # It may wait for the other gateways.
-                    parsed = await self._with_echoes_cut(await self._admissions.truncated(parsed))
+                    history = ClustersHistory(self._admissions.cluster, request.scope["keys"])
+                    parsed = await self._with_echoes_cut(
+                        await fitted(parsed, self._admissions.context, history)
+                    )
             self._admissions.check_share(parsed)
             self._admissions.check_room(parsed)
             choices = make_choices(parsed, self._model)

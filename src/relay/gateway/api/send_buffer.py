@@ -6,7 +6,7 @@ nobody, its cost is known exactly, and everything that was buffered leaves ahead
 
 import asyncio
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
@@ -19,8 +19,14 @@ WRITE_BYTES = 64 * 2**10  # The size of one write. A reply that buffers less tha
 
 
 class SendBuffer:
-    def __init__(self, send: Send, ledger: Ledger, tenant: str) -> None:
+    def __init__(
+        self, send: Send, ledger: Ledger, tenant: str, write_at_once: Callable[[bytes], bool] | None = None
+    ) -> None:
         self._send, self._ledger, self.tenant = send, ledger, tenant
+        self._write_at_once, self._is_idle = (
+            write_at_once,
+            False,
+        )  # Idle: `deliver` has sent all that it took.
         self._parts: deque[bytes] = deque()
         self._held_bytes = 0
         self.put_bytes = self.taken_bytes = 0  # Offsets in the body. What was taken cannot be called back.
@@ -54,6 +60,13 @@ class SendBuffer:
         self.hold(len(part))
         self._news.set()
 
+    def put_at_once(self, part: bytes) -> None:
+        """`put`, for a part that is not the last. Unless others wait before it, it goes straight out."""
+        if self._is_idle and not self._parts and self._write_at_once and self._write_at_once(part):
+            self.put_bytes = self.taken_bytes = self.put_bytes + len(part)
+        else:
+            self.put(part)
+
     def truncate(self, size_bytes: int) -> None:
         """Go back to when `put_bytes` was this, for another ending."""
         assert self.taken_bytes <= size_bytes, (self.taken_bytes, size_bytes)
@@ -73,8 +86,10 @@ class SendBuffer:
         await self._send(self._head)
         has_more = True
         while has_more:
+            self._is_idle = True
             while not (self._parts or self._is_closed):
                 await self._next_news()
+            self._is_idle = False
             body = self._take()
             # The last bytes must end the response, since a client may send its next request at once.
             has_more = bool(self._parts) or not self._is_closed

@@ -1,9 +1,9 @@
-"""The model as a gateway knows it: its names, limits, tokenizer and chat template, but no weights."""
+"""The model as a front knows it: its names, limits, tokenizer and chat template, but no weights."""
 
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
+from relay.control.fingerprint import front_fingerprint, system_fingerprint
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.prompt_encoder import PromptEncoder
 from relay.gateway.api.sampling_defaults import generation_defaults
@@ -18,6 +18,16 @@ from relay.model.token_table import token_table_of
 
 MIN_TOKENIZED_LIMIT = 2**16
 COUNTED_CHARS = 2**14
+
+
+def fingerprint_of(
+    checkpoint: Checkpoint, template: Path | None, context: int | None, sampling_override: str | None
+) -> str:
+    sources = templates_in(template) if template else checkpoint.chat_templates
+    both = "\0".join(sources.get(name, "") for name in (DEFAULT, TOOL_USE)).rstrip("\0") or None
+    return front_fingerprint(
+        checkpoint, both, generation_defaults(checkpoint, sampling_override).settings, context
+    )
 
 
 class ServedModel:
@@ -52,9 +62,11 @@ class ServedModel:
         self.template_source, self.special_tokens = sources.get(DEFAULT), checkpoint.special_tokens
         defaults = generation_defaults(checkpoint, sampling_override)
         self.sampling_defaults, self.default_max_tokens = defaults.sampling, defaults.max_tokens
-        both = "\0".join(sources.get(name, "") for name in (DEFAULT, TOOL_USE)).rstrip("\0") or None
-        self.fingerprint = gateway_fingerprint(checkpoint, both, defaults.settings, self.context)
-        self.system_fingerprint = system_fingerprint(self.fingerprint)
+        self.adopt(fingerprint_of(checkpoint, template, context, sampling_override))
+
+    def adopt(self, fingerprint: str) -> None:
+        """A front's own lacks the arithmetic, so it adopts that of its first core."""
+        self.fingerprint, self.system_fingerprint = fingerprint, system_fingerprint(fingerprint)
 
     def check_name(self, name: str | None) -> None:
         if name not in (None, *self.names):

@@ -8,10 +8,14 @@ began with. So a reply whose prompt was cut to the cache has that size after its
 from collections.abc import Set
 from typing import Protocol
 
+import msgspec
 from msgspec.structs import replace
 
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt
+from relay.gateway.cores import Cores
 from relay.gateway.errors import bad_field
+from relay.gateway.interface import CONTEXTS_PATH
+from relay.gateway.protocol.messages import Ask, Keys
 
 _BEFORE_SIZE = "_cut"
 
@@ -33,14 +37,18 @@ class ContextHistory(Protocol):
     async def past_contexts(self) -> Set[int]: ...
 
 
-class NoHistory:
-    """A gateway with no agent cannot tell the others of a size, so it cuts only to the model's context."""
+class ClustersHistory:
+    """Implements `ContextHistory`, by asking a core in the name of one client."""
+
+    def __init__(self, cores: Cores, keys: Keys) -> None:
+        self._cores, self._keys = cores, keys
 
     async def record_context(self, context: int) -> None:
-        raise bad_field("truncate_prompt_tokens", f"give it a number: the KV cache holds {context} tokens")
+        await self._cores.ask(Ask(0, self._keys, CONTEXTS_PATH, "PUT", body=b"%d" % context))
 
     async def past_contexts(self) -> Set[int]:
-        return frozenset()
+        answer = await self._cores.ask(Ask(0, self._keys, CONTEXTS_PATH))
+        return msgspec.json.decode(answer.body, type=frozenset[int])
 
 
 async def fitted(request: ParsedRequest, context: int, history: ContextHistory) -> ParsedRequest:

@@ -44,13 +44,15 @@ class EventWriter:
     def put(self, choice: Choice, piece: Piece) -> None:
         choice.streamed_scores += len(piece.tokens) if piece.is_prompt else 0
         events = self._reply.events(choice, piece)
-        self._buffer.hold(self._reply.bytes_kept_for(piece))
+        if kept_bytes := self._reply.bytes_kept_for(piece):
+            self._buffer.hold(kept_bytes)
         if not events and not self.wait_s:
             events = self._reply.events(choice, Piece((), (), (), (), ()))
         if events:
-            self._buffer.put(events)
+            (self._buffer.put if choice.has_ended else self._buffer.put_at_once)(events)
             self._sent_s = time.monotonic()
-            self._keep_checkpoint()
+            if self._buffer.put_bytes > self._buffer.taken_bytes:
+                self._keep_checkpoint()
 
     def keep_alive(self) -> None:
         """With a comment, since an event would tell of an ending that has yet to be checked."""

@@ -1,34 +1,43 @@
-"""This gateway's own metrics: of its requests, under vLLM's names, and of its event loop.
+"""A front's own metrics, over all its processes: of its requests, under vLLM's names, and of its event loops.
 
 Each choice counts as one request.
 """
 
-import asyncio
-import time
+from collections.abc import Iterator
 
-from prometheus_client import CollectorRegistry, Counter, Histogram
+from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from relay.gateway.event_loop import LAG_SECONDS
+from relay.gateway.monitoring.shared_counts import SharedCounts, SharedHistogram
 
 _FRACTIONS_OF_A_SECOND = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5)
 _SECONDS = (*_FRACTIONS_OF_A_SECOND, 1, 2.5, 5, 10, 20, 60, 180, 600)
 _TOKENS = tuple(step * 10**power for power in range(6) for step in (1, 2, 5))
-LAG_PERIOD_S = 0.02
-_LAG_SECONDS = (0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5)
+PROMPT_TOKENS, OUTPUT_TOKENS, CARRIED = (
+    "vllm:prompt_tokens",
+    "vllm:generation_tokens",
+    "relay:carried_streams",
+)
+_OUTCOMES, _SUCCESSES = "relay:requests", "vllm:request_success"
+_COUNTERS = {  # Each one's meaning, and its label if it has one.
+    _OUTCOMES: ("HTTP requests, by how they ended.", "outcome"),
+    _SUCCESSES: ("Completed requests.", "finished_reason"),
+    PROMPT_TOKENS: ("Prompt tokens served.",),
+    OUTPUT_TOKENS: ("Tokens committed.",),
+    CARRIED: ("Streams that lost or left a core, and went on.",),
+}
 
 
-class RequestMetrics:
-    def __init__(self, registry: CollectorRegistry, model_name: str) -> None:
-        def counter(name: str, meaning: str, *labels: str) -> Counter:
-            return Counter(name, meaning, ["model_name", *labels], registry=registry)
+class RequestMetrics(Collector):
+    def __init__(self, counts: SharedCounts, model_name: str) -> None:
+        def histogram(name: str, meaning: str, buckets: tuple[float, ...]) -> SharedHistogram:
+            self._histograms.append(SharedHistogram(counts, name, meaning, buckets))
+            return self._histograms[-1]
 
-        def histogram(name: str, meaning: str, buckets: tuple[float, ...]) -> Histogram:
-            family = Histogram(name, meaning, ["model_name"], registry=registry, buckets=buckets)
-            return family.labels(model_name)
-
-        self._model_name = model_name
-        self._outcomes = counter("relay:requests", "HTTP requests, by how they ended.", "outcome")
-        self._successes = counter("vllm:request_success", "Completed requests.", "finished_reason")
-        self.prompt_tokens = counter("vllm:prompt_tokens", "Prompt tokens served.").labels(model_name)
-        self.output_tokens = counter("vllm:generation_tokens", "Tokens committed.").labels(model_name)
+        self.counts, self._model_name, self._histograms = counts, model_name, list[SharedHistogram]()
+        for name in (PROMPT_TOKENS, OUTPUT_TOKENS, CARRIED):
+            counts.add(name, 0)
         self.first_token_s = histogram(
             "vllm:time_to_first_token_seconds", "Wait for the first token.", _SECONDS
         )
@@ -39,12 +48,30 @@ class RequestMetrics:
         self.duration_s = histogram("vllm:e2e_request_latency_seconds", "Time to the last token.", _SECONDS)
         self.prompt_length = histogram("vllm:request_prompt_tokens", "Tokens in a prompt.", _TOKENS)
         self.output_length = histogram("vllm:request_generation_tokens", "Tokens in an output.", _TOKENS)
+        self.lag_s = histogram("relay:event_loop_lag_seconds", "How late a timer ran.", LAG_SECONDS)
 
     def count_outcome(self, outcome: str) -> None:
-        self._outcomes.labels(self._model_name, outcome).inc()
+        self.counts.add(f"{_OUTCOMES}/{outcome}")
 
     def count_success(self, finish_reason: str) -> None:
-        self._successes.labels(self._model_name, finish_reason).inc()
+        self.counts.add(f"{_SUCCESSES}/{finish_reason}")
+
+    def collect(self) -> Iterator[Metric]:
+        totals = self.counts.totals()
+        counters = {
+            name: CounterMetricFamily(name, meaning, labels=["model_name", *label])
+            for name, (meaning, *label) in _COUNTERS.items()
+        }
+        for cell, total in totals.items():
+            name, *label = cell.split("/")
+            if name in counters:
+                counters[name].add_metric([self._model_name, *label], total)
+        yield from counters.values()
+        for each in self._histograms:
+            labels = {} if each is self.lag_s else {"model_name": self._model_name}
+            family = HistogramMetricFamily(each.name, each.meaning, labels=list(labels))
+            family.add_metric(list(labels.values()), each.buckets(totals), totals[each.name])
+            yield family
 
 
 class ChoiceTimer:
@@ -62,12 +89,12 @@ class ChoiceTimer:
         if self._tokens == 0:
             self._first_s = now_s
             self._metrics.first_token_s.observe(now_s - self._arrived_s)
-            self._metrics.prompt_tokens.inc(self._prompt_tokens)
+            self._metrics.counts.add(PROMPT_TOKENS, self._prompt_tokens)
         else:
             self._metrics.gap_s.observe(now_s - self._latest_s)
         self._latest_s = now_s
         self._tokens += tokens
-        self._metrics.output_tokens.inc(tokens)
+        self._metrics.counts.add(OUTPUT_TOKENS, tokens)
         if finish_reason is not None:
             self._stop(finish_reason)
 
@@ -78,17 +105,3 @@ class ChoiceTimer:
         self._metrics.output_length.observe(self._tokens)
         if self._tokens > 1:
             self._metrics.token_s.observe((self._latest_s - self._first_s) / (self._tokens - 1))
-
-
-async def watch_loop(registry: CollectorRegistry) -> None:
-    """Measure how late the event loop runs, since every stream's tokens are late by as much.
-
-    Never returns.
-    """
-    lag = Histogram(
-        "relay:event_loop_lag_seconds", "How late a timer ran.", registry=registry, buckets=_LAG_SECONDS
-    )
-    while True:
-        due_s = time.monotonic() + LAG_PERIOD_S
-        await asyncio.sleep(LAG_PERIOD_S)
-        lag.observe(max(0, time.monotonic() - due_s))

@@ -1,63 +1,59 @@
-"""The routes for operators: health, status, metrics and the live page."""
+"""A front's routes for operators: health, status, metrics and the live page. A core answers most."""
 
 import asyncio
-from collections.abc import Callable
 from subprocess import DEVNULL
 
 import msgspec
 from fastapi import APIRouter, Request, Response
-from fastapi.responses import HTMLResponse, JSONResponse
-from msgspec.structs import replace
-from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
+from fastapi.responses import HTMLResponse
+from prometheus_client import generate_latest
 
-from relay.control.joining.keyring import OPERATOR
+from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError, not_serving
+from relay.gateway.interface import DRAINING
 from relay.gateway.live_page import live_page
-from relay.gateway.monitoring.status import describe, list_nodes
-from relay.gateway.rings import Rings
+from relay.gateway.monitoring.request_metrics import RequestMetrics
+from relay.gateway.monitoring.status import Status
+from relay.gateway.protocol.messages import Answer, Ask
 from relay.processes import LOOPBACK, RELAY
 from relay.transport.tcp import is_own
 
 
-def monitoring_router(
-    cluster: Rings,
-    context: Callable[[], int],
-    model: str,
-    fingerprint: str,
-    registry: CollectorRegistry,
-    notices: Callable[[], list[str]],
-) -> APIRouter:
-    # Each route is a coroutine because FastAPI would run a function on a thread, and `cluster` is the loop's.
+def monitoring_router(cores: Cores, own_metrics: RequestMetrics) -> APIRouter:
+    # Each route is a coroutine because FastAPI would run a function on a thread, and `cores` is the loop's.
     router = APIRouter()
 
     @router.get("/health")
     async def health(request: Request) -> Response:
-        if problem := cluster.problem:
-            is_operator = request.scope.get("tenant", OPERATOR) == OPERATOR  # With no keys, everyone is.
-            return not_serving(problem, to_operator=is_operator).response()
-        return JSONResponse({"status": "ok", "max_model_len": context()})
+        if cores.is_stopping:
+            raise not_serving(DRAINING, to_operator=False)
+        answer = await _ask(cores, request, "/health")
+        return Response(answer.body, media_type=answer.content_type)
 
     @router.get("/status")
-    async def status() -> Response:
-        return Response(
-            msgspec.json.encode(replace(describe(cluster, model, fingerprint), notices=notices())),
-            media_type="application/json",
-        )
+    async def status(request: Request) -> Response:
+        answer = await _ask(cores, request, "/status")
+        return Response(answer.body, media_type=answer.content_type)
 
     @router.get("/metrics")
-    async def metrics() -> Response:
-        return Response(generate_latest(registry), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+    async def metrics(request: Request) -> Response:
+        answer = await _ask(cores, request, "/metrics")
+        return Response(answer.body + generate_latest(own_metrics), media_type=answer.content_type)
 
     @router.get("/", include_in_schema=False)
     async def page() -> Response:
         return HTMLResponse(live_page())
 
-    if cluster.emulated:
-        router.include_router(_kill_router(cluster))
+    if cores.standing.is_emulated:
+        router.include_router(_kill_router(cores))
     return router
 
 
-def _kill_router(cluster: Rings) -> APIRouter:
+async def _ask(cores: Cores, request: Request, path: str) -> Answer:
+    return await cores.ask(Ask(0, request.scope["keys"], path), own_core=path != "/health")
+
+
+def _kill_router(cores: Cores) -> APIRouter:
     """The live page's button to kill a stage. Only a gateway of `relay up` has it."""
     router = APIRouter()
 
@@ -65,7 +61,8 @@ def _kill_router(cluster: Rings) -> APIRouter:
     async def kill(request: Request, node: str) -> Response:
         if not (request.client and is_own(request.client.host)):
             raise ApiError(403, "not_local", "A fault can be ordered only from the cluster's own machine.")
-        if node not in [each.name for each in list_nodes(cluster.view) if each.role == "stage"]:
+        nodes = msgspec.json.decode((await _ask(cores, request, "/status")).body, type=Status).nodes
+        if node not in [each.name for each in nodes if each.role == "stage"]:
             raise ApiError(404, "no_such_stage", "No stage has that name now.")
         url = f"http://{LOOPBACK}:{request.scope['server'][1]}"
         fault = await asyncio.create_subprocess_exec(

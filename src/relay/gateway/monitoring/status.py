@@ -1,6 +1,6 @@
 """The document behind `/status`, `relay status` and the live page: every node's role, every ring's state."""
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from typing import TYPE_CHECKING, Any, Literal
 
 from msgspec import Struct
@@ -12,10 +12,11 @@ from relay.placement.states import POLICIES, State
 from relay.ring.messages import RingStatus
 
 if TYPE_CHECKING:  # `relay status` reads this document too, and should not wait for the planner's imports.
+    from relay.gateway.protocol.messages import Hello
     from relay.gateway.rings import Rings
 
 # `lost`: a plan still names it, but its lease has gone.
-Role = Literal["gateway", "stage", "spare", "lost"]
+Role = Literal["gateway", "stage", "spare", "lost", "front"]
 Shown = Literal["serving", "draining", "down"]
 Health = Literal["healthy", "draining", "suspected", "lost"]
 
@@ -30,7 +31,7 @@ class Node(Struct, frozen=True):
     stage: int | None = None
     layers: tuple[int, int] | None = None  # Half-open.
     pid: int | None = None
-    url: str | None = None  # A gateway's.
+    url: str | None = None  # A gateway's or a front's.
     round_trips_ms: dict[str, float] = {}
     partner: str | None = None  # Who is sent a stage's pages.
     replaced: Replaced | None = None  # Who had the stage before, and why it was moved.
@@ -64,11 +65,12 @@ class Status(Struct, frozen=True):
         return sorted({f"Drafter: {ring.report['drafter']}." for ring in self.rings if ring.report})
 
 
-def describe(cluster: "Rings", model_name: str, fingerprint: str) -> Status:
+def describe(cluster: "Rings", model_name: str, fronts: Mapping[str, "Hello"]) -> Status:
     plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.stages]
     rings = [_ring(plan, cluster.rings.get(plan.ring), cluster.states.get(plan.ring)) for plan in plans]
     recoveries, nodes = cluster.placement_counts.recoveries, list_nodes(cluster.view, cluster.unheard)
-    links = list(list_links(cluster))
+    nodes += [_front(name, hello) for name, hello in sorted(fronts.items())]
+    links, fingerprint = list(list_links(cluster)), cluster.membership.member.fingerprint
     status = Status(model_name, cluster.ready, recoveries, nodes, rings, links, cluster.emulated, fingerprint)
     status = replace(status, queued=cluster.queued)
     if problem := cluster.problem:
@@ -108,6 +110,11 @@ def _node(member: Member, is_unheard: bool) -> Node:
         url=peer.address if is_gateway else None,
         round_trips_ms=member.round_trips_ms,
     )
+
+
+def _front(name: str, hello: "Hello") -> Node:
+    health: Health = "draining" if hello.is_stopping else "healthy"
+    return Node(name, "front", hello.site, hello.url, health, pid=hello.pid, url=hello.url)
 
 
 def _ring(plan: Plan, report: RingStatus | None, state: State | None) -> RingSummary:

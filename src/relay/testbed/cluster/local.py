@@ -51,6 +51,9 @@ class LocalCluster(FaultClient):
     def gateway(self, number: int = 0) -> str:
         return [node.name for node in self.nodes() if node.kind == "gateway"][number]
 
+    def front(self, number: int = 0) -> str:
+        return [node.name for node in self.nodes() if node.kind == "front"][number]
+
     def folder(self, name: str) -> StateFolder:
         """Of the machine that runs this process."""
         return StateFolder(self.state_dir / machine_of(name).removesuffix("-etcd"))

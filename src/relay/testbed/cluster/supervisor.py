@@ -119,7 +119,8 @@ class Supervisor:
         origin.save_roster(Roster(machines={name: _start_afresh(each) for name, each in folders.items()}))
         gather_keys(self._state_dir, origin, self.options, self._terminal.say)
         make_first_keys(origin, self.options, self._terminal.say)
-        api, ports = _part(self.options, ApiOptions), chain(self.api_ports, iter(self._ports.reserve, None))
+        api = replace(_part(self.options, ApiOptions), front_processes=self.options.front_processes or 1)
+        ports = chain(self.api_ports, iter(self._ports.reserve, None))
         layout = Layout(stages, self.options.rings, tuple(self._profile.sites[:stages]), next(ports), ())
         workers, serving = (
             sum(role.compute is not None for role in everyone),
@@ -128,14 +129,22 @@ class Supervisor:
         shared = shared_among(workers, stages, serving, checkpoint.config, usable_bytes(None))
         serve = partial(startup.serve, checkpoint, layout, shared, api)
         self._run(first, partial(serve, etcd_credentials=None, invites=False)).result()
-        join = partial(startup.join, new_token(origin, gateway=True), Replica.load(origin.replica))
+        join = partial(startup.join, new_token(origin, role="gateway"), Replica.load(origin.replica))
         joining = [
-            self._run(role, partial(join, role.is_gateway, next(ports) if role.is_gateway else None, api))
+            self._run(
+                role,
+                partial(
+                    join,
+                    "gateway" if role.is_gateway else "worker",
+                    next(ports) if role.is_gateway else None,
+                    api,
+                ),
+            )
             for role in others
         ]
         for each in joining:
             each.result()
-        names = (role.name + kind for role in everyone for kind in ("", "-gateway", "-etcd"))
+        names = (role.name + kind for role in everyone for kind in ("", "-gateway", "-front", "-etcd"))
         self.services = {name: self.services[name] for name in names if name in self.services}  # In order.
 
     def start(self, terminal: Terminal) -> None:
@@ -180,7 +189,7 @@ class Supervisor:
                 raise UserError(f"{name} did not start: {ending}")
         status = probes.status(self.urls[0])
         nodes = sum(each.node.kind in ("worker", "gateway") for each in self.services.values())
-        if status is None or len(status.nodes) < nodes:
+        if status is None or sum(node.role != "front" for node in status.nodes) < nodes:
             return bool(status and status.ready)
         if status.is_stuck:
             raise UserError(status.problem)
@@ -227,10 +236,15 @@ class Supervisor:
             else:
                 child.is_held = True
                 child.arguments = flags(proxy=None if self.options.wan else f"{LOOPBACK}:{proxy_port}")
-                address = machine.address(machine.worker_port) if kind == "worker" else None
+                ports = {
+                    "worker": machine.worker_port,
+                    "gateway": agent.services.ports.core if agent.services else 0,
+                }
+                address = machine.address(ports[kind]) if kind in ports else None
                 host = EmulatedHost(name, role.site, address, proxy_port)
-            if kind == "gateway" and machine.api:
+            if kind in ("gateway", "front") and machine.api:
                 url = self._url(machine.api.port)
+            if kind == "gateway":
                 child.arguments += flags(emulated=self._profile.summary)
             self._hosts.append(host)
             node = NodeState(name, cast(Kind, kind), role.site, url, None)

@@ -1,0 +1,1 @@
+"""What fronts give: `throughput` of one gateway's machine, `faults` as clients see them, and `proxies`."""

@@ -1,0 +1,86 @@
+"""The process of a gateway's core: its place in the cluster, its port for fronts, and how it stops.
+
+It holds nothing that its fronts do not, so it may end at any moment without a word to them.
+"""
+
+import asyncio
+import signal
+import time
+
+import structlog
+from msgspec.structs import replace
+from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
+
+from relay.control.host import RealHost
+from relay.gateway.access import AgentsWord
+from relay.gateway.core_routes import CoreRoutes
+from relay.gateway.desk import ModelLimits, RealDesk, open_form_checker
+from relay.gateway.event_loop import LAG_SECONDS, prepare_loop, settle_memory, watch_lag
+from relay.gateway.fronts import Fronts
+from relay.gateway.key_notices import KeyNotices
+from relay.gateway.keys import ApiKeys
+from relay.gateway.monitoring.ring_metrics import RingMetrics
+from relay.gateway.monitoring.status import Status, describe
+from relay.gateway.rings import Rings
+
+DRAIN_POLL_S = 0.1
+
+log = structlog.get_logger()
+
+
+async def run_core(
+    host: RealHost,
+    rings: Rings,
+    model_name: str,
+    limits: ModelLimits,
+    keys: ApiKeys,
+    word: AgentsWord,
+    drain_s: float,
+) -> None:
+    """Returns after SIGTERM once its streams have ended or moved to other cores, or after SIGINT at once."""
+    prepare_loop()
+    fronts, registry = Fronts(host, rings), CollectorRegistry()
+    registry.register(ring_metrics := RingMetrics(rings, model_name))
+    ProcessCollector(registry=registry)
+    key_notices = KeyNotices(keys, registry)
+    meaning = "How late a timer ran in the core."
+    lag = Histogram("relay:core_loop_lag_seconds", meaning, registry=registry, buckets=LAG_SECONDS)
+
+    def status() -> Status:
+        return replace(describe(rings, model_name, fronts.present), notices=key_notices.lines())
+
+    routes = CoreRoutes(rings, word, limits.context, status, registry)
+    desk = RealDesk(rings, keys, limits, open_form_checker(), routes.answer)
+    log.info("joining the cluster", model=model_name)
+    async with rings.joined(), asyncio.TaskGroup() as group:
+        chores = [host.credentials.keep_fresh(), word.follow(rings.on_earlier_cache)]
+        tasks = [group.create_task(chore) for chore in chores]
+        await word.has_opened.wait()
+        chores = [ring_metrics.follow(), watch_lag(lag.observe), key_notices.follow()]
+        if keys.file:
+            keys.file.look()  # It may have been edited while we waited for the cluster.
+            chores.append(keys.file.follow())
+        tasks += [group.create_task(chore) for chore in chores]
+        settle_memory()
+        async with fronts.served(desk):
+            log.info("listening for fronts")
+            await _until_stopped(rings, fronts, drain_s)
+        for task in tasks:
+            task.cancel()
+    log.info("stopped")
+
+
+async def _until_stopped(rings: Rings, fronts: Fronts, drain_s: float) -> None:
+    told, deadlines_s = asyncio.Event(), list[float]()
+
+    def stop(limit_s: float) -> None:
+        log.info("draining", limit_s=limit_s)
+        deadlines_s.append(time.monotonic() + limit_s)
+        told.set()
+
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop, drain_s)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGINT, stop, 0)
+    await told.wait()
+    rings.drain()
+    while not fronts.are_idle and time.monotonic() < min(deadlines_s):  # noqa: ASYNC110
+        await asyncio.sleep(DRAIN_POLL_S)

@@ -1,0 +1,80 @@
+"""The requests that only a core can answer: health, status, the rings' metrics, and those for its agent."""
+
+import asyncio
+from collections.abc import Callable
+from urllib.parse import quote
+
+import httpx
+import msgspec
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
+
+from relay.control.joining.keyring import OPERATOR
+from relay.gateway.access import AgentsWord
+from relay.gateway.errors import ApiError, not_serving
+from relay.gateway.interface import ADMIN_PREFIX, CONTEXTS_PATH, Problem
+from relay.gateway.monitoring.status import Status
+from relay.gateway.protocol.messages import Answer, Ask
+from relay.gateway.rings import Rings
+
+ADMIN_TIMEOUT = httpx.Timeout(900.0, connect=5.0)  # A route answers only once its change is confirmed.
+JSON = "application/json"
+
+
+class CoreRoutes:
+    def __init__(
+        self,
+        rings: Rings,
+        word: AgentsWord,
+        most_context: int,
+        status: Callable[[], Status],
+        registry: CollectorRegistry,
+    ) -> None:
+        self._rings, self._word, self._most_context = rings, word, most_context
+        self._status, self._registry = status, registry
+        self._turn = asyncio.Lock()
+
+    async def answer(self, ask: Ask, tenant: str | None) -> Answer:
+        """For a caller whose key opens the path. Raises ApiError."""
+        if ask.path == "/health":
+            if problem := self._rings.problem:
+                raise not_serving(problem, to_operator=tenant in (None, OPERATOR))  # With no keys, all are.
+            return _json(ask, {"status": "ok", "max_model_len": self._context})
+        if ask.path == CONTEXTS_PATH:
+            return _json(ask, await self._contexts(ask))
+        if ask.path.startswith(ADMIN_PREFIX) and {".", ".."}.isdisjoint(ask.path.split("/")):
+            return await self._ask_agent(ask)  # Dots would lead to its other routes.
+        async with self._turn:  # Each takes milliseconds, so only one runs in a pass of the event loop.
+            await asyncio.sleep(0)
+        if ask.path == "/status":
+            return _json(ask, self._status())
+        if ask.path == "/metrics":
+            return Answer(ask.ticket, 200, CONTENT_TYPE_PLAIN_0_0_4, generate_latest(self._registry))
+        raise ApiError(404, "not_found", f"Not Found: {ask.method} {ask.path}")
+
+    @property
+    def _context(self) -> int:
+        return min(self._most_context, max(self._rings.cache_slots, default=self._most_context))
+
+    async def _contexts(self, ask: Ask) -> object:
+        if ask.method == "GET":
+            return await self._word.past_contexts()
+        # It goes into the roster, so a front's word for it is not enough.
+        if ask.body not in (b"%d" % slots for slots in self._rings.cache_slots):
+            raise not_serving(Problem("the KV cache has just changed its size; try again"), to_operator=False)
+        await self._word.record_context(int(ask.body))
+        return None
+
+    async def _ask_agent(self, ask: Ask) -> Answer:
+        try:
+            reply = await self._word.http.request(
+                ask.method, quote(ask.path), content=ask.body, params=ask.query, timeout=ADMIN_TIMEOUT
+            )
+        except (httpx.HTTPError, httpx.InvalidURL, OSError):
+            raise ApiError(
+                503, "not_confirmed", "This gateway's agent does not answer. Try another."
+            ) from None
+        return Answer(ask.ticket, reply.status_code, reply.headers.get("Content-Type", JSON), reply.content)
+
+
+def _json(ask: Ask, value: object) -> Answer:
+    return Answer(ask.ticket, 200, JSON, msgspec.json.encode(value))

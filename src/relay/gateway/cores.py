@@ -1,0 +1,321 @@
+"""A front's shell towards the cluster: links to a few cores, and the clock, around the `Front`'s state."""
+
+import asyncio
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar
+
+import structlog
+from msgspec.structs import replace
+
+from relay.control.host import Host
+from relay.gateway.channel import FROM_CORE, Channel
+from relay.gateway.errors import ApiError, not_serving
+from relay.gateway.interface import DRAINING, Problem, Progress, StreamError
+from relay.gateway.protocol.front import Effect, Errand, Front, HeldStream, Question, Redial, Send
+from relay.gateway.protocol.messages import (
+    Answer,
+    Ask,
+    Ended,
+    Hello,
+    Identify,
+    Identity,
+    Keys,
+    Refusal,
+    Standing,
+    ToFront,
+)
+from relay.gateway.wake_queue import WakeQueue
+from relay.placement.record import Reason
+from relay.placement.timing import HEARTBEAT_S
+from relay.ring.messages import Job, ProtocolError
+from relay.transport.connection import Connection, Redialer
+
+# Readers that are woken in one pass of the event loop. With more tokens than it can write one by one, each
+# stream's then leave a few at a time, and passes stay short for refusals and heartbeats.
+WAKES_A_PASS = 16
+
+Reply = TypeVar("Reply", Identity, Answer)
+AtOnce = Callable[[Progress], bool]
+
+log = structlog.get_logger()
+
+
+class Stream:
+    """One client's place in its tokens. However slowly it reads, it holds up nobody else."""
+
+    def __init__(self, cores: "Cores", held: HeldStream) -> None:
+        self._cores, self._held = cores, held
+        self._read = self._resumed = len(held.tokens)
+        self._news = asyncio.Event()
+        self._at_once: AtOnce | None = None
+        self._declined: Progress | Exception | None = None
+
+    @property
+    def has_begun(self) -> bool:
+        return self._read > self._resumed
+
+    @property
+    def cached_tokens(self) -> int:
+        return self._held.cached_tokens
+
+    async def accepted(self) -> None:
+        while not (self._held.is_accepted or self._held.failure):
+            self._news.clear()
+            await self._news.wait()
+        if self._held.failure and not self._held.is_accepted:
+            raise _error_for(self._held.failure)
+
+    async def read(self, wait_s: float, at_once: AtOnce | None = None) -> Progress:
+        """All that is new, or nothing after `wait_s`. Raises StreamError once every token has been read.
+
+        Tokens that come meanwhile are offered to `at_once`, which spares waking a task for each. The first
+        that it declines are returned.
+        """
+        held = self._held
+        if self._read == len(held.tokens) and not (held.failure or held.is_out_of_room):
+            self._news.clear()
+            timer, self._at_once = asyncio.get_running_loop().call_later(wait_s, self._wake_task), at_once
+            try:
+                await self._news.wait()
+            finally:
+                timer.cancel()
+                self._at_once = None
+        declined, self._declined = self._declined, None
+        if isinstance(declined, Exception):
+            raise declined
+        if declined or self._read < len(held.tokens):
+            return declined or self._take()
+        if held.failure and not held.is_out_of_room:
+            raise _error_for(held.failure)
+        return Progress((), (), (), is_out_of_room=held.is_out_of_room)
+
+    def wake(self) -> None:
+        held = self._held
+        if self._at_once and self._read < len(held.tokens) and not (held.failure or held.is_out_of_room):
+            try:
+                if self._at_once(progress := self._take()):
+                    return
+                self._declined = progress
+            except Exception as error:  # It is for this stream's task, and no other stream's concern.
+                self._declined = error
+        self._wake_task()
+
+    def _wake_task(self) -> None:
+        self._at_once = None
+        self._news.set()
+
+    def _take(self) -> Progress:
+        held = self._held
+        progress = Progress(held.tokens[self._read :], held.logprobs, held.trace, held.prompt_logprobs)
+        self._read, held.logprobs, held.trace, held.prompt_logprobs = len(held.tokens), [], [], ()
+        return progress
+
+    def close(self) -> None:
+        """Free the request on every stage. Must be called, however the stream ends."""
+        self._at_once = None
+        self._cores.release(self._held)
+
+    def finish(self) -> None:
+        """`close`, for an answer that has met one of its stops, and so was not abandoned."""
+        self._cores.release(self._held, is_answered=True)
+
+
+class Cores:
+    def __init__(
+        self, host: Host, own_host: Host, me: Hello, front: Front, addresses: Callable[[], Sequence[str]]
+    ) -> None:
+        """`own_host` dials the core on this machine, and `host` those at the `addresses`."""
+        self._host, self._own_host, self._addresses = host, own_host, addresses
+        self._me, self.front = me, front
+        self._dialers: dict[str, Redialer] = {}
+        self._channels: dict[str, tuple[str, Channel[ToFront]]] = {}  # Each with its core's name.
+        self._objections: dict[str, list[str]] = {}  # Those that have been logged.
+        self._streams: dict[HeldStream, Stream] = {}
+        self._questions: dict[Question, asyncio.Event] = {}
+        self._unwoken, self._is_waking = WakeQueue(), False
+        self.has_a_core = asyncio.Event()  # Or has had.
+        self._stopping_s, self._was_told_to_stop = math.inf, False
+        self.out_of_time = asyncio.Event()  # The front is about to exit.
+
+    @property
+    def standing(self) -> Standing:
+        assert self.front.table.standing, "a front opens only once it has had a core"
+        return self.front.table.standing
+
+    @property
+    def cache_slots(self) -> Sequence[int]:
+        return self.standing.cache_slots
+
+    @property
+    def ring_count(self) -> int:
+        return self.standing.rings
+
+    @property
+    def is_stopping(self) -> bool:
+        return self._stopping_s < math.inf
+
+    @property
+    def refuses(self) -> bool:
+        """Load balancers must first have had time to see that /health fails."""
+        has_given_notice = self._host.now_s() >= self._stopping_s + self.front.table.timing.notice_s
+        return has_given_notice or self.out_of_time.is_set()
+
+    async def run(self) -> None:
+        """For ever."""
+        self._loop, hello_s = asyncio.get_running_loop(), 0.0
+        try:
+            while True:
+                self._perform(self.front.tick(self._addresses(), now_s := self._host.now_s()))
+                self._keep_links()
+                is_stopping = self._was_told_to_stop or self.front.table.is_home_retired
+                self._stopping_s = min(self._stopping_s, now_s) if is_stopping else math.inf
+                if now_s >= hello_s:
+                    hello_s = now_s + self.front.table.timing.hello_s
+                    self._say_hello()
+                    self._tell_objections()
+                await asyncio.sleep(HEARTBEAT_S)
+        finally:
+            for dialer in self._dialers.values():
+                dialer.close()
+
+    async def start(self, job: Job, committed: Sequence[int], keys: Keys = ()) -> Stream:
+        """Returns once a core has accepted it, to go on after `committed`. Raises StreamError or ApiError."""
+        if self.refuses:
+            raise StreamError(Reason.UNAVAILABLE, DRAINING)
+        held = HeldStream(keys, job, list(committed), since_s=self._host.now_s())
+        stream = self._streams[held] = Stream(self, held)
+        try:
+            self._perform(self.front.open(held, held.since_s))
+            await stream.accepted()
+        except BaseException:
+            stream.close()
+            raise
+        return stream
+
+    def release(self, held: HeldStream, *, is_answered: bool = False) -> None:
+        self._streams.pop(held, None)
+        self._perform(self.front.close(held, is_answered=is_answered))
+
+    async def tenant_of(self, keys: Keys, path: str) -> str | None:
+        """None where no key is demanded. Raises ApiError."""
+        question = Question(Identify(0, keys, path), since_s=self._host.now_s())
+        return (await self._ask(question, Identity)).tenant
+
+    async def ask(self, ask: Ask, *, own_core: bool = False) -> Answer:
+        """Raises ApiError."""
+        return await self._ask(Question(ask, own_core, since_s=self._host.now_s()), Answer)
+
+    async def _ask(self, question: Question, kind: type[Reply]) -> Reply:
+        answered = self._questions[question] = asyncio.Event()
+        try:
+            self._perform(self.front.open(question, question.since_s))
+            await answered.wait()
+        finally:
+            del self._questions[question]
+            self._perform(self.front.close(question))
+        if isinstance(question.answer, kind):
+            return question.answer
+        if isinstance(failure := question.failure, Refusal):
+            raise _error_for(failure)
+        raise not_serving(
+            Problem(failure.problem) if failure and failure.problem else DRAINING, to_operator=False
+        )
+
+    async def give_notice(self) -> None:
+        """Returns once it refuses new streams."""
+        self._stopping_s, self._was_told_to_stop = min(self._stopping_s, self._host.now_s()), True
+        while not self.refuses:  # noqa: ASYNC110
+            await asyncio.sleep(HEARTBEAT_S)
+
+    def shut_down(self) -> None:
+        self.out_of_time.set()
+        errands: list[Errand] = [*self._streams, *self._questions]
+        for errand in errands:
+            self._perform(self.front.fail(errand, Ended(0, Reason.SHUTDOWN)))
+
+    def _keep_links(self) -> None:
+        table = self.front.table
+        for address in [each for each in self._dialers if each not in table.cores]:
+            self._dialers.pop(address).close()
+            self._channels.pop(address, None)
+        for address in [each for each in table.cores if each not in self._dialers]:
+            self._dialers[address] = (self._own_host if address == table.home else self._host).dial(
+                address,
+                datagrams=False,
+                on_open=partial(self._opened, address),
+                on_frame=partial(self._received, address),
+                on_close=partial(self._closed, address),
+            )
+        for name, channel in list(self._channels.values()):
+            if name in self._host.removed():
+                channel.connection.abort()
+
+    def _say_hello(self) -> None:
+        self._me = replace(
+            self._me, is_stopping=self.is_stopping, is_drained=self.refuses and not self._streams
+        )
+        for _, channel in self._channels.values():
+            channel.send(self._me)
+
+    def _tell_objections(self) -> None:
+        for address, (name, _) in self._channels.items():
+            core = self.front.table.cores[address]
+            if core.standing and (found := self.front.table.objections(core)) != self._objections.get(name):
+                self._objections[name] = found
+                if found and (self.has_a_core.is_set() or found != ["--api-keys"]):
+                    log.warning("core passed over", core=name, differs_in=found)
+
+    def _opened(self, address: str, connection: Connection) -> None:
+        holder = connection.holder
+        if holder.role != "gateway" or holder.name in self._host.removed():  # It would be sent clients' keys.
+            return connection.abort()
+        self._channels[address] = holder.name, (channel := Channel(connection, FROM_CORE, self._loop))
+        self.front.table.hear(self.front.table.cores[address], self._host.now_s())
+        channel.send(self._me)
+
+    def _received(self, address: str, connection: Connection, frame: bytes) -> None:
+        try:
+            effects = self.front.receive(
+                address, self._channels[address][1].decode(frame), self._host.now_s()
+            )
+        except ProtocolError as error:
+            return connection.refuse(error)
+        if self.front.table.standing:
+            self.has_a_core.set()
+        self._perform(effects)
+
+    def _closed(self, address: str, _: Connection) -> None:
+        if self._channels.pop(address, None):
+            self._perform(self.front.on_link_lost(address, self._host.now_s()))
+
+    def _perform(self, effects: list[Effect]) -> None:
+        for effect in effects:
+            if isinstance(effect, HeldStream):
+                if stream := self._streams.get(effect):
+                    self._unwoken.add(stream.wake, effect.job.tenant, has_begun=stream.has_begun)
+            elif isinstance(effect, Question):
+                self._questions[effect].set()
+            elif link := self._channels.get(effect.address):
+                if isinstance(effect, Send):
+                    link[1].send(effect.message)
+                elif isinstance(effect, Redial):
+                    link[1].connection.abort()
+        if self._unwoken and not self._is_waking:
+            self._is_waking = True
+            self._loop.call_soon(self._wake_readers)
+
+    def _wake_readers(self) -> None:
+        self._unwoken.wake(WAKES_A_PASS)
+        self._is_waking = bool(self._unwoken)
+        if self._is_waking:
+            self._loop.call_soon(self._wake_readers)
+
+
+def _error_for(failure: Ended | Refusal) -> StreamError | ApiError:
+    if isinstance(failure, Refusal):
+        return ApiError(failure.status, failure.code, failure.message)
+    return StreamError(
+        failure.reason, Problem(failure.problem) if failure.problem else None, failure.retry_after_s
+    )

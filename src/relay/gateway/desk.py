@@ -1,0 +1,144 @@
+"""What a core decides about each request of a front: whose it is, whether it may run, and any answer.
+
+A front is trusted with nothing. So this takes the tenant from the key, and holds every job to the limits that
+an honest front has already held it to.
+"""
+
+import hashlib
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from relay.gateway.api.admission import MAX_OPEN_CHOICES, MAX_OPEN_PROMPT_TOKENS
+from relay.gateway.api.bodies import MAX_BIASED_TOKENS, MAX_NAME_CHARS
+from relay.gateway.api.fairness import Ledger, Turns
+from relay.gateway.api.parsing import MAX_PROMPT_LOGPROBS
+from relay.gateway.api.process_pool import ProcessPool, TooCostly
+from relay.gateway.errors import not_serving
+from relay.gateway.interface import Problem, StreamError
+from relay.gateway.keys import ApiKeys
+from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Standing, Start
+from relay.gateway.rings import Rings
+from relay.grammar import forms
+from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES
+from relay.grammar.spec import Grammar
+from relay.placement.record import Reason
+from relay.ring.checks import check_submit
+from relay.ring.messages import Job, ProtocolError, Submit
+
+FRONTS_SHARES = 2  # A tenant may have open at one core what this many fronts would each allow it.
+MAX_KNOWN_FORMS = 4096
+JOBS_PATH = "/v1/completions"  # A key that opens this opens every route that makes a job.
+# The reason names machines, and there is no telling yet who is an operator.
+CATCHING_UP = Problem("this gateway is catching up with its cluster; its terminal says more")
+
+
+@dataclass(frozen=True, slots=True)
+class ModelLimits:
+    context: int
+    vocabulary: int
+
+
+def open_form_checker() -> ProcessPool:
+    """It forks, so call this before the process has threads or much memory."""
+    return ProcessPool(_flaw_in_form)
+
+
+class RealDesk:
+    """Implements `Desk`."""
+
+    def __init__(
+        self,
+        rings: Rings,
+        keys: ApiKeys,
+        limits: ModelLimits,
+        form_checker: ProcessPool,
+        answer: Callable[[Ask, str | None], Awaitable[Answer]],
+    ) -> None:
+        self._rings, self._keys, self._limits, self._answer = rings, keys, limits, answer
+        self._form_checker, self._form_turns = form_checker, Turns(1)
+        self._sound_forms: OrderedDict[tuple[str, bytes], None] = OrderedDict()  # By tenant and digest.
+        self._choices, self._tokens = Ledger(), Ledger()
+
+    def standing(self) -> Standing:
+        return replace(
+            self._rings.standing, keys_file=self._keys.file_digest, is_synced=self._keys.are_synced
+        )
+
+    def tenant_of(self, front: Hello, keys: Keys, path: str) -> str | None:
+        if not self._keys.are_synced:
+            raise not_serving(CATCHING_UP, to_operator=False)
+        return self._keys.tenant_of(keys, path, is_demanded=front.demands_keys)
+
+    async def answer(self, front: Hello, ask: Ask) -> Answer:
+        return await self._answer(ask, self.tenant_of(front, ask.keys, ask.path))
+
+    @contextmanager
+    def admitted(self, front: Hello, start: Start) -> Iterator[Job]:
+        job, tenant = start.job, self.tenant_of(front, start.keys, JOBS_PATH)
+        job = replace(job, tenant=job.tenant if tenant is None else tenant, weight=1)
+        if not is_valid(job, start.committed, self._limits):
+            raise StreamError(Reason.INVALID_JOB)
+        shares = FRONTS_SHARES * max(1, len(self._rings.view.plans))
+        has_most_choices = self._choices.held(job.tenant) >= shares * MAX_OPEN_CHOICES
+        if has_most_choices or self._tokens.held(job.tenant) >= shares * MAX_OPEN_PROMPT_TOKENS:
+            raise StreamError(Reason.FULL)
+        tokens = len(job.prompt) + len(start.committed) + len(job.prediction)
+        with self._choices.holding(job.tenant, 1), self._tokens.holding(job.tenant, tokens):
+            yield job
+
+    async def check_grammar(self, job: Job) -> None:
+        """A stage compiles a form in its own process. It runs Lark in a helper, so that needs no trial."""
+        if not (job.sampling.grammar and (form := job.sampling.grammar.form)):
+            return
+        name = job.tenant, hashlib.sha256(form).digest()
+        if name not in self._sound_forms:
+            async with self._form_turns.take(job.tenant):
+                if name not in self._sound_forms:
+                    await self._try_form(form)
+        self._sound_forms[name] = None
+        self._sound_forms.move_to_end(name)
+        if len(self._sound_forms) > MAX_KNOWN_FORMS:
+            self._sound_forms.popitem(last=False)
+
+    async def _try_form(self, form: bytes) -> None:
+        try:
+            flaw = await self._form_checker.run(form)
+        except TooCostly:
+            raise StreamError(Reason.GRAMMAR_TOO_COSTLY) from None
+        except TimeoutError:
+            raise StreamError(Reason.UNAVAILABLE, Problem("this gateway is too slow just now")) from None
+        if flaw:
+            raise StreamError(Reason.INVALID_JOB)
+
+
+def is_valid(job: Job, committed: tuple[int, ...], limits: ModelLimits) -> bool:
+    try:
+        check_submit(Submit(0, 0, job, committed), limits)
+    except ProtocolError:
+        return False
+    sampling, grammar = job.sampling, job.sampling.grammar or Grammar()
+    scores = 0 if sampling.prompt_logprobs is None else len(job.prompt) * (sampling.prompt_logprobs + 1)
+    sizes_and_limits = (
+        (len(job.tenant), MAX_NAME_CHARS),
+        (scores, MAX_PROMPT_LOGPROBS),
+        (len(sampling.logit_bias), MAX_BIASED_TOKENS),
+        (len(sampling.stop_tokens), MAX_BIASED_TOKENS),
+        (len(sampling.allowed_tokens), 0 if sampling.grammar else MAX_BIASED_TOKENS),
+        (abs(sampling.stop_from), limits.context),
+        (len(grammar.form), forms.MAX_FORM_BYTES),
+        (len(grammar.lark), MAX_GRAMMAR_BYTES),
+    )
+    return all(size <= limit for size, limit in sizes_and_limits)
+
+
+def _flaw_in_form(form: bytes) -> bytes:
+    """Runs in a helper."""
+    try:
+        forms.start(form)
+    except Exception as error:  # Whatever it is, a stage would meet it too.
+        return type(error).__name__.encode()
+    return b""

@@ -1,0 +1,35 @@
+"""What a front and a core both do to keep their event loops prompt, and to see whether they are."""
+
+import asyncio
+import gc
+import time
+from collections.abc import Callable
+
+from relay.logs import report
+from relay.processes import return_freed_memory
+from relay.transport.tcp import allow_many_connections
+
+# With a thousand requests open, a full collection takes 0.1 to 0.3 s, and by default comes every second.
+GC_THRESHOLDS = (5000, 4, 200)
+LAG_PERIOD_S = 0.02
+LAG_SECONDS = (0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5)
+
+
+def prepare_loop() -> None:
+    """Call before any helper forks, or it would hold on to what start-up has freed."""
+    asyncio.get_running_loop().set_exception_handler(report)
+    allow_many_connections()
+    return_freed_memory()
+
+
+def settle_memory() -> None:
+    gc.freeze()  # Without this, each full collection walks every imported module while tokens wait.
+    gc.set_threshold(*GC_THRESHOLDS)
+
+
+async def watch_lag(observe: Callable[[float], None]) -> None:
+    """For ever: measure how late the event loop runs, since every stream's tokens are late by as much."""
+    while True:
+        due_s = time.monotonic() + LAG_PERIOD_S
+        await asyncio.sleep(LAG_PERIOD_S)
+        observe(max(0, time.monotonic() - due_s))

@@ -1,0 +1,233 @@
+"""A core's shell towards its fronts: takes their streams and questions, and sends back tokens and answers.
+
+What must always hold: nothing is done for a front until the `Desk` has checked it, and when its link ends,
+so does all that it began.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Coroutine
+from contextlib import AbstractContextManager, ExitStack, asynccontextmanager, closing
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Protocol
+
+import structlog
+from msgspec.structs import replace
+
+from relay.control.fingerprint import differences
+from relay.control.host import Host
+from relay.control.joining.roster import FRONT_SUFFIX, machine_of
+from relay.gateway.channel import FROM_FRONT, Channel
+from relay.gateway.errors import ApiError
+from relay.gateway.interface import MAX_ADMIN_BYTES, StreamError
+from relay.gateway.protocol.core_table import FrontTiming
+from relay.gateway.protocol.messages import (
+    Accepted,
+    Answer,
+    Ask,
+    Close,
+    Ended,
+    Hello,
+    Identify,
+    Identity,
+    Keys,
+    Refusal,
+    Standing,
+    Start,
+    ToCore,
+    Update,
+)
+from relay.gateway.rings import Reader, Rings
+from relay.placement.timing import HeartbeatTimer
+from relay.ring.messages import Job, ProtocolError
+from relay.transport.connection import Connection
+
+MAX_TICKETS = 2**17  # Open on one link. A front has fewer sockets, and rings take fewer streams.
+MAX_UPLOADING_BYTES = 2 * MAX_ADMIN_BYTES  # On one link.
+
+log = structlog.get_logger()
+
+
+class Desk(Protocol):
+    """All that a core decides about a front's requests. Each method raises ApiError or StreamError."""
+
+    def standing(self) -> Standing: ...
+
+    def tenant_of(self, front: Hello, keys: Keys, path: str) -> str | None: ...
+
+    def admitted(self, front: Hello, start: Start) -> AbstractContextManager[Job]:
+        """The job as it is to run. It counts against its tenant's share until the block ends."""
+
+    async def check_grammar(self, job: Job) -> None: ...
+
+    async def answer(self, front: Hello, ask: Ask) -> Answer: ...
+
+
+@dataclass(slots=True)
+class _Link:
+    name: str
+    hello: Hello
+    channel: Channel[ToCore]
+    silence: HeartbeatTimer
+    differs: bool  # In its fingerprint. It is told ours, and nothing else.
+    open: dict[int, ExitStack] = field(default_factory=dict)  # By ticket, what is undone as each ends.
+    readers: dict[int, Reader] = field(default_factory=dict)
+    uploads: dict[int, bytearray] = field(default_factory=dict)
+
+    def end(self, ticket: int) -> None:
+        self.readers.pop(ticket, None)
+        self.uploads.pop(ticket, None)
+        if stack := self.open.pop(ticket, None):
+            stack.close()
+
+
+class Fronts:
+    def __init__(self, host: Host, rings: Rings) -> None:
+        self._host, self._rings, self._timing = host, rings, FrontTiming()
+        self._links: dict[Connection, _Link] = {}
+
+    @property
+    def present(self) -> dict[str, Hello]:
+        """By name. The processes of one machine's front have the same."""
+        return {link.name: link.hello for link in self._links.values()}
+
+    @property
+    def are_idle(self) -> bool:
+        return not any(link.open for link in self._links.values())
+
+    @asynccontextmanager
+    async def served(self, desk: Desk) -> AsyncIterator[None]:
+        self._desk, self._loop = desk, asyncio.get_running_loop()
+        with closing(await self._host.listen(self._on_frame, self._on_close)):
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    beating = tasks.create_task(self._beat())
+                    yield
+                    beating.cancel()
+            finally:
+                for connection in list(self._links):
+                    self._on_close(connection)
+                    connection.close()
+
+    async def _beat(self) -> None:
+        own_front = machine_of(self._rings.membership.member.peer.name) + FRONT_SUFFIX
+        while True:
+            own = (link.hello for link in self._links.values() if link.name == own_front)
+            self._rings.front_has_streams = not all(hello.is_drained for hello in own)
+            standing, now_s = self._desk.standing(), self._host.now_s()
+            for connection, link in list(self._links.items()):
+                if link.silence.tick(now_s) > self._timing.forget_s or link.name in self._host.removed():
+                    connection.abort()
+                else:
+                    link.channel.send(replace(standing, hears_us=link.silence.seconds < self._timing.lag_s))
+            await asyncio.sleep(self._timing.standing_s)
+
+    def _on_frame(self, connection: Connection, frame: bytes) -> None:
+        try:
+            link = self._links.get(connection) or self._greet(connection, frame)
+            link.silence.hear(self._host.now_s())
+            for message in link.channel.decode(frame):
+                self._on_message(link, message)
+        except ProtocolError as error:
+            connection.refuse(error)
+
+    def _greet(self, connection: Connection, frame: bytes) -> _Link:
+        holder, channel = connection.holder, Channel(connection, FROM_FRONT, self._loop)
+        if holder.role != "front":
+            raise ProtocolError(f"{holder.name} is no front")
+        if holder.name in self._host.removed():
+            raise ProtocolError(f"{holder.name} has been removed from the cluster")
+        if not isinstance(hello := next(iter(channel.decode(frame)), None), Hello):
+            raise ProtocolError("the first message must say who is calling")
+        connection.is_trusted, connection.is_paced = lambda: True, lambda: False
+        channel.send(standing := self._desk.standing())
+        differs = bool(differences(hello.fingerprint, [standing.fingerprint]))
+        link = _Link(holder.name, hello, channel, HeartbeatTimer(self._host.now_s()), differs)
+        return self._links.setdefault(connection, link)
+
+    def _on_close(self, connection: Connection) -> None:
+        if link := self._links.pop(connection, None):
+            for ticket in list(link.open):
+                link.end(ticket)
+
+    def _on_message(self, link: _Link, message: ToCore) -> None:
+        if isinstance(message, Hello):
+            link.hello = message
+        elif isinstance(message, Close):
+            if message.is_answered and (reader := link.readers.get(message.ticket)):
+                reader.finish()
+            link.end(message.ticket)
+        elif link.differs or message.ticket in link.open or len(link.open) + len(link.uploads) > MAX_TICKETS:
+            raise ProtocolError("a request under another fingerprint, or with a ticket that it may not use")
+        else:
+            try:
+                self._on_request(link, message)
+            except (ApiError, StreamError) as error:
+                self._refuse(link, message.ticket, error)
+
+    def _on_request(self, link: _Link, request: Start | Identify | Ask) -> None:
+        if isinstance(request, Start):
+            stack = link.open[request.ticket] = ExitStack()
+            job = stack.enter_context(self._desk.admitted(link.hello, request))
+            return self._spawn(link, request.ticket, self._start(link, replace(request, job=job)))
+        tenant = self._desk.tenant_of(link.hello, request.keys, request.path)
+        if isinstance(request, Identify):
+            link.channel.send(Identity(request.ticket, tenant))
+        elif whole := _uploaded(link, request):
+            link.open[request.ticket] = ExitStack()
+            self._spawn(link, request.ticket, self._answer(link, whole))
+
+    def _spawn(self, link: _Link, ticket: int, work: Coroutine[None, None, None]) -> None:
+        def on_done(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and (error := task.exception()):
+                self._refuse(link, ticket, error)
+
+        (task := self._loop.create_task(work)).add_done_callback(on_done)
+        link.open[ticket].callback(task.cancel)
+
+    async def _start(self, link: _Link, start: Start) -> None:
+        await self._desk.check_grammar(start.job)
+        reader = link.readers[start.ticket] = await self._rings.start(start.job, start.committed)
+        link.open[start.ticket].callback(reader.close)
+        link.channel.send(Accepted(start.ticket, reader.cached_tokens))
+        reader.on_news = partial(self._pass_on, link, start.ticket)
+        reader.on_news()
+
+    def _pass_on(self, link: _Link, ticket: int) -> None:
+        reader = link.readers[ticket]
+        try:
+            while progress := reader.take():
+                tokens, logprobs, trace, prompt_logprobs, is_out_of_room = progress
+                offset, cached = reader.taken - len(tokens), reader.cached_tokens
+                link.channel.send(
+                    Update(ticket, offset, tokens, cached, logprobs, trace, prompt_logprobs, is_out_of_room)
+                )
+                if is_out_of_room:
+                    break
+        except StreamError as error:
+            self._refuse(link, ticket, error)
+
+    async def _answer(self, link: _Link, ask: Ask) -> None:
+        link.channel.send(await self._desk.answer(link.hello, ask))
+        del link.open[ask.ticket]
+
+    def _refuse(self, link: _Link, ticket: int, error: BaseException) -> None:
+        link.end(ticket)
+        if isinstance(error, StreamError):
+            problem = error.problem.summary if error.problem else None
+            link.channel.send(Ended(ticket, error.reason, problem, error.retry_after_s))
+        elif isinstance(error, ApiError):
+            link.channel.send(Refusal(ticket, error.status, error.code, str(error)))
+        else:
+            log.error("request failed", front=link.name, exc_info=error)
+            link.channel.send(Refusal(ticket, 500, "internal_error", "The gateway failed. Its log has more."))
+
+
+def _uploaded(link: _Link, part: Ask) -> Ask | None:
+    """The question with its whole body, once the last part has come. Raises ApiError."""
+    if part.offset != len(link.uploads.get(part.ticket, b"")):
+        return None  # An earlier part was refused.
+    if part.has_more and sum(map(len, link.uploads.values())) > MAX_UPLOADING_BYTES:
+        raise ApiError(429, "full", "Too many large bodies are arriving at once. Try again shortly.")
+    link.uploads.setdefault(part.ticket, bytearray()).extend(part.body)
+    return None if part.has_more else replace(part, body=bytes(link.uploads.pop(part.ticket)))

@@ -1,0 +1,39 @@
+"""The gate before a front's routes. It knows no key: it shows a core the client's, and does as told."""
+
+from starlette.datastructures import Headers
+from starlette.responses import HTMLResponse
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from relay.gateway.browsers import BrowserRules
+from relay.gateway.cores import Cores
+from relay.gateway.errors import ApiError
+from relay.gateway.live_page import live_page
+from relay.gateway.protocol.messages import Keys
+
+
+def keys_in(headers: Headers) -> Keys:
+    """OpenAI's clients send a bearer token, and Anthropic's a header of their own."""
+    scheme, _, bearer = headers.get("authorization", "").partition(" ")
+    given = (bearer if scheme.lower() == "bearer" else "", headers.get("x-api-key", ""))
+    return tuple(key for each in given if (key := each.strip()))
+
+
+class KeyGate:
+    """Leaves in the request's scope its `keys`, and its `tenant` if a key is demanded."""
+
+    def __init__(self, app: ASGIApp, cores: Cores, without_keys: BrowserRules) -> None:
+        self._app, self._cores, self._without_keys = app, cores, without_keys
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        keys = keys_in(headers := Headers(scope=scope))
+        try:
+            if (tenant := await self._cores.tenant_of(keys, scope["path"])) is None:
+                self._without_keys.check(scope["method"], headers)
+        except ApiError as error:
+            # A browser cannot send a key until it has the page that asks for one. The page holds no data.
+            wants_page = scope["path"] == "/" and error.status == 401
+            refusal = HTMLResponse(live_page(), 401, error.headers) if wants_page else error.response()
+            await refusal(scope, receive, send)
+        else:
+            known = {} if tenant is None else {"tenant": tenant}
+            await self._app({**scope, "keys": keys, **known}, receive, send)

@@ -1,0 +1,141 @@
+"""The messages between a front and a core. A frame is a MessagePack list of them.
+
+A core trusts a front with nothing, so whatever is done for a client comes with that client's key. A ticket
+names one try of one stream or question, and is never used again, so a late message can only be ignored.
+"""
+
+from collections.abc import Sequence
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from relay.backend.interface import Logprobs
+from relay.fields import Count, Id, Text, Tokens
+from relay.options import SITE_PATTERN
+from relay.placement.record import Reason
+from relay.ring.messages import Job, TraceEvent
+
+PART_BYTES = 256 * 2**10  # A longer body goes in several messages, so that tokens can pass between them.
+
+Keys = Annotated[tuple[str, ...], Meta(max_length=2)]  # A request has two headers that may hold one.
+Method = Literal["GET", "POST", "PUT", "DELETE"]
+
+
+class _Message(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    pass
+
+
+class Hello(_Message, frozen=True):
+    """A front says this first, and again as its heartbeat."""
+
+    fingerprint: Text
+    site: Annotated[str, Meta(pattern=SITE_PATTERN)]  # Operators are shown these two.
+    url: Annotated[str, Meta(pattern=r"\Ahttps?://([\w.-]{1,255}|\[[0-9A-Fa-f.]*:[\w:.%]{1,60}\]):\d{1,5}\Z")]
+    pid: Count
+    demands_keys: bool  # Even if the cluster has never had one.
+    is_stopping: bool = False
+    is_drained: bool = False  # It has no stream, and will take none.
+
+
+class Standing(_Message, frozen=True):
+    """A core says this first, and again as its heartbeat."""
+
+    fingerprint: Text
+    keys_file: bytes = b""  # Stands for what its --api-keys lists. Empty if it takes the cluster's keys.
+    hears_us: bool = True  # A link may be cut in one direction only.
+    is_synced: bool = True  # With its cluster's keys. Otherwise it answers nobody.
+    is_ready: bool = True  # It would take a request.
+    hears_a_ring: bool = True
+    is_retired: bool = False  # By `relay drain`, which is meant for the front on its machine too.
+    rings: Count = 0
+    cache_slots: tuple[Id, ...] = ()  # Of each ring that sets the context.
+    is_emulated: bool = False
+
+
+class Start(_Message, frozen=True):
+    """The core answers with `Accepted` and then `Update`s. `Ended` or `Refusal` may come in their place."""
+
+    ticket: Id
+    keys: Keys
+    job: Job  # Its tenant counts only where no key is demanded.
+    committed: Tokens
+
+
+class Close(_Message, frozen=True):
+    """The front has finished with a stream, or has given up a question."""
+
+    ticket: Id
+    is_answered: bool = False  # It met one of its stops, and so was not abandoned.
+
+
+class Accepted(_Message, frozen=True):
+    ticket: Id
+    cached_tokens: Count
+
+
+class Update(_Message, frozen=True):
+    ticket: Id
+    offset: Count  # Of tokens[0] in the output.
+    tokens: Sequence[int]
+    cached_tokens: Count = 0
+    logprobs: Sequence[Logprobs] = ()
+    trace: Sequence[TraceEvent] = ()
+    prompt_logprobs: Sequence[Logprobs] = ()
+    is_out_of_room: bool = False
+
+
+class Ended(_Message, frozen=True):
+    """The rings have refused a stream, or have failed it."""
+
+    ticket: Id
+    reason: Reason
+    problem: str | None = None
+    retry_after_s: float = 0
+
+
+class Identify(_Message, frozen=True):
+    """Whether these keys open this path. The core answers with `Identity` or `Refusal`."""
+
+    ticket: Id
+    keys: Keys
+    path: str
+
+
+class Identity(_Message, frozen=True):
+    ticket: Id
+    tenant: str | None  # None where no key is demanded.
+
+
+class Ask(_Message, frozen=True):
+    """A request that only a core can answer, such as for `/status`. It does with `Answer` or `Refusal`."""
+
+    ticket: Id
+    keys: Keys
+    path: str
+    method: Method = "GET"
+    query: str = ""
+    body: bytes = b""
+    offset: Count = 0  # Of this part, in a long body.
+    has_more: bool = False
+
+
+class Answer(_Message, frozen=True):
+    ticket: Id
+    status: Count
+    content_type: str
+    body: bytes
+    offset: Count = 0
+    has_more: bool = False
+
+
+class Refusal(_Message, frozen=True):
+    """As the API's error object."""
+
+    ticket: Id
+    status: Count
+    code: str
+    message: str
+
+
+ToCore = Hello | Start | Close | Identify | Ask
+ToFront = Standing | Accepted | Update | Ended | Identity | Answer | Refusal

@@ -1,0 +1,120 @@
+"""Through a front that survives, the loss of a core, its machine or its city fails no request (P110)."""
+
+from collections.abc import Callable
+from itertools import pairwise
+
+import pytest
+from msgspec.structs import replace
+
+from relay.backend.interface import Sampling
+from relay.placement.record import Reason
+from relay.ring.messages import Job
+from relay.speculation.config import SpeculationConfig
+from tools.simulator import Simulation
+from tools.simulator.client import Stream
+
+pytestmark = pytest.mark.long
+
+CORE = "gateway-0"  # In the front's own city, and so its first choice.
+
+
+def cluster(**options) -> Simulation:
+    defaults = {
+        "gateway_count": 3,
+        "front_count": 1,
+        "speculation": SpeculationConfig("off"),
+        "poison": False,
+    }
+    return Simulation(**defaults | options)
+
+
+def under_load(sim: Simulation, fault: Callable[[Simulation], object]) -> list[Stream]:
+    """Requests arrive before, during and after the fault, from clients that never try again."""
+    jobs = (Job("a", (1, 2, 3 + seed), 40, Sampling(seed)) for seed in range(40))
+    streams = [sim.submit_job(job, number / 4, retries=False) for number, job in enumerate(jobs)]
+    sim.run_for(3)
+    fault(sim)
+    sim.finish()
+    return streams
+
+
+def assert_unharmed(sim: Simulation, streams: list[Stream], longest_gap_s: float) -> None:
+    assert [stream.failures for stream in streams if stream.failures] == []
+    assert all(stream.tokens == sim.unsplit(stream.job) for stream in streams)
+    gaps_s = (b - a for stream in streams for a, b in pairwise([stream.sent_s, *stream.arrivals_s]))
+    assert max(gaps_s) <= longest_gap_s
+    assert sum(front.carried for front in sim.fronts.values()) >= 10
+
+
+FAULTS: dict[str, Callable[[Simulation], object]] = {
+    "killed": lambda sim: sim.crash(CORE),
+    "powered off": lambda sim: sim.crash(CORE, power_loss=True),
+    "paused": lambda sim: sim.gateways[CORE].process.pause(),
+    "cut off": lambda sim: sim.network.cut([(CORE, None), (None, CORE)]),
+    "cut from the rings": lambda sim: sim.network.cut([(name, CORE) for name in sim.workers]),
+    "deaf to the front": lambda sim: sim.network.cut([("front-0", CORE)]),
+    "draining": lambda sim: sim.drain(CORE),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_streams_go_on_through_another_core(fault):
+    sim = cluster()
+    assert_unharmed(sim, under_load(sim, FAULTS[fault]), 3)
+
+
+def test_streams_wait_for_the_only_core_to_come_back():
+    def restart(sim: Simulation) -> None:
+        sim.crash(CORE)
+        sim.run_for(2)
+        sim.restart(CORE)
+
+    sim = cluster(gateway_count=1)
+    assert_unharmed(sim, under_load(sim, restart), 2 + 1.5)
+
+
+def test_requests_outlast_the_cut_of_a_city_that_held_their_core_and_a_stage():
+    sim = cluster()
+    site, front = sim.gateways[CORE].process.site, "front-0"
+    there = {name for name in sim.names if sim.node(name).process.site == site} - {front}
+    paths = [(a, b) for a in there for b in {*sim.names, sim.etcd.process.name} - there]
+
+    streams = under_load(sim, lambda sim: sim.network.cut([*paths, *(each[::-1] for each in paths)]))
+
+    assert_unharmed(sim, streams, 15)
+
+
+def test_no_stream_goes_on_through_a_core_of_another_fingerprint():
+    sim = cluster(gateway_count=2, stall_s=3)
+    other = sim.gateways["gateway-1"].membership
+    other.member = replace(other.member, fingerprint=f"{other.member.fingerprint} arithmetic=other")
+    stream = sim.submit_job(Job("a", (1, 2), 100, Sampling(0)), retries=False)
+    sim.run_until(lambda: len(stream.tokens) > 5)
+
+    sim.crash(CORE)
+    sim.finish()
+
+    assert [reason for _, reason in stream.failures] == [Reason.STALLED]
+    assert sim.gateways["gateway-1"].ready and not sim.fronts["front-0"].carried
+
+
+def test_long_after_the_last_core_has_gone_a_request_is_refused_at_once():
+    sim = cluster(gateway_count=1)
+    sim.crash(CORE)
+    early, late = (sim.submit_job(Job("a", (1,), 5, Sampling(0)), at_s, retries=False) for at_s in (1, 20))
+
+    sim.finish()
+
+    assert early.failures == [(pytest.approx(early.sent_s + 14, abs=0.2), Reason.UNAVAILABLE)]
+    assert late.failures == [(late.sent_s, Reason.UNAVAILABLE)]
+
+
+@pytest.mark.parametrize("power_loss", [False, True])
+def test_a_lost_fronts_streams_are_freed(power_loss):
+    sim = cluster(gateway_count=1)
+    stream = sim.submit((1, 2), 400)
+    sim.run_until(lambda: stream.tokens)
+
+    sim.crash("front-0", power_loss=power_loss)
+
+    sim.run_until(lambda: not any(worker.used_pages for worker in sim.workers.values()), limit_s=12)
