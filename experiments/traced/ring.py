@@ -66,7 +66,7 @@ class Ring:
         self._events, self._order, self._random = [], itertools.count(), random.Random(0)
         self._link_free_s, self._link_last_s, self._wake_s = [0.0] * 4, [0.0] * 4, [None] * 4
         self._distinct = len({trace.request.seed for trace in traces})
-        self._left, self._next = len(traces), None
+        self._left, self._next = len(traces), iter(())
         layer = Cost(profile.layer_step_ms / 1e3, profile.layer_row_us / 1e6)
         cost = Cost(2 * layer.step_s, 2 * layer.row_s)
         specs = tuple(StageSpec(Peer(str(n), n, "", ""), 2 * n, 2 * n + 2, cost) for n in range(4))

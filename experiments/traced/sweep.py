@@ -32,8 +32,8 @@ def shipped_shares() -> Shares:
     return Shares(draft, note)
 
 
-def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:
-    workload, profile, streams = (*case.split(":"), "", "")[:3]
+def apply_arm(arm: str, **owners: object) -> str:
+    """Set its constants, in modules or in these `owners`. Returns its mode of speculation."""
     mode = "adaptive"
     for name, value in (setting.split("=") for setting in arm.split(",") if setting):
         if name == "mode":
@@ -43,11 +43,15 @@ def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:
         if owner == "rules":
             budget.RULES = budget.RULES._replace(**{constant: ast.literal_eval(value)})
             continue
-        target = (
-            shares if owner == "shares" else importlib.import_module(_MODULES.get(owner, f"relay.{owner}"))
-        )
+        target = owners.get(owner) or importlib.import_module(_MODULES.get(owner, f"relay.{owner}"))
         assert hasattr(target, constant), name
         setattr(target, constant, ast.literal_eval(value))
+    return mode
+
+
+def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:
+    workload, profile, streams = (*case.split(":"), "", "")[:3]
+    mode = apply_arm(arm, shares=shares)
     traces, concurrency = read(folder / f"{workload}.npz"), None
     if streams == "sustained":
         traces, concurrency = traces * 3, len(traces)
