@@ -147,14 +147,19 @@ def run(folder: Path, case: str, arm: str) -> np.ndarray:
     return np.array([(len(traces[n].output) - own[0][1]) / (own[-1][0] - own[0][0]) for n, own in arrivals])
 
 
+def off_for(arm: str) -> str:
+    """On the same machines, with the even split that suits it."""
+    own = (each for each in arm.split(",") if each.startswith("machine.") and "split" not in each)
+    return ",".join(["mode=off", *own])
+
+
 def main(folder: Path, cases: list[str], arms: list[str]) -> None:
-    jobs = [(case, arm) for arm in ("mode=off", *arms) for case in cases]
+    jobs = [(case, arm) for arm in {*arms, *map(off_for, arms)} for case in cases]
     with multiprocessing.Pool(cores(), maxtasksperchild=1) as pool:
         speeds = dict(zip(jobs, pool.starmap(run, [(folder, *job) for job in jobs], 1), strict=True))
-    print(*(f"{case:>12}" for case in cases), " the median stream over off's, and the slowest")
-    print(*(f"{np.median(speeds[case, 'mode=off']):12.2f}" for case in cases), " off, in tokens a second")
+    print(*(f"{case:>12}" for case in cases), " on over off: the median stream, and the slowest")
     for arm in arms:
-        pairs = [(speeds[case, arm], speeds[case, "mode=off"]) for case in cases]
+        pairs = [(speeds[case, arm], speeds[case, off_for(arm)]) for case in cases]
         cells = (f"{np.median(on) / np.median(off):7.2f} {on.min() / off.min():.2f}" for on, off in pairs)
         print(*cells, "", arm)
 

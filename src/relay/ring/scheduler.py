@@ -245,7 +245,6 @@ class Scheduler:
         None if there is nothing to run.
         """
         budget = self.budget
-        self.speculator.on_free(now_s)
         if not budget.flowing(now_s) or budget.is_backed_up(now_s):
             return None
         self.step_rows = budget.step_rows(self.queue.rows)
@@ -269,7 +268,7 @@ class Scheduler:
         budget.needed_rows.add(
             sum(rows.values()) * budget.last_row_weight + scored * budget.score_weight, now_s
         )
-        self.speculator.on_step(windows, rows, drafting, now_s)
+        self.speculator.on_step(windows, now_s)
         return StepPlan(windows, noted, drafting, is_scored=scored > 0)
 
     def _share(self, now_s: float) -> int:
@@ -333,8 +332,7 @@ class Scheduler:
         return tuple(windows), tuple(noted)
 
     def on_verdicts(self, message: Verdicts, now_s: float) -> list[Respond]:
-        trip_s = self.budget.on_answer(message.serial, message.loads, now_s)
-        self.speculator.on_trip(trip_s, message, now_s)
+        self.budget.on_answer(message.serial, message.loads, now_s)
         self.long.on_cleared(min(message.cleared, self.budget.answered))
         commits = self._commit(message.verdicts, now_s)
         for gap in message.gaps:
@@ -397,7 +395,6 @@ class Scheduler:
             if sequence.finished:  # It has run past `max_tokens`, for a trial that has since passed.
                 continue
             commits[sequence.gateway].append(sequence.commit(verdict, fresh, own, now_s))
-            self.speculator.on_commit(sequence, len(own), now_s)
             aborts += self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
             if self.kv.is_short(sequence):

@@ -46,6 +46,7 @@ class _Branches:
     text: Sequence[int]
     handle: int
     start: int  # The position of the token in slot zero.
+    first_length: int  # Of the text, when it was begun.
     in_place: int = 0
     waiting: list[Floats] = field(default_factory=list)  # The true states for the slots from `in_place` on.
     children: dict[tuple[int, int], int] = field(default_factory=dict)  # By parent slot and token.
@@ -68,6 +69,11 @@ class _Branches:
     @property
     def held_states(self) -> int:
         return len(self.waiting) + len(self.states)
+
+    def has_missed_over(self, rows: int) -> bool:
+        """Of the tokens that have come since it was begun."""
+        unplaced = len(self.text) - max(self.start + self.in_place, self.first_length)
+        return unplaced > rows and unplaced - len(self.follow(self.tail)) > rows
 
     def reserve(self, drafts: int) -> None:
         """For a pass, whose paths have this many drafts in all."""
@@ -104,7 +110,7 @@ class PathCache:
 
     def absorb(self, text: Sequence[int], position: int, state: Floats) -> None:
         """Give a head the served model's state at a position. After a gap, its context starts again there."""
-        held = self._find(Path(text, ()))
+        held = self._find(text)
         if not held or held.start + held.in_place + len(held.waiting) != position + 1:
             held = self._open(text, position + 1)
         held.waiting.append(state.copy())  # A view would keep its whole batch.
@@ -115,9 +121,11 @@ class PathCache:
     def run(self, paths: Sequence[Path], reading_budget: float = math.inf) -> Walk:
         self._passes, self._rows = self._passes + 1, {}
         self._catch_up_rows = self._rows_for(reading_budget, CATCH_UP_ROWS)
+        if not self._network.is_head:
+            self._catch_up_rows = min(self._catch_up_rows + self._begin_texts(paths), CATCH_UP_ROWS)
         depths, drafts = {}, Counter[_Branches]()
         for path in sorted(paths, key=lambda path: len(path.drafts)):
-            if found := self._find(path):
+            if found := self._find(path.text):
                 depths[found], drafts[found] = len(path.drafts), drafts[found] + len(path.drafts)
                 found.reserve(drafts[found])
         self.evict()
@@ -134,12 +142,26 @@ class PathCache:
             self._run_wave(list(wave))
         return Walk(list(ends), [branches.states[slot] for branches, slot in ends.values()], len(self._rows))
 
-    def _find(self, path: Path) -> _Branches | None:
-        text, most_rows = path.text, min(MAX_SIBLING_ROWS, self._layers.context * 3 // 4)
+    def _begin_texts(self, paths: Sequence[Path]) -> int:
+        """A text that is half read earns nothing, so begin only those that this pass can finish, or else one.
+
+        A text is begun again if that is less to read than what was missed. Returns the rows to be read.
+        """
+        most_rows, begun_rows = min(MAX_SIBLING_ROWS, self._layers.context * 3 // 4), 0
+        for text, _, reading_budget, _ in {id(path.text): path for path in paths}.values():
+            rows = min(self._rows_for(reading_budget, LEAD_IN_ROWS), most_rows // 2, len(text))
+            held = self._sequences.get(id(text))
+            if held and len(text) - held.start <= most_rows and not held.has_missed_over(rows):
+                continue
+            if not begun_rows or begun_rows + rows <= self._catch_up_rows:
+                self._open(text, len(text) - rows)
+                begun_rows += rows
+            elif held:
+                self._layers.close(self._sequences.pop(id(text)).handle)
+        return begun_rows
+
+    def _find(self, text: Sequence[int]) -> _Branches | None:
         branches = self._sequences.get(id(text))
-        if not self._network.is_head and (not branches or len(text) - branches.start > most_rows):
-            rows = self._rows_for(path.reading_budget, LEAD_IN_ROWS)
-            branches = self._open(text, max(len(text) - min(rows, most_rows // 2), 0))
         if branches:
             self._sequences[id(text)], branches.last_pass = self._sequences.pop(id(text)), self._passes
         return branches
@@ -153,7 +175,7 @@ class PathCache:
         if len(self._sequences) >= self._layers.max_sequences:
             self._layers.close(self._sequences.pop(next(iter(self._sequences))).handle)
         handle, _ = self._layers.open(self._layers.context + MAX_TREE_SLOTS, [])
-        self._sequences[id(text)] = _Branches(text, handle, start, last_pass=self._passes)
+        self._sequences[id(text)] = _Branches(text, handle, start, len(text), last_pass=self._passes)
         return self._sequences[id(text)]
 
     def evict(self) -> None:
