@@ -268,7 +268,7 @@ class Scheduler:
         budget.needed_rows.add(
             sum(rows.values()) * budget.last_row_weight + scored * budget.score_weight, now_s
         )
-        self.speculator.on_step(windows, now_s)
+        self.speculator.on_step(windows, rows, now_s)
         return StepPlan(windows, noted, drafting, is_scored=scored > 0)
 
     def _share(self, now_s: float) -> int:
@@ -332,7 +332,8 @@ class Scheduler:
         return tuple(windows), tuple(noted)
 
     def on_verdicts(self, message: Verdicts, now_s: float) -> list[Respond]:
-        self.budget.on_answer(message.serial, message.loads, now_s)
+        trip_s = self.budget.on_answer(message.serial, message.loads, now_s)
+        self.speculator.on_trip(trip_s, message, now_s)
         self.long.on_cleared(min(message.cleared, self.budget.answered))
         commits = self._commit(message.verdicts, now_s)
         for gap in message.gaps:

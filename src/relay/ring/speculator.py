@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from relay.grammar.constraint import Constraint
-from relay.ring.messages import DraftLimit, RingStatus
+from relay.ring.messages import DraftLimit, RingStatus, Verdicts
 from relay.ring.sequence import Sequence
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.interface import Candidates, Drafter, Path
@@ -79,7 +79,7 @@ class Speculator:
         """For a chunk of a long prompt, which has no drafts."""
         return NO_DRAFTING
 
-    def on_step(self, windows: tuple[Window, ...], now_s: float) -> None:
+    def on_step(self, windows: tuple[Window, ...], rows: dict[int, int], now_s: float) -> None:
         """The step has been decided, and the token budget has been charged for it."""
 
     def take_candidates(self, drafting: Drafting, candidates: Candidates | None) -> None:
@@ -93,6 +93,9 @@ class Speculator:
     def text_to_feed(self, row: Verified) -> list[int] | None:
         """The text of a row whose taps have come. None if the drafter is to do without them."""
         return None
+
+    def on_trip(self, trip_s: float | None, message: Verdicts, now_s: float) -> None:
+        """A batch has come back. It has no `trip_s` if it was not timed."""
 
     def match(self, tokens: list[tuple[int, int]], now_s: float) -> list[Outcome]:
         """Match verified tokens, given in order as `(sequence, token)`, with the drafts in flight."""

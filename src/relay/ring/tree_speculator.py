@@ -17,7 +17,8 @@ from relay.ring.draft_limit import largest_part_of_price
 from relay.ring.kv_budget import KvBudget
 from relay.ring.ledger import Ledger, Passes
 from relay.ring.long_prompts import LongPrompts
-from relay.ring.messages import Cost, DraftLimit
+from relay.ring.messages import Cost, DraftLimit, Verdicts
+from relay.ring.plain_trip import Audit
 from relay.ring.sequence import Sequence
 from relay.ring.speculator import NO_DRAFTING, Drafting, RunDrafter, Speculator
 from relay.ring.timer import Stopwatch
@@ -69,6 +70,7 @@ class TreeSpeculator(Speculator):
         self._forest, self._history = Forest(constraints), History()
         self._speculating = self._forest.sequences
         self._ledger = Ledger(self._budget, self._forest, costs[0], layers, stopwatch)
+        self._audit = Audit(self._budget)
         self.timer = self._ledger.timer
         self._policy = self._policy_for(None)
         self._run_ahead: RunDrafter | None = None
@@ -203,8 +205,9 @@ class TreeSpeculator(Speculator):
     def plan_chunk(self) -> Drafting:
         return Drafting(noted=self._noted(self._policy.always_notes and not self._ledger.is_resting))
 
-    def on_step(self, windows: tuple[Window, ...], now_s: float) -> None:
+    def on_step(self, windows: tuple[Window, ...], rows: dict[int, int], now_s: float) -> None:
         if not self._ledger.is_asleep:  # Here and below: counting would only slow a small model.
+            self._audit.plain.prompt_rows.add(sum(rows.values()) - len(rows), now_s)
             sent = sum([len(window.tokens) for window in windows])
             self._budget.on_batch(sent, self._ledger.taps_s(windows), now_s)
 
@@ -228,12 +231,19 @@ class TreeSpeculator(Speculator):
         sequence.next_tapped = row.position + 1
         return sequence.text
 
+    def on_trip(self, trip_s: float | None, message: Verdicts, now_s: float) -> None:
+        if trip_s and message.verdicts and not self._ledger.is_asleep:
+            self._audit.plain.on_trip(trip_s, message.loads)
+
     def match(self, tokens: list[tuple[int, int]], now_s: float) -> list[Outcome]:
         with self.timer:
             outcomes = self._forest.commit(tokens, now_s)
         if not self._ledger.is_asleep:
             accepted = sum([outcome.slot is not None for outcome in outcomes])
+            self._ledger._spend(self._audit.on_tokens(tokens, outcomes, self._ledger._cost_s, now_s))
             self._ledger.refund(accepted, len(tokens) - accepted, now_s)
+        else:
+            self._audit._since.clear()
         return outcomes
 
     def constraint_of(self, sequence: int) -> Constraint | None:
