@@ -101,7 +101,9 @@ class TimedRing(Ring):
         super().__init__(traces, PROFILE, speculation, Shares(0, 0))
         self._clocks, ends = [Clock() for _ in counts], np.cumsum([0, *counts]).tolist()
         specs = tuple(
-            StageSpec(Peer(str(at), at, "", ""), *ends[at : at + 2], Cost(n * machine.fetch_s, n * machine.row_s))
+            StageSpec(
+                Peer(str(at), at, "", ""), *ends[at : at + 2], Cost(n * machine.fetch_s, n * machine.row_s)
+            )
             for at, n in enumerate(counts)
         )
         for at, (count, clock) in enumerate(zip(counts, self._clocks, strict=True)):
@@ -135,16 +137,20 @@ class TimedRing(Ring):
             self._post(wake_s, index, None)
 
 
-def run(folder: Path, case: str, arm: str) -> np.ndarray:
+def speeds_of(traces: list[Trace], streams: int, sibling: str, machine: Machine, mode: str) -> np.ndarray:
     """Each stream's tokens a second."""
+    ring = TimedRing(traces, sibling, machine, mode)
+    ring.run_in_rounds(streams)
+    arrivals = sorted(ring.outcome.arrivals.items())
+    return np.array([(len(traces[n].output) - own[0][1]) / (own[-1][0] - own[0][0]) for n, own in arrivals])
+
+
+def run(folder: Path, case: str, arm: str) -> np.ndarray:
     (recording, streams), machine = case.split(":"), Machine()
     mode = apply_arm(arm, machine=machine)
     traces = read(folder / f"{recording}.npz")
     traces = {"1": traces[:LONE_STREAMS], "32": 2 * traces}.get(streams, traces * max(int(streams) // 32, 1))
-    ring = TimedRing(traces, recording.partition("-")[2], machine, mode)
-    ring.run_in_rounds(int(streams))
-    arrivals = sorted(ring.outcome.arrivals.items())
-    return np.array([(len(traces[n].output) - own[0][1]) / (own[-1][0] - own[0][0]) for n, own in arrivals])
+    return speeds_of(traces, int(streams), recording.partition("-")[2], machine, mode)
 
 
 def off_for(arm: str) -> str:

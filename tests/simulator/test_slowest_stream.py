@@ -25,9 +25,11 @@ LAN = Profile(hops_ms=(1,) * 4, layer_step_ms=5, layer_row_us=40)
 Kind = Literal["asks for none", "never guessed", "easy"]
 
 
-def speeds(mode: str, profile: Profile, others: int, kind: Kind, tokens: int) -> tuple[float, float]:
+def speeds(
+    mode: str, profile: Profile, others: int, kind: Kind, tokens: int, hit_rate: float = 0.8
+) -> tuple[float, float]:
     """Of one stream that joins a ring of easy ones, and of the median of those meanwhile."""
-    rng, answers = Random(0), Answers(Random(0), 64, hit_rate=0.8, claim=0.5)
+    rng, answers = Random(0), Answers(Random(0), 64, hit_rate, claim=0.5)
     sim = Simulation(
         profile=profile,
         speculation=SpeculationConfig.parse(mode),
@@ -60,6 +62,13 @@ def test_a_stream_that_gains_nothing_keeps_up_with_off(profile, others, tokens, 
     on, off = (speeds(mode, profile, others, kind, tokens) for mode in ("adaptive", "off"))
 
     assert on[0] >= 0.95 * off[0] and on[1] >= 0.95 * off[1]
+
+
+@pytest.mark.parametrize(("profile", "others"), [(PROCESSORS, 23), (SATURATED, 40)])
+def test_right_drafts_hold_it_up_too(profile, others):
+    on, off = (speeds(mode, profile, others, "never guessed", 64, 0.95) for mode in ("adaptive", "off"))
+
+    assert on[0] >= 0.95 * off[0]
 
 
 @pytest.mark.parametrize(("profile", "kind"), [(PROCESSORS, "easy"), (ACCELERATORS, "asks for none")])

@@ -23,7 +23,6 @@ class CostMeter:
     def __init__(self, prior: Cost) -> None:
         self.cost = self._prior = prior
         self._means: dict[int, list[float]] = {}  # Weight, rows, seconds.
-        self._one_row_s = self._recent_s = prior.step_s
 
     def observe(self, rows: int, seconds: float) -> None:
         seconds = min(seconds, 3 * self.cost.of(rows) + _OUTLIER_S)
@@ -35,13 +34,6 @@ class CostMeter:
         mean[1] += blend * (rows - mean[1])
         mean[2] += blend * (seconds - mean[2])
         self.cost = self._fit()
-        self._one_row_s += (rows == 1) * _BLEND * (seconds - self._one_row_s)
-        self._recent_s += _BLEND * (seconds - self._recent_s)
-
-    @property
-    def least_s(self) -> float:
-        """What a step of one row takes. The last may be long ago, so no more than steps have lately taken."""
-        return min(self._one_row_s, self._recent_s)
 
     @property
     def _prior_rows_squared(self) -> float:

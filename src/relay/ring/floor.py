@@ -1,41 +1,106 @@
 """The floor under the slowest streams: none may run much slower than with speculation off, for others' gain.
 
-Drafts lengthen every stream's trip, and a stream whose own are wrong gets nothing for it. The ledger knows
-each stream's *lead* over speculation off. A stream's *debt* is the share that it has used of what it may
-lose. As the greatest debt nears one, a charge is added to the price of drafts. Streams that are nearly as
-deep in debt do not pay it while their own drafts are of use, or they could never *catch up*.
+Drafts lengthen every stream's trip, and a stream whose own are wrong gets nothing for it. So each stream has
+a *lead*: the time that its tokens would have taken with speculation off, and a little more, less the time
+that they took. As a stream falls behind, a charge is added to the price of drafts. Streams that are behind
+do not pay it while their own drafts are of use, or the charge would keep them from ever *catching up*.
 
-What must always hold: nothing is charged unless a stream is behind, and past a debt of one all streams pay.
-See journal/ledger.md.
+What must always hold: nothing is charged unless a stream is behind, and with no drafts every lead grows.
+See journal/bugs/f4-hard-stream-pays.md.
 """
 
 import heapq
-from collections.abc import Sequence
+from dataclasses import dataclass
 
-# The promise is 0.95. The rest is for errors in what the costs are taken to be.
-_TOKEN_SLACK = 0.015  # Each token may take this much longer than with speculation off...
+from relay.ring.draft_delay import DraftDelay
+from relay.ring.sequence import Sequence
+from relay.ring.token_budget import TokenBudget
+from relay.speculation.tree.forest import Forest
+
+# The promise is 0.95. The rest is for drafts that have left before their delay shows.
+_TOKEN_SLACK = 0.025  # Each token may take this much longer than with speculation off...
 _ANSWER_SLACK = 0.015  # ...and a run of bad luck may cost this share of a whole answer.
-# A drafter's costs come before its gains. So while a stream's drafts may be of use, it is lent this share of
-# the time that it has to come.
-_LOAN = 0.025
-_STEEPNESS = 4  # The charge is this power of the debt...
+_STEEPNESS = 4  # The charge is this power of the share of that which has been used...
 _MAX_CHARGE = 16.0  # ...up to this, which no boost overcomes.
 _STREAMS_FOR_ONE_SPARED = 100  # The promise is of the slowest 1%.
+_MAX_MISSES, _MISS_FADE = 3, 0.97  # Rejects in a row that end catching up. They fade with each token.
+_STALL_TRIPS = 5  # A longer wait for a token is a stall, of which drafts are not the cause.
+_TOKENS_A_MEAN = 4  # The mean time of a token is over about this many of each stream's.
 
 
-def debt(lead_s: float, age_s: float, answer_s: float, promising_s: float, *, speculates: bool) -> float:
-    """`promising_s` is the time to come in which its drafts may be of use. Negative if it is ahead.
+@dataclass(slots=True)
+class _Account:
+    """In tokens, at the speed of speculation off."""
 
-    One that asks for no speculation will have no good luck, so it begins with nothing to spend.
-    """
-    return (not speculates) - (lead_s + _TOKEN_SLACK * age_s) / (_ANSWER_SLACK * answer_s + _LOAN * promising_s)
+    allowed: float  # How far it may fall behind.
+    lead: float
+    committed_s: float  # Or when it began.
+    length: int  # Of its text then.
+    epoch: int = 0  # At its last token. Zero until its first.
+    was_drafted: bool = False  # Its newest token was in flight as a draft.
+    misses: float = 0  # It gets a trial, or what the drafter has read for it could never be repaid.
+    is_catching_up: bool = False
 
 
-def charge_for(debts: Sequence[float]) -> float:
-    """What to add to the price of a draft."""
-    spared = (len(debts) - 1) // _STREAMS_FOR_ONE_SPARED
-    return min(max(heapq.nlargest(spared + 1, debts)[-1], 0) ** _STEEPNESS, _MAX_CHARGE)
+class Floor:
+    def __init__(self, budget: TokenBudget, forest: Forest) -> None:
+        self.delay = DraftDelay(budget)
+        self._budget, self._forest = budget, forest
+        self._accounts: dict[Sequence, _Account] = {}
+        self._behind: dict[Sequence, float] = {}  # By what share of what each is allowed.
+        self._token_s = 0.0  # For one that was not drafted. Unlike a trip, it counts the wait for a step.
 
+    @property
+    def charge(self) -> float:
+        """What to add to the price of a draft."""
+        spared = max(len(self._accounts) - 1, 0) // _STREAMS_FOR_ONE_SPARED
+        if len(self._behind) <= spared:
+            return 0.0
+        return min(heapq.nlargest(spared + 1, self._behind.values())[-1] ** _STEEPNESS, _MAX_CHARGE)
 
-def may_catch_up(own_debt: float, charge: float) -> bool:
-    return min(own_debt, 1) > charge
+    def add(self, sequence: Sequence, usual_tokens: float, now_s: float) -> None:
+        """One that asks for no speculation will have no good luck, so it begins with nothing to spend."""
+        self.delay.on_arrival()
+        allowed = _ANSWER_SLACK * max(min(sequence.total - len(sequence.text), usual_tokens), 1)
+        self._accounts[sequence] = account = _Account(
+            allowed, 0 if sequence.job.speculate else -allowed, now_s, len(sequence.text)
+        )
+        self._judge(sequence, account)
+
+    def remove(self, sequence: Sequence) -> None:
+        if account := self._accounts.pop(sequence, None):
+            self.delay.on_end(account.committed_s + account.lead * self.delay.plain_s(self._budget.trip_s))
+        self._behind.pop(sequence, None)
+
+    def on_commit(self, sequence: Sequence, tokens: int, now_s: float) -> None:
+        """Call once the sequence has taken them. Tokens that no draft can have delayed may be left out."""
+        account = self._accounts[sequence]
+        token_s = max(self._token_s, self._budget.trip_s)
+        if left_out := len(sequence.text) - tokens - account.length:
+            account.lead += _TOKEN_SLACK * left_out
+            account.committed_s, account.was_drafted = now_s - token_s, False
+        took_s = min(now_s - account.committed_s, _STALL_TRIPS * token_s)
+        if account.epoch and not account.was_drafted:
+            self._token_s = token_s + (took_s - token_s) / (_TOKENS_A_MEAN * len(self._accounts))
+        if usual_s := self.delay.plain_s(token_s):
+            # With speculation off, each token that follows a right draft would have taken a whole trip.
+            plain_s = max(self.delay.plain_s(took_s), usual_s * account.was_drafted) + (tokens - 1) * usual_s
+            account.lead += (plain_s * (1 + _TOKEN_SLACK) - took_s) / usual_s
+        account.committed_s, account.was_drafted = now_s, not sequence.unsent
+        if account.was_drafted or tokens > 1:
+            account.misses = 0
+        else:  # A reject opens an epoch.
+            account.misses = (
+                account.misses * _MISS_FADE if sequence.epoch == account.epoch else account.misses + 1
+            )
+        account.epoch, account.length = sequence.epoch, len(sequence.text)
+        self._judge(sequence, account)
+
+    def _judge(self, sequence: Sequence, account: _Account) -> None:
+        if account.lead < 0:
+            self._behind[sequence] = -account.lead / account.allowed
+        else:
+            self._behind.pop(sequence, None)
+        if (is_catching_up := account.lead < 0 and account.misses < _MAX_MISSES) != account.is_catching_up:
+            account.is_catching_up = is_catching_up
+            self._forest.let_catch_up(sequence.number, is_catching_up)

@@ -1,12 +1,10 @@
 """The ledger: what speculation has really saved the streams, less what it has cost them, in seconds.
 
-The price chooses drafts by what they should gain. The ledger holds speculation back when that proves wrong.
+The price chooses drafts by what they should gain. The ledger stops speculation when that proves wrong.
 
 - A right draft *saves* its stream the time by which it left before the verdict that confirmed it.
-- All of speculation's work *costs* every stream the time by which it holds them up: rows beyond those that
-  speculation off would send, steps that carry nothing else, the drafter's passes, its taps on the links, and
-  the tending of the trees.
-- A stream's *lead* is the difference. The `floor` watches the slowest streams' leads.
+- All of speculation's work *costs* every stream the time by which it holds them up: rows that off would not
+  have sent, steps that carry nothing else, the drafter's passes, its taps, and the tending of the trees.
 - Each stream brings an *allowance*, a small share of its life, with which speculation may be tried.
 
 What must always hold: once the average stream's *funds* are spent, speculation *rests*, and does no work.
@@ -15,32 +13,28 @@ Accounts end with their streams, so no stream pays for what an earlier one gaine
 
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from statistics import median_low
 from typing import NamedTuple
 
-from relay.ring import floor
 from relay.ring.cost_meter import Rate
 from relay.ring.messages import Cost
-from relay.ring.plain_rows import PlainRows
 from relay.ring.sequence import Sequence
 from relay.ring.timer import Stopwatch, Timer
 from relay.ring.token_budget import TokenBudget
 from relay.speculation.interface import Drafter
-from relay.speculation.tree.forest import Forest
 from relay.speculation.windows import Window
 
 ALLOWANCE = 0.02  # The rest of the floor's 5% is for errors in what the costs are taken to be.
+_SAVED_SHARE = 0.9  # Of a saving. The rest is for errors in the costs, which grow with the gains.
 _DRAFTING_SHARE = 0.5  # Of the funds, which drafts may spend in a trip, before their verdicts are back.
 _LEAST_DRAFTS = 2  # A step may always carry these.
 _READING_SHARE = 0.3  # Of the funds, in a trip. What is read earns nothing unless some are left for drafts.
-_MAX_MISSES = 5  # A stream's drafts are taken to be of no use after this many in a row.
+_READING_SPAN_S = 0.5
 _WAKING_TRIPS = 6  # A rest lasts until the allowance of this many trips is in hand, since each start is dear.
 _SETTLING_TRIPS = 3
 _REVIEW_S = 0.05  # Accounts are added up this often. Costs count at once.
-_READING_SPAN_S = 0.5
-_SLOW=1
-_WAIT=0
 _TAP_SHARE = 0.5  # Of a row's bytes, at most.
 
 
@@ -57,23 +51,19 @@ class _Account:
     opened_s: float
     cost_before_s: float  # The ledger's total as it opened.
     saved_s: float = 0.0
-    is_promising: bool = False  # Its drafts are of use, or have yet to be tried.
-    is_catching_up: bool = False
 
 
 class Ledger:
     """With no accounts it never rests, so a fixed depth opens none."""
 
-    def __init__(self, budget: TokenBudget, forest: Forest, own_cost: Cost, layers: int, stopwatch: Stopwatch) -> None:
+    def __init__(self, budget: TokenBudget, own_cost: Cost, layers: int, stopwatch: Stopwatch) -> None:
         """The first stage has this many `layers`, and costs `own_cost` until it has been measured."""
         self.timer = Timer(stopwatch)  # For all of speculation's work on this stage.
         self.drafter: Drafter | None = None
         self.is_resting = False
         self.is_asleep = False  # It has rested so long that no draft is left. Counting would only cost time.
-        self.floor_charge = 0.0  # To be added to the price of a draft.
-        self._budget, self._forest, self._own_cost, self._layers = budget, forest, own_cost, layers
+        self._budget, self._own_cost, self._layers = budget, own_cost, layers
         self._accounts: dict[Sequence, _Account] = {}
-        self._plain_rows = PlainRows(budget)
         self._funds_s = 0.0
         self._short_s = 0.0  # How far the median stream's are below that. A few rich ones pay for no reading.
         self._reading = Rate(_READING_SPAN_S)  # Seconds of it.
@@ -86,48 +76,28 @@ class Ledger:
         if not self._accounts:
             self._review_s, self.is_resting, self.is_asleep = -math.inf, False, False
         self._accounts[sequence] = _Account(now_s, self._cost_s)
-        self._plain_rows.on_arrival()
 
     def close(self, sequence: Sequence) -> None:
-        if account := self._accounts.pop(sequence, None):
-            self._plain_rows.on_end(self._review_s - _REVIEW_S + self._lead_s(account))
+        self._accounts.pop(sequence, None)
 
-    def _lead_s(self, account: _Account) -> float:
-        return account.saved_s - (self._cost_s - account.cost_before_s)
-
-    def review(self, answer_tokens: float, now_s: float) -> None:
-        """Decide whether to rest, and the floor's charge. `answer_tokens` is an answer's usual length."""
+    def review(self, take_saved_s: Callable[[int], float], answer_tokens: float, now_s: float) -> None:
+        """Decide whether to rest. `answer_tokens` is the usual length of an answer."""
         if not self._accounts:
             return
         if self.is_asleep and now_s < self._review_s:
             return
         trip_s = self._budget.idle_trip_s
         if now_s >= self._review_s:
-            self._review_s = now_s + _REVIEW_S
-            self._add_up(answer_tokens, now_s)
+            # What is saved is part of a trip, which without speculation would have been shorter.
+            unslowed, funds_s = _SAVED_SHARE * (1 - self._slowing(now_s)), []
+            for sequence, account in self._accounts.items():
+                account.saved_s += unslowed * take_saved_s(sequence.number)
+                life_s = now_s - account.opened_s + trip_s * sequence.tokens_to_come(answer_tokens)
+                funds_s.append(ALLOWANCE * life_s + account.saved_s - (self._cost_s - account.cost_before_s))
+            self._funds_s, self._review_s = sum(funds_s) / len(funds_s), now_s + _REVIEW_S
+            self._short_s = max(self._funds_s - median_low(funds_s), 0)
         self.is_resting = self._funds_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_resting else 0)
         self.is_asleep = self.is_resting and now_s - self._worked_s >= _SETTLING_TRIPS * self._budget.trip_s
-
-    def _add_up(self, answer_tokens: float, now_s: float) -> None:
-        trip_s, funds_s, debts = self._budget.idle_trip_s, [], []
-        # What is saved is part of a trip, which without speculation would have been shorter.
-        unslowed = (1 - _SLOW * self._slowing(now_s)) * (1 + _WAIT * self._budget.last_step_s / 2 / max(self._budget.trip_s, self._budget.last_step_s))
-        for sequence, account in self._accounts.items():
-            saved_s, misses = self._forest.take_record(sequence.number)
-            account.saved_s, account.is_promising = account.saved_s + unslowed * saved_s, misses < _MAX_MISSES
-            lead_s, age_s, job = self._lead_s(account), now_s - account.opened_s, sequence.job
-            to_come_s = trip_s * sequence.tokens_to_come(answer_tokens)
-            answer_s = trip_s * max(min(sequence.total - len(job.prompt), answer_tokens), 1)
-            funds_s.append(lead_s + ALLOWANCE * (age_s + to_come_s))
-            promising_s = account.is_promising * to_come_s
-            debts.append(floor.debt(lead_s, age_s, answer_s, promising_s, speculates=job.speculate))
-        self._funds_s, self.floor_charge = sum(funds_s) / len(funds_s), floor.charge_for(debts)
-        self._short_s = max(self._funds_s - median_low(funds_s), 0)
-        for (sequence, account), debt in zip(self._accounts.items(), debts, strict=True):
-            is_catching_up = account.is_promising and floor.may_catch_up(debt, self.floor_charge)
-            if is_catching_up != account.is_catching_up:
-                account.is_catching_up = is_catching_up
-                self._forest.let_catch_up(sequence.number, is_catching_up)
 
     def _slowing(self, now_s: float) -> float:
         """The share of the last trip that was due to speculation."""
@@ -136,14 +106,12 @@ class Ledger:
             past.popleft()
         then_s, cost_then_s = past[0] if past else (-math.inf, 0)
         past.append((now_s, self._cost_s))
-        return min(max(self._cost_s - cost_then_s, 0) / max(now_s - then_s, _REVIEW_S), 1)
+        return min((self._cost_s - cost_then_s) / max(now_s - then_s, _REVIEW_S), 1)
 
     def has_just_stopped(self, now_s: float) -> bool:
         return self.is_resting and now_s - self._worked_s < _SETTLING_TRIPS * self._budget.trip_s
 
-    def charge(
-        self, windows: tuple[Window, ...], draft_rows: float, passes: Passes, now_s: float
-    ) -> None:
+    def charge(self, windows: tuple[Window, ...], draft_rows: float, passes: Passes, now_s: float) -> None:
         """For a step that has been run. Work counts as what it took, or should have taken if that is more."""
         if self.is_asleep:
             self.timer.take_s()
@@ -158,18 +126,11 @@ class Ledger:
         took_s = min(
             self.timer.take_s(), 3 * due_s + budget.longest_step_s
         )  # More is a pause of the process.
-        is_extra = draft_rows > 0 and all(window.start >= window.committed_slots for window in windows)
-        self._spend(budget.delay_by_s(draft_rows, max(due_s, took_s), is_extra, now_s))
+        is_extra = bool(windows) and all(window.start >= window.committed_slots for window in windows)
+        cost_s = budget.delay_by_s(draft_rows, max(due_s, took_s), is_extra, now_s)
+        self._cost_s, self._funds_s = self._cost_s + cost_s, self._funds_s - cost_s
         if not self.is_resting:
             self._worked_s = now_s
-
-    def refund(self, accepted: int, others: int, now_s: float) -> None:
-        """For tokens that have been committed, of which some were `accepted` drafts."""
-        if rows := self._plain_rows.replaced_by(accepted, others, now_s):
-            self._spend(-self._budget.delay_by_s(rows, 0, False, now_s))
-
-    def _spend(self, cost_s: float) -> None:
-        self._cost_s, self._funds_s = self._cost_s + cost_s, self._funds_s - cost_s
 
     def taps_s(self, windows: tuple[Window, ...]) -> float:
         tap_s = self._tap_s
@@ -187,12 +148,12 @@ class Ledger:
 
     @property
     def text_budget(self) -> float:
-        """What the drafter may spend on reading one stream's text. See `Path`."""
-        return self._rows_to_read(self._layer_cost.row_s) / len(self._forest)
+        """What the drafter may spend on reading the texts of all streams. See `Path`."""
+        return self._rows_to_read(self._layer_cost.row_s)
 
     @property
     def reading_budget(self) -> float:
-        """What its next pass may spend on reading. See `Hints`."""
+        """How much of that its next pass may spend. See `Hints`."""
         return self._rows_to_read(self._layer_cost.row_s, self._read_s)
 
     @property

@@ -94,5 +94,4 @@ class LoadMeter:
             loading=tuple(cache.loading),
             fell_short=tuple(cache.fell_short.items()),
             score_s=median_low(self._scores_s or [0]),
-            least_step_s=self._steps.least_s,
         )

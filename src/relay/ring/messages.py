@@ -127,7 +127,6 @@ class Load(Struct, frozen=True, array_like=True):
     next_detour_s: Seconds = 0
     previous_detour_s: Seconds = 0
     score_s: Seconds = 0  # What scoring a prompt row costs the last stage. Zero until it has scored one.
-    least_step_s: Seconds = 0  # Of one row. That reads all the weights, so a fitted line falls below it.
 
 
 class Batch(Struct, frozen=True, tag=True):

@@ -245,6 +245,7 @@ class Scheduler:
         None if there is nothing to run.
         """
         budget = self.budget
+        self.speculator.on_free(now_s)
         if not budget.flowing(now_s) or budget.is_backed_up(now_s):
             return None
         self.step_rows = budget.step_rows(self.queue.rows)
@@ -268,7 +269,7 @@ class Scheduler:
         budget.needed_rows.add(
             sum(rows.values()) * budget.last_row_weight + scored * budget.score_weight, now_s
         )
-        self.speculator.on_step(windows, rows, now_s)
+        self.speculator.on_step(windows, rows, drafting, now_s)
         return StepPlan(windows, noted, drafting, is_scored=scored > 0)
 
     def _share(self, now_s: float) -> int:
@@ -396,6 +397,7 @@ class Scheduler:
             if sequence.finished:  # It has run past `max_tokens`, for a trial that has since passed.
                 continue
             commits[sequence.gateway].append(sequence.commit(verdict, fresh, own, now_s))
+            self.speculator.on_commit(sequence, len(own), now_s)
             aborts += self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
             if self.kv.is_short(sequence):

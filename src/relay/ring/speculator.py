@@ -1,7 +1,7 @@
 """All that the scheduler and the first stage know of speculation: the calls of a `Speculator`.
 
 A sequence is `open`ed and `close`d. Each step is `plan`ned, recorded by `on_step`, and paid for by
-`on_drafted`. Verdicts go through `match`.
+`on_drafted`. Verdicts go through `match` and `on_commit`.
 
 This class is also speculation switched off: it plans no drafts, and keeps nothing. With speculation on it is
 a `TreeSpeculator`.
@@ -64,6 +64,9 @@ class Speculator:
     def on_rebuild(self, sequence: Sequence) -> None:
         """The sequence's rows in flight have been abandoned."""
 
+    def on_free(self, now_s: float) -> None:
+        """The first stage could begin a step."""
+
     def has_just_stopped(self, now_s: float) -> bool:
         """Whether streams may still be bunched behind drafts that are no longer sent."""
         return False
@@ -79,7 +82,9 @@ class Speculator:
         """For a chunk of a long prompt, which has no drafts."""
         return NO_DRAFTING
 
-    def on_step(self, windows: tuple[Window, ...], rows: dict[int, int], now_s: float) -> None:
+    def on_step(
+        self, windows: tuple[Window, ...], rows: dict[int, int], drafting: Drafting, now_s: float
+    ) -> None:
         """The step has been decided, and the token budget has been charged for it."""
 
     def take_candidates(self, drafting: Drafting, candidates: Candidates | None) -> None:
@@ -100,6 +105,9 @@ class Speculator:
     def match(self, tokens: list[tuple[int, int]], now_s: float) -> list[Outcome]:
         """Match verified tokens, given in order as `(sequence, token)`, with the drafts in flight."""
         return [Outcome()] * len(tokens)
+
+    def on_commit(self, sequence: Sequence, tokens: int, now_s: float) -> None:
+        """The sequence has taken this many of those."""
 
     def constraint_of(self, sequence: int) -> Constraint | None:
         """The grammar that guides the sequence's drafts, which a lone stage's verifier shares."""

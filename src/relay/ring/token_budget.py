@@ -74,7 +74,7 @@ class TokenBudget:
         self.stages = len(costs)
         self.serial = self.answered = 0  # The latest batch to have left, and the latest to have come back.
         self.trip_s = 0.0  # Round the ring: a moving mean.
-        self.wire_s = math.inf  # The least that a batch has taken, as an empty one does.
+        self._wire_s = math.inf  # The least that a batch has taken, as an empty one does.
         self.loads: tuple[Load, ...] = ()
         self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)  # Sent, and committed.
         self.resumed = Rate(_TAKEOVER_SPAN_S)  # Streams that were admitted in mid-answer.
@@ -107,7 +107,7 @@ class TokenBudget:
     @property
     def idle_trip_s(self) -> float:
         """What a trip takes with nothing else on the ring."""
-        return (self.wire_s if self.trip_s else 0) + self.stages * (self.step_s + self.row_s)
+        return (self._wire_s if self.trip_s else 0) + self.stages * (self.step_s + self.row_s)
 
     @property
     def longest_step_s(self) -> float:
@@ -213,7 +213,7 @@ class TokenBudget:
 
         It is zero while the ring holds that many batches and fewer are `waiting`: they join the next.
         """
-        wire_s, row_s = self.wire_s if self.trip_s else 0, self.row_s * self.last_row_weight
+        wire_s, row_s = self._wire_s if self.trip_s else 0, self.row_s * self.last_row_weight
         sizes = range(1, streams + 1)
         share = 1 + bisect_left(
             sizes,
@@ -324,7 +324,7 @@ class TokenBudget:
             sent_serial, sent_s = self._sent.popleft()
             if sent_serial == serial:
                 trip_s = max(now_s - sent_s, _MIN_ROW_S)
-                self.wire_s = min(self.wire_s, trip_s)
+                self._wire_s = min(self._wire_s, trip_s)
                 self.trip_s += (_BLEND if self.trip_s else 1) * (trip_s - self.trip_s)
         if loads and self.trip_s:
             self._learn(loads)

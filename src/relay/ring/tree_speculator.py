@@ -1,8 +1,8 @@
 """Speculation switched on: the draft trees, the policy that grows them, and the three things that hold it.
 
 - The *price* (`TokenBudget.price`) is what a draft must be expected to gain, given the ring's load.
-- The `Ledger` keeps each stream's lead over speculation off, and stops all drafts while the average loses.
-- The `floor` adds a charge to the price while the slowest streams do.
+- The `Floor` adds a charge to that while the slowest streams fall behind speculation off.
+- The `Ledger` stops all drafts while they have cost more than they saved.
 
 The calls are described in `speculator`. What must always hold: of the scheduler's queues and grants, this
 changes nothing.
@@ -13,12 +13,13 @@ from functools import partial
 from typing import NamedTuple
 
 from relay.grammar.constraint import Constraint, Constraints
+from relay.ring.draft_delay import Carried
 from relay.ring.draft_limit import largest_part_of_price
+from relay.ring.floor import Floor
 from relay.ring.kv_budget import KvBudget
 from relay.ring.ledger import Ledger, Passes
 from relay.ring.long_prompts import LongPrompts
 from relay.ring.messages import Cost, DraftLimit, Verdicts
-from relay.ring.plain_trip import Audit
 from relay.ring.sequence import Sequence
 from relay.ring.speculator import NO_DRAFTING, Drafting, RunDrafter, Speculator
 from relay.ring.timer import Stopwatch
@@ -69,8 +70,8 @@ class TreeSpeculator(Speculator):
         self._slowest_layers = layers * (slowest_s / own_s if own_s else 1)
         self._forest, self._history = Forest(constraints), History()
         self._speculating = self._forest.sequences
-        self._ledger = Ledger(self._budget, self._forest, costs[0], layers, stopwatch)
-        self._audit = Audit(self._budget)
+        self._ledger = Ledger(self._budget, costs[0], layers, stopwatch)
+        self._floor = Floor(self._budget, self._forest)
         self.timer = self._ledger.timer
         self._policy = self._policy_for(None)
         self._run_ahead: RunDrafter | None = None
@@ -90,6 +91,7 @@ class TreeSpeculator(Speculator):
         self._description = self._config.describe(drafter)
 
     def open(self, sequence: Sequence, now_s: float) -> None:
+        self._floor.add(sequence, self._answer_tokens, now_s)
         if isinstance(self._policy, DraftBudget):
             self._ledger.open(sequence, now_s)
         if sequence.job.speculate:
@@ -97,6 +99,7 @@ class TreeSpeculator(Speculator):
 
     def close(self, sequence: Sequence) -> None:
         self._answer_tokens += _BLEND * (len(sequence.text) - len(sequence.job.prompt) - self._answer_tokens)
+        self._floor.remove(sequence)
         self._ledger.close(sequence)
         if sequence.number in self._forest:
             self._history.add(sequence.job.tenant, sequence.text, len(sequence.job.prompt))
@@ -109,6 +112,9 @@ class TreeSpeculator(Speculator):
     def on_rebuild(self, sequence: Sequence) -> None:
         self._forest.uproot(sequence.number)
         self.limit(sequence)
+
+    def on_free(self, now_s: float) -> None:
+        self._floor.delay.on_free(now_s)
 
     def has_just_stopped(self, now_s: float) -> bool:
         return self._ledger.has_just_stopped(now_s)
@@ -147,14 +153,13 @@ class TreeSpeculator(Speculator):
     def _terms(self, waiting_s: float, room: int, now_s: float) -> Terms | None:
         """None if the trees are to be left alone in this step."""
         budget, ledger = self._budget, self._ledger
-        if self._forest:
-            ledger.review(self._answer_tokens, now_s)
-        charge = ledger.floor_charge if self._forest else 0
+        charge = 0 if ledger.is_asleep else self._floor.charge
         price = budget.price(waiting_s, now_s) + charge
         self._price, self._priced = min(price, 1.0), (waiting_s, charge, now_s)
         if not self._forest:
             self._has_spent_funds = False
             return None
+        ledger.review(self._forest.take_saved_s, self._answer_tokens, now_s)
         if ledger.is_resting:
             self._forest.rest()
             return None
@@ -177,7 +182,7 @@ class TreeSpeculator(Speculator):
     def _paths_of(self, queries: Queries | None) -> list[Path]:
         assert queries
         sequences = (self._sequences[number] for number in queries.sequences)
-        share = self._ledger.text_budget
+        share = self._ledger.text_budget / len(self._forest)
         return [
             Path(each.text, own, share, tenant)
             for each, own, tenant in zip(
@@ -205,11 +210,16 @@ class TreeSpeculator(Speculator):
     def plan_chunk(self) -> Drafting:
         return Drafting(noted=self._noted(self._policy.always_notes and not self._ledger.is_resting))
 
-    def on_step(self, windows: tuple[Window, ...], rows: dict[int, int], now_s: float) -> None:
-        if not self._ledger.is_asleep:  # Here and below: counting would only slow a small model.
-            self._audit.plain.prompt_rows.add(sum(rows.values()) - len(rows), now_s)
-            sent = sum([len(window.tokens) for window in windows])
-            self._budget.on_batch(sent, self._ledger.taps_s(windows), now_s)
+    def on_step(
+        self, windows: tuple[Window, ...], rows: dict[int, int], drafting: Drafting, now_s: float
+    ) -> None:
+        if self._ledger.is_asleep:  # Here and below: the floor's accounts would only slow a small model.
+            return
+        needed, sent = sum(rows.values()), sum([len(window.tokens) for window in windows])
+        is_queried, taps_s = drafting.queries is not None, self._ledger.taps_s(windows)
+        carried = Carried(len(rows), needed - len(rows), sent - needed, is_queried, taps_s)
+        self._floor.delay.on_step(carried, now_s)
+        self._budget.on_batch(sent, taps_s, now_s)
 
     def take_candidates(self, drafting: Drafting, candidates: Candidates | None) -> None:
         if drafting.queries and candidates:
@@ -219,7 +229,8 @@ class TreeSpeculator(Speculator):
         self, windows: tuple[Window, ...], drafting: Drafting, noted: int, drafted: int, now_s: float
     ) -> None:
         read = max(drafted - int(drafting.draft_rows) - len(windows), 0)
-        self._ledger.charge(windows, drafting.draft_rows, Passes(noted, drafted, read), now_s)
+        extra_rows = drafting.draft_rows * self._floor.delay.extra_share
+        self._ledger.charge(windows, extra_rows, Passes(noted, drafted, read), now_s)
 
     def text_to_feed(self, row: Verified) -> list[int] | None:
         """Taps name a slot, so they are dropped if its epoch is over. A head takes them only in order."""
@@ -233,18 +244,15 @@ class TreeSpeculator(Speculator):
 
     def on_trip(self, trip_s: float | None, message: Verdicts, now_s: float) -> None:
         if trip_s and message.verdicts and not self._ledger.is_asleep:
-            self._audit.plain.on_trip(trip_s, message.loads)
+            self._floor.delay.on_trip(trip_s, message.loads, now_s)
 
     def match(self, tokens: list[tuple[int, int]], now_s: float) -> list[Outcome]:
         with self.timer:
-            outcomes = self._forest.commit(tokens, now_s)
+            return self._forest.commit(tokens, now_s)
+
+    def on_commit(self, sequence: Sequence, tokens: int, now_s: float) -> None:
         if not self._ledger.is_asleep:
-            accepted = sum([outcome.slot is not None for outcome in outcomes])
-            self._ledger._spend(self._audit.on_tokens(tokens, outcomes, self._ledger._cost_s, now_s))
-            self._ledger.refund(accepted, len(tokens) - accepted, now_s)
-        else:
-            self._audit._since.clear()
-        return outcomes
+            self._floor.on_commit(sequence, tokens, now_s)
 
     def constraint_of(self, sequence: int) -> Constraint | None:
         return self._forest.constraint_of(sequence)

@@ -6,7 +6,6 @@ answers come back through `take_candidates`, and verdicts through `commit`.
 A step with no speculation calls only `rest`.
 """
 
-import math
 from collections.abc import Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -63,7 +62,7 @@ class Forest:
         """`constraints` are needed if any sequence has a grammar."""
         self._constraints = constraints
         self._limits: dict[int, Table] = {}  # Writable views of each tree's `limit_slots`...
-        self._records: dict[int, NDArray[np.void]] = {}  # ...and of its `saved_s` and `misses`.
+        self._savings: dict[int, NDArray[np.float64]] = {}  # ...and of its `saved_s`.
         self._missed: dict[int, list[int]] | None = None  # The tokens since the trees were left alone.
         self._guides: dict[int, GrammarGuide] = {}
         self._samplings: dict[int, Sampling] = {}
@@ -97,7 +96,7 @@ class Forest:
             self._trees = _make_trees(sequence, tree)
         _put(self._trees, sequence, tree)
         self._samplings[sequence], self._limits[sequence] = info.sampling, tree.state["limit_slots"]
-        self._records[sequence] = tree.state[["saved_s", "misses"]]
+        self._savings[sequence] = tree.state["saved_s"]
         if (grammar := info.sampling.grammar) is not None:
             assert self._constraints
             constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
@@ -110,18 +109,16 @@ class Forest:
         if self._samplings.pop(sequence, None):
             _remove(self._trees, sequence)
             self._guides.pop(sequence, None)
-            del self._limits[sequence], self._records[sequence]
+            del self._limits[sequence], self._savings[sequence]
             if self._missed:
                 self._missed.pop(sequence, None)
 
-    def take_record(self, sequence: int) -> tuple[float, float]:
-        """The time that its right drafts have saved it since the last call, and its misses in a row."""
-        if (record := self._records.get(sequence)) is None:
-            return 0.0, math.inf
-        saved_s, misses = record.item()
-        if saved_s:
-            record[0] = 0, misses
-        return saved_s, misses
+    def take_saved_s(self, sequence: int) -> float:
+        """The time that the sequence's right drafts have saved it since the last call."""
+        if (savings := self._savings.get(sequence)) is None:
+            return 0.0
+        saved_s, savings[0] = savings.item(), 0
+        return saved_s
 
     def rest(self) -> None:
         """Once the rows in flight are back, leave the trees alone until the next `begin_step`."""

@@ -41,7 +41,6 @@ from relay.speculation.tree.acceptance import (
 TREE_SLOTS = 512  # The most slots from the root to the newest draft. Nodes are a ring buffer.
 MAX_FORCED = 3
 _SPEED_SPAN_S = 2.0
-_MISS_FADE = 0.97
 _MIN_DOUBT, _MIN_PROBABILITY = 0.01, 0.004
 
 _NODE = np.dtype(
@@ -83,7 +82,6 @@ _STATE = np.dtype(
         ("speed_at_s", "f8"),
         ("unseen", "f8"),  # The share of that mean which is still a guess: the ring's mean fills it in.
         ("saved_s", "f8"),  # By how long its accepted drafts have left before their verdicts came, in all.
-        ("misses", "f8"),  # Tokens in a row that were guessed in vain. They fade with each that is not guessed.
     ],
     align=True,
 )
@@ -310,11 +308,10 @@ def commit(tree: Tree, token: int, now_s: float) -> bool:
     for slot in range(state.root + 1, state.stop):
         node = node_at(tree, slot)
         if node.parent == state.root and node.token == token:
-            state.root, state.saved_s, state.misses = slot, state.saved_s + now_s - node.sent_s, 0
+            state.root, state.saved_s = slot, state.saved_s + now_s - node.sent_s
             return True
         drafted |= node.parent == state.root
-    was_guessed = drafted or node_at(tree, state.root).claim > 0
-    state.has_root, state.misses = False, state.misses + 1 if was_guessed else state.misses * _MISS_FADE
+    state.has_root = False
     return drafted
 
 
@@ -323,7 +320,6 @@ def catch_up(tree: Tree, tokens: Ints) -> None:
     """Take the tokens that were committed while the tree was left alone. Its speed is unknown again."""
     state = tree.state[0]
     state.speed, state.unseen, state.speed_at_s = 0, 1, math.inf
-    state.misses *= _MISS_FADE ** len(tokens)
     for token in tokens:
         append(tree.ngrams, token)
 
