@@ -32,7 +32,7 @@ _DRAFTING_SHARE = 0.5  # Of the funds, which drafts may spend in a trip, before 
 _LEAST_DRAFTS = 2  # A step may always carry these.
 _READING_SHARE = 0.3  # Of the funds, in a trip. What is read earns nothing unless some are left for drafts.
 _READING_SPAN_S = 0.5
-_WAKING_TRIPS = 6  # A rest lasts until the allowance of this many trips is in hand, since each start is dear.
+_WAKING_TRIPS = 12  # A rest lasts until the allowance of this many trips is in hand, to pay for a new start.
 _SETTLING_TRIPS = 3
 _REVIEW_S = 0.05  # Accounts are added up this often. Costs count at once.
 _TAP_SHARE = 0.5  # Of a row's bytes, at most.
@@ -67,7 +67,7 @@ class Ledger:
         self._funds_s = 0.0
         self._short_s = 0.0  # How far the median stream's are below that. A few rich ones pay for no reading.
         self._reading = Rate(_READING_SPAN_S)  # Seconds of it.
-        self._read_s = self._pass_s = 0.0  # The last trip's reading, and the last step's passes.
+        self._read_s = self._pass_s = 0.0  # The last trip's reading, and the last pass's fixed cost.
         self._cost_s = 0.0  # In all, to a stream that had always been there.
         self._past: deque[tuple[float, float]] = deque()  # The times and totals of the last trip's reviews.
         self._review_s = self._worked_s = -math.inf
@@ -121,13 +121,13 @@ class Ledger:
             parts = (drafter.note_share, passes.noted), (drafter.draft_share, passes.drafted)
             due_s = sum(share * self._layer_cost.of(rows) for share, rows in parts if rows)
         self._reading.add(passes.read * self._drafter_row_s, now_s)
-        self._pass_s, self._read_s = due_s, self._reading.per_s(now_s) * budget.trip_s
+        self._read_s = self._reading.per_s(now_s) * budget.trip_s
         due_s += self.taps_s(windows)
-        took_s = min(
-            self.timer.take_s(), 3 * due_s + budget.longest_step_s
-        )  # More is a pause of the process.
+        most_s = 3 * due_s + budget.longest_step_s  # More is a pause of the process.
+        own_s = max(due_s, min(self.timer.take_s(), most_s))
+        self._pass_s = own_s - passes.drafted * self._drafter_row_s if passes.drafted else 0
         is_extra = bool(windows) and all(window.start >= window.committed_slots for window in windows)
-        cost_s = budget.delay_by_s(draft_rows, max(due_s, took_s), is_extra, now_s)
+        cost_s = budget.delay_by_s(draft_rows, own_s, is_extra, now_s)
         self._cost_s, self._funds_s = self._cost_s + cost_s, self._funds_s - cost_s
         if not self.is_resting:
             self._worked_s = now_s
