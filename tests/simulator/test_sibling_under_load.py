@@ -1,4 +1,4 @@
-"""F12: a good sibling gains when many streams come at once. In virtual time, at the costs of SmolLM2's 1.7B."""
+"""F12: a good sibling gains when many streams come at once. In virtual time, at SmolLM2-1.7B's costs."""
 
 import pytest
 

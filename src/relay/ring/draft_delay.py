@@ -104,7 +104,7 @@ class DraftDelay:
         steps, tokens, drafts = (
             each.per_s(now_s) for each in (self._needed_steps, self._tokens, self._drafts)
         )
-        # Off sends a row for each stream in each trip. Right drafts that take the place of those are no delay,
+        # Off sends a row for each stream in each trip. Right drafts in place of those are no delay,
         # but any more hold up a stream that gains nothing just as wrong ones do.
         plain_tokens = min(
             self._plain_streams / (budget.trip_s + budget.last_step_s / 2), budget.tokens.per_s(now_s)
