@@ -1,3 +1,75 @@
 # One fair queue, and no forecast
 
 Admission no longer guesses. A request has its 200 when a ring says that it has begun, a tenant is refused only for its own delay, and nothing is kept free for a recovery.
+That closed T4, T9, T10, T11, T20 and T22. It gives up early refusals for some: a fifth to a third of a flood's 429s come only at the bound.
+
+## The problem
+
+To keep a lost stage's stall under 12 s, a flooded ring held fewer streams. That needed a detector of floods. The limit starved quiet tenants, which needed a reserve, and
+strangers took the reserve, which needed a memory of who asks seldom. It stopped a queue at a stroke, which needed a forecast, and a wrong forecast was an error after a 200.
+In virtual time it completed 0.69 of a ring's capacity where no limit completed 0.99, and kept its 12 s in one flood of three. Once every stage had a partner with its
+pages, it protected nothing in a default cluster.
+
+## What there is now
+
+| | |
+|---|---|
+| `fair_queue.py` | Start-time fair queueing by weight, with a priority within a tenant. The gateway has one for each lane, and the first stage one for prompts. |
+| `placement/queue_bound.py` | One clock for each lane, which stops while no ring works. Requests therefore expire in order, and a heartbeat looks only at the oldest. |
+| `placement/deadlines.py` | Every other limit, on a wheel of heartbeats. Credit for waiting one's turn is worked out when a request is looked at. |
+| `placement/speed_floor.py` | `--min-stream-speed` |
+
+A first stage now says `begun` for a prompt. Admission there was too early for the 200: a prompt can wait seconds more on its ring, and sixteen long ones minutes.
+A test counts the calls that a second of heartbeats and a new request make: among 10,000 waiting tenants they are within a tenth of those among 100.
+
+**What kept its own order.** Long prompts are ordered by when each would *finish*, so that a short one passes a long one and the first ends soonest. With start tags, and a charge for
+each chunk, eight would all end last. That is another discipline, of four lines, so it only gained weights. The KV cache shares what is held, and gained weights too. Claims on pages go by age,
+and grammars' debts are a limit on rate. Neither is a queue of tenants. The gateway's turns at its event loop are plain rounds, with no weights.
+
+## What was tried
+
+These are virtual time, one seed each: the audit's flood at four times the capacity, under `--max-queue-s 10`. Light requests are a quiet tenant's and new tenants'.
+
+| | first token's p99, s: one gateway; three | light requests' longest wait, s |
+|---|---|---|
+| The fair queue at the gateway | 11.5; 14.6 | 2.7; 9.1 |
+| Also at the first stage, and gateways share the window | 10.1; 10.3 | 2.9; 4.7 |
+
+Each gateway had kept a whole window of prompts at the first stage: 42 waited there with three, and now 16. With one gateway only the first stage's queue changed. It took a light tenant's wait
+beside twelve hogs from 5.2 s to 1.8.
+
+- **Plain start-time queueing stands still under endless newcomers.** They all get one tag, and starve whoever has been served once. So a newcomer's tag also drifts, at half the pace of an even share.
+- **Refunds then broke that.** A full cache sent a hog's request back again and again. Each try moved the newcomers' tag and was refunded, so another tenant waited 5 s. A refund now stops at that tag.
+- **We dropped the rule for impatient clients, and had to bring it back.** With clients that leave after 12 s, one tenant's flood completed nothing, since every request was started as its client left.
+- **A busy ring looks stalled at about one heartbeat in sixteen.** The clock stopped for those, and a bound of 40 s took 42. It now runs through a second of silence.
+- **With no partner, 453 streams took over 80 s to recover, for a bound of 77.** Recovered streams' tenth of each small step was rounded up. It is now rounded down.
+- **Lost:** a flood of names that each ask once now delays known tenants as much as itself. The reserve had told them apart by their history. API keys and weights are the way to say so.
+
+## The least speed
+
+Twenty tenants flood a slow ring with 60 tokens in and 60 out, under `--min-stream-speed 3.5`. Pairs are one gateway and three.
+
+| speed is over | starts a second that are always allowed | median speed | the ring's tokens a second |
+|---|---|---|---|
+| no least speed | | 2.39; 2.39 | 141; 141 |
+| 1 s | 4 | 3.12; 2.81 | |
+| 6 s | 4 | 3.38; 3.23 | 116; 121 |
+| **3 s** | **1** | 3.53; 3.38 | 96; 113 |
+| 12 s | 1 | 3.57; 3.46 | 90; 100 |
+
+Prefill itself slows streams, so one fast second only shows that nothing is starting. A burst of 600 tiny prompts is the other danger, since all would start before any was measured. So starts are
+limited to what the median's lead allows. That burst runs at 3.6 tokens a second. Without the flag none of it had 60 tokens after a minute.
+
+## Harmful tenants
+
+Excuses, cases passed to a tenant's next request, and three ways to be barred became one rule: two harmful jobs in ten minutes. These are the stages killed by a sender who varies its job,
+hangs up at each failure and sends harmless requests between. The test allows 10.
+
+| | one ring | twins |
+|---|---|---|
+| The rule alone | 30 of 30 | 30 of 30 |
+| A trial outlives its tenant's second hang-up | 11 | 12 |
+| And the tenant's new requests wait for all of that trial | 11 | 12 |
+| **A verdict on such a trial counts for both jobs** | passes | passes |
+
+So the core of retrials had to stay. No count of failures tells that sender from a client that gives up at each.
