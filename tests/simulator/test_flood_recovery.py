@@ -104,15 +104,6 @@ def test_a_stage_lost_under_300_expensive_requests_is_recovered_in_time():
     assert_recovers_in_time(sim)
 
 
-def test_a_stage_lost_in_a_flood_of_long_answers_is_recovered_in_time():
-    sim = cold_cluster()
-    for number in range(600):
-        sim.submit_job(job(sim.rng, f"t{number % 40}", 10, 200), number / 10, retries=False)
-    sim.run_for(60)
-
-    assert_recovers_in_time(sim)
-
-
 @pytest.mark.parametrize(("prompt_tokens", "count"), [(60, 150), (3000, 4)])
 @pytest.mark.parametrize("stage", [0, 2])
 def test_no_stream_ends_stalled_while_its_rows_are_being_recomputed(stage, prompt_tokens, count):

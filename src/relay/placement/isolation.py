@@ -154,6 +154,8 @@ class Isolation:
             exposure_s = max(now_s - _exposed_since_s(record), MIN_EXPOSURE_S)
             tokens, rivals = len(record.tokens), met[failures + 1]
             case = _Case(failures + 1, now_s, ring, generation, tokens, exposure_s, rivals, bar_s)
+            if not before and self.offenders.has_harmed(record.job.tenant, now_s):
+                case.failures = SUSPECT_AFTER
             if before and suspects == [record] and failures >= SUSPECT_AFTER:
                 self._accused[ring], case.is_accused = record, True
                 was_away = before.is_accused and before.back_s is not None

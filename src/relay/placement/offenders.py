@@ -24,13 +24,16 @@ class _Repeats:
     def __init__(self) -> None:
         self._seen: dict[str, _Seen] = {}  # The latest last.
 
+    def has_seen(self, tenant: str, now_s: float) -> bool:
+        return bool(tenant) and tenant in self._seen and now_s - self._seen[tenant].latest_s < MEMORY_S
+
     def note(self, tenant: str, occasion: set[int], now_s: float) -> bool:
-        before = self._seen.pop(tenant, None)
-        first = before.first if before and now_s - before.latest_s < MEMORY_S else occasion
+        first = self._seen[tenant].first if self.has_seen(tenant, now_s) else occasion
+        self._seen.pop(tenant, None)
         self._seen[tenant] = _Seen(first, now_s)
         if len(self._seen) > MAX_TENANTS:
             del self._seen[next(iter(self._seen))]
-        return bool(tenant) and first.isdisjoint(occasion)
+        return first.isdisjoint(occasion)
 
 
 class Offenders:
@@ -41,6 +44,9 @@ class Offenders:
 
     def barred_until_s(self, tenant: str) -> float:
         return self._barred_until_s.get(tenant, 0)
+
+    def has_harmed(self, tenant: str, now_s: float) -> bool:
+        return self._harms.has_seen(tenant, now_s)
 
     def on_harmful(self, tenant: str, job_digest: int, now_s: float, *, had_hung_up: bool) -> None:
         if self._harms.note(tenant, {job_digest}, now_s) or had_hung_up:

@@ -135,6 +135,8 @@ class WaitingQueue:
         count = min(sequence.unsent, math.ceil(room / weight))
         self._prefilled_rows += count
         if count == sequence.unsent:
-            self._turns.serve(sequence, self._rows_at_arrival[sequence])
+            self._turns.serve(sequence, rows := self._rows_at_arrival[sequence])
+            if sequence.has_begun:  # A recovery leaves no debt, or a tenant's new prompts would wait it off.
+                self._turns.charge(sequence.job.tenant, -rows)
             self._remove(sequence)
         return count, room - count * weight - sequence.header_bytes // self._row_bytes
