@@ -41,12 +41,12 @@ def test_a_spare_takes_over_a_flooded_ring_in_time_with_its_pages_or_without(spa
     sim.run_for(8)
     streams = offer(sim, 4, 50)
     sim.run_for(35)
-    bound_s = 12 if spare_has_pages else cold_stall_s(sim)
+    bound_s = 3.5 if spare_has_pages else cold_stall_s(sim)
     sim.crash(sim.stage(2), power_loss=True)
     sim.finish()
 
     assert longest_gap_s(streams) < bound_s
-    assert max(wait_s(each) for each in streams if each.tokens) < 15 + 12
+    assert max(wait_s(each) for each in streams if each.tokens) < 15 + max(12, bound_s)
 
 
 def test_a_flood_that_is_queued_and_not_yet_refused_is_recovered_in_time_too():

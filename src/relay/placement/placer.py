@@ -76,11 +76,11 @@ class Placer:
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
         if has_its_share or (self._bound.refuses(job.tenant) and not committed):
             return record, self._turn_away(record, now_s)
-        if self._isolation.is_convicted(record, now_s):
-            return record, self.fail(record, Reason.HARMFUL)
         if self._isolation.is_barred(record, now_s):
             record.retry_s = self._isolation.offenders.barred_until_s(job.tenant)
             return record, self.fail(record, Reason.FULL)
+        if self._isolation.is_convicted(record, now_s):
+            return record, self.fail(record, Reason.HARMFUL)
         self._isolation.reopen(record, now_s)
         self._open(record, now_s)
         if self._isolation.is_suspect(record):
