@@ -46,6 +46,12 @@ beside twelve hogs from 5.2 s to 1.8.
 - **A recovery left tenants in debt at the first stage,** and a request that had its 200 waited 27 s for a token. Resumed rows are now refunded.
 - **Lost:** a flood of names that each ask once now delays known tenants as much as itself. The reserve had told them apart by their history. API keys and weights are the way to say so.
 
+## Real processes
+
+[The one full run so far](../docs/overload.md#measurements) gave no error after a 200, but missed on throughput, gaps and one light request. It had three cores for eight workers, three gateways and the clients.
+Its median stream made 1.2 tokens a second, where a flood of 36 s on the same cores, a few commits earlier, made 2.75 with a longest gap of 2.9 s. So the cores may have been the limit, but that was not shown.
+It should be repeated on a quiet machine.
+
 ## The least speed
 
 Twenty tenants flood a slow ring with 60 tokens in and 60 out, under `--min-stream-speed 3.5`. Pairs are one gateway and three.

@@ -4,7 +4,7 @@
 
 The toy is slowed to 6 requests a second, so the modelled ring fills before real cores do. Beside 40 uneven
 tenants, a quiet one asks every 10 s, and so does a new one. Every output is compared with the reference.
-It takes about six minutes on five cores, and exits 1 if a figure misses its bound.
+Give it five quiet cores or more. It exits 1 if a figure misses its bound.
 """
 
 import argparse
