@@ -5,7 +5,7 @@ It is rendezvous hashing, so a ring that comes or goes leaves the others in thei
 
 from array import array
 from collections.abc import Collection
-from hashlib import blake2b
+from hashlib import sha256
 from itertools import chain
 
 from relay.backend.interface import PAGE_SLOTS
@@ -31,5 +31,5 @@ def ranked(job: Job, places: Collection[int]) -> list[int]:
 
 def _by_hash(job: Job, tokens: int, places: Collection[int]) -> list[int]:
     tenant = job.tenant.encode(errors="surrogatepass")
-    name = blake2b(tenant + b"\0" + array("I", job.prompt[:tokens]).tobytes()).digest()
-    return sorted(places, key=lambda place: blake2b(name + place.to_bytes(4)).digest())
+    name = sha256(tenant + b"\0" + array("I", job.prompt[:tokens]).tobytes()).digest()
+    return sorted(places, key=lambda place: sha256(name + place.to_bytes(4)).digest())

@@ -7,6 +7,7 @@ named in the reply's `X-Relay-Ignored`.
 import json
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from functools import cache
 from typing import ClassVar, Literal, NamedTuple, Self
 
 import pydantic_core
@@ -136,6 +137,8 @@ class Body(BaseModel):
     def _apply_rules(cls, fields: object, validate: ModelWrapValidatorHandler[Self]) -> Self:
         if not isinstance(fields, dict):
             return validate(fields)
+        if fields.keys() <= _unruled(cls) and _KEPT_TYPES.issuperset(map(type, fields.values())):
+            return validate(fields)  # As nearly every message of a long history is.
         kept, ignored = {}, []
         for name, value in fields.items():
             if value is None:
@@ -200,6 +203,15 @@ class LenientBody(Body):
         return Rule("harmless")
 
 
+_KEPT_TYPES = frozenset((str, int, bool, list, dict))
+
+
+@cache
+def _unruled(body: type[Body]) -> frozenset[str]:
+    """Its fields that no rule speaks of."""
+    return frozenset(name for name in body.__pydantic_fields__ if f"{body.place}.{name}" not in RULES)
+
+
 def _is_whole(value: object) -> bool:
     return isinstance(value, float) and value.is_integer() and abs(value) <= 2**53
 
@@ -208,7 +220,7 @@ def _ignored_within(value: object) -> Iterator[str]:
     if isinstance(value, Body):
         yield from value._ignored
         for member in value.__dict__.values():
-            if not isinstance(member, str):
+            if member and not isinstance(member, str):
                 yield from _ignored_within(member)
     elif isinstance(value, list) and value and isinstance(value[0], Body):
         for member in value:

@@ -7,7 +7,7 @@ overwritten or written by two at once is only a miss.
 
 import mmap
 import secrets
-from hashlib import blake2b
+from hashlib import sha256
 from struct import Struct
 
 BYTES_A_SLOT = 256  # The index has a slot for each so many. Entries are mostly several times as large.
@@ -28,7 +28,7 @@ class SharedCache:
         self._secret = secrets.token_bytes(32)  # So that nobody can aim at another's slots.
 
     def get(self, key: bytes) -> bytes | None:
-        name = blake2b(key, key=self._secret).digest()
+        name = sha256(self._secret + key).digest()
         for offset in self._slots(name):
             tag, position, length = _SLOT.unpack_from(self._index, offset)
             if name.startswith(tag):
@@ -39,7 +39,7 @@ class SharedCache:
         return None
 
     def put(self, key: bytes, contents: bytes) -> None:
-        name, capacity = blake2b(key, key=self._secret).digest(), len(self._log)
+        name, capacity = sha256(self._secret + key).digest(), len(self._log)
         entry = _check(name, contents) + contents
         if len(entry) > capacity:
             return
@@ -57,4 +57,4 @@ class SharedCache:
 
 
 def _check(name: bytes, contents: bytes) -> bytes:
-    return blake2b(contents, key=name, digest_size=_CHECK_BYTES).digest()
+    return sha256(name + contents).digest()[:_CHECK_BYTES]
