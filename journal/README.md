@@ -169,7 +169,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's
   suspicion replaces a stage.
 - [Short rings](short-rings.md). Without `--sites`, rings are formed by their trips, and move when a shorter one is possible.
-- [Routing](routing.md). Choose among the less loaded rings, and prefer the one that has the prompt's prefix cached.
+- [Routing](routing.md). Price the prefill against the wait, and ask only the rings that a conversation hashes to.
+- [The cost of a turn](cost-of-a-turn.md). Cut a prompt where its tokenizer must, and cache the pieces.
 - [156 machines, before a single request](many-machines.md). An idle mesh of datagram links took a gateway's whole core.
   Large clusters use TCP for those, and each node talks to three members of etcd.
 - [Eight rings on 44 machines](eight-rings.md). 2,400 streams ran at 0.99 of one ring's speed, and survived the loss of

@@ -36,9 +36,11 @@ Each gap names a smaller offset than the last, and a stage pins a sequence's pag
 
 ## Eviction
 
-The least recently used pages go first, and within one prefix the deepest. A cache sized for a million tokens would,
-once full of old prompts, break our limit of 1.5 GB for a worker. So unused pages are evicted as soon as the pool is 45%
-full, though live streams may use all of it.
+The least recently used pages go first, and within one prefix the deepest. At first a cache had 75,000 pages at most, and unused ones were evicted once it was 45%
+full, to keep a worker of the toy under 1.5 GB. That kept five agents of 100,000 tokens, on any machine. Now a cache takes what its machines hold, and unused pages may fill it.
+
+Workers that share a machine each plan for all of it. Dividing `--memory-gb` among those of `relay up` would refuse models that run today, since spares share their stages' mapped weights. So `relay up` bounds only
+the caches, and every worker stops growing for unused pages once under 15% of the machine is available. The cost is that a long run of the toy can take 3 GB a worker, where there is that much to spare.
 
 ## What draft trees cost it
 

@@ -1,4 +1,48 @@
-# Routing: load first, then prefix
+# Routing by cost
+
+**Conclusion.** A gateway prices a request on every ring, in seconds, and takes the cheapest. It remembers nothing, and asks the four rings that a conversation hashes to what they hold.
+With real processes, later turns compute 1.07 rows for each new token, where they computed 4.73, and streams are no slower. [The manual](../docs/routing.md) has the rules and the commands.
+
+**The problem.** [The first router](#before-load-first-then-prefix) dropped every ring that was 5% over the mean load before it looked at the prefix. A context of 100,000 tokens counts as 49 streams, so one agent too many
+excluded a ring. With four rings, 15 of 80 later turns left their pages, and one waited 52 s. Its table of prefixes held 256 such conversations, and each turn sent 143 KB of keys to every ring.
+
+## How to find a conversation
+
+| option | why not |
+|---|---|
+| A table in each gateway | Another gateway, or a restart, has none. |
+| Hash the tenant and the first page | All agents with one system prompt hash alike. |
+| Hash the prefix at each power of two | The hash changes as a conversation grows, so about 18 rings must be asked. |
+| A directory, kept by the ring that a prefix hashes to | It is lost with that ring, moves when rings come, and can be wrong. |
+| Hash the messages before the first reply | Questions about one long document scatter, and each ring reads it. |
+| **Both hashes in turn, and go on down the order if much is missing** | Chosen. The others were weighed on paper only. |
+
+A lookup has about 55 keys, closest together at the prompt's end: 1 KB for 100,000 tokens. It cannot tell whether a windowed or hybrid model still has the attachments that a hit needs, which costs only a worse choice.
+
+## Results
+
+Four rings of four stages, two gateways, and 16 conversations of 25,000 tokens on the toy, whose real attention sets the pace. Even loads are one ring with four of them. Each row is one run.
+
+| | rows for each new token | turns that left their pages | first token, median and longest | tokens/s | under even loads |
+|---|---|---|---|---|---|
+| Load first | 4.73 | 15 of 80 | 4.1, 52.4 s | 3.3 | 3.5 |
+| By cost, seed 0 | 1.07 | 0 | 3.3, 8.3 s | 4.0 | 3.8 |
+| By cost, seed 1 | 1.07 | 0 | 2.8, 7.7 s | 4.2 | 4.5 |
+
+These runs were made before the fair queue and the far rings' surcharge. They were ended before their answers had been checked, since the reference then read each turn from its start.
+
+## Wrong guesses
+
+- **The measured trip is no measure of speed.** It is near zero on an idle ring of one stage, and swings with each prefill. A conversation left its pages for a ring that had just come. Rings now report a lone row's trip,
+  and speeds within 1.3 of the median count as equal.
+- **A first turn must stay near.** A cold prompt is looked for on every ring, and at first any of them could then take it. On 34 rings 99.2% of later turns' input was still cached, but the median turn had to ask all of them: 34.5 KB.
+  A far ring's prefill now counts 8 times where a near one's counts 5.
+
+The weights were set by reasoning, and were not swept. The mix of short requests below was not replayed under this router.
+
+## Before: load first, then prefix
+
+Its two scripts are in `744b338`.
 
 **The problem.** With several rings, each gateway must choose one for each request, without talking to the other
 gateways. Coding agents send mostly the same prompt again, so a request should go to the ring that has its prefix
@@ -10,7 +54,7 @@ gateway last sent the longest matching prefix. Failing that, hash the tenant and
 much of each prompt cached as hashing by tenant does, with nearly the balance of choosing the least loaded ring.
 [Later](#agents-on-34-rings) the bound became 1.05, and load came to count long contexts.
 
-## Options
+### Options
 
 `experiments/routing_policies.py` replays a **synthetic** trace: 20,000 turns of conversations from 200 tenants, one of
 which sends a quarter of them. There are 8 rings, and 4 gateways whose view of the load is a little stale. It only
@@ -27,7 +71,7 @@ Hashing with bounded load, the third row, was our first idea. It falls short bec
 begin with the same page. The large tenant spills over several rings, and a conversation's next turn lands on whichever
 of them has room at that moment. Remembering sends it back to the one that has its history.
 
-## Limits
+### Limits
 
 - Each gateway remembers only its own placements, and the trace keeps a conversation on one gateway. About a long prompt
   that is new to it, a gateway now [asks the rings](bugs/t17-homes-are-forgotten.md). The trace leaves that out.
@@ -36,7 +80,7 @@ of them has room at that moment. Remembering sends it back to the one that has i
 - A ring is also passed over if it is full, or if its queue of prompts would cost a second more than starting afresh
   elsewhere.
 
-## Agents, on 34 rings
+### Agents, on 34 rings
 
 Counting requests was not enough for [the mix of the large run](../docs/scale.md), in which a tenth of the requests come
 from agents with 6,000-token prompts. All of the large tenant's agents hash to one ring, which took them until it had

@@ -41,5 +41,5 @@ that much is not the cache's or the store's.
 ## What is left
 
 - This is a reconstruction. We did not run real processes for the hours that it would take to see them level off, and did not trace the spares' growth.
-- The index is not counted in `--memory-gb`. It takes about 370 bytes for each page on the disk. That is 1.3% of the disk's bytes with the toy's
+- The index was not counted in `--memory-gb`. It now is, and gets a 32nd at most (`worker/memory.py`). It takes about 370 bytes for each page on the disk. That is 1.3% of the disk's bytes with the toy's
   pages of 28 KB, or 280 MB for the default 20 GB. With pages of 1 MB it is 8 MB.

@@ -17,6 +17,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from multiprocessing import get_context
+from os.path import commonprefix
 from pathlib import Path
 from random import Random
 from statistics import median
@@ -24,8 +25,8 @@ from statistics import median
 import httpx
 
 from relay.backend.cores import cores
-from relay.backend.interface import Sampling
-from relay.backend.reference import decode, whole_model
+from relay.backend.interface import Draw, Sampling
+from relay.backend.reference import _next_token, whole_model
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.processes import temporary_folder
 from relay.testbed.cluster.local import local_cluster
@@ -112,9 +113,18 @@ def conversations(count: int, turns: int, seed: int) -> Iterator[Conversation]:
         )
 
 
-def is_exact(model: Path, turn: Turn) -> bool:
-    whole = whole_model(open_checkpoint(model))
-    return turn.tokens == decode(whole, turn.prompt, Sampling(turn.seed), ANSWER_TOKENS)
+def count_exact(model: Path, turns: list[Turn]) -> int:
+    """The unsplit model holds one sequence for a conversation, and rolls it back to what each turn keeps."""
+    whole, held, exact = whole_model(open_checkpoint(model)), [], 0
+    sequence, _ = whole.open(CONTEXT, [])
+    for turn in turns:
+        whole.rewind(sequence, kept := len(commonprefix([held, turn.prompt])), ())  # noqa: RUF071
+        unread, output = turn.prompt[kept:], []
+        while len(output) < ANSWER_TOKENS:
+            draw = Draw(Sampling(turn.seed), len(turn.prompt) + len(output), turn.prompt, output)
+            output += (unread := _next_token(whole, sequence, unread, draw))
+        held, exact = turn.prompt, exact + (output == turn.tokens)
+    return exact
 
 
 def report(talks: list[Conversation]) -> None:
@@ -150,11 +160,9 @@ def main() -> None:
                 list(clients.map(partial(Conversation.talk, urls=cluster.gateway_urls, turns=turns), talks))
         report(talks)
         with ProcessPoolExecutor(cores(), get_context("spawn")) as checkers:
-            exact = list(
-                checkers.map(partial(is_exact, model), [each for talk in talks for each in talk.turns])
-            )
-    print(f"{sum(exact)} of {len(exact)} answers are the unsplit model's")
-    raise SystemExit(not all(exact))
+            exact = sum(checkers.map(partial(count_exact, model), [talk.turns for talk in talks]))
+    print(f"{exact} of {len(talks) * asked.turns} answers are the unsplit model's")
+    raise SystemExit(exact < len(talks) * asked.turns)
 
 
 if __name__ == "__main__":

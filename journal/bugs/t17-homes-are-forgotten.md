@@ -23,7 +23,7 @@ Keeping the gateway's table on disk was rejected. That is a record of prompts, w
 
 ## Test
 
-`tests/simulator/test_prefix_routing.py`, and the last of `tests/control/test_router.py`.
+`tests/simulator/test_prefix_routing.py`. The table and the inquiry to all rings have since [been replaced](../routing.md).
 
 ## Cost
 

@@ -122,12 +122,15 @@ def test_a_turn_asks_four_rings_a_kilobyte_each_and_more_only_if_they_lack_much(
     def asked(home: int | None) -> int:
         inquiry = Inquiry.about(job, rings.values())
         assert len(wire.encode(inquiry.lookup)) < 1200
+        count = 0
         while workers := inquiry.begin_round():
+            count += len(workers)
             for worker in workers:
                 is_home = inquiry.awaited[worker] == home
                 inquiry.on_answer(worker, len(inquiry.lookup.keys) - 19 if is_home else 1)
         assert home is None or inquiry.held_tokens[home] > 99_000
-        return len(inquiry.held_tokens)
+        assert set(inquiry.held_tokens) == {*order[:4], home} - {None}  # The others count as far.
+        return count
 
     order = ranked(job, rings)
     assert [asked(home) for home in (order[3], order[4], None)] == [4, 12, 14]

@@ -54,6 +54,10 @@ class Inquiry:
         is_much_missing = self._missing_tokens >= tokens_a_question * (asked + len(further))
         if asked and not (is_much_missing or self._is_popular):
             further = []
+        if not (further or self._is_popular):  # The next turn should find it among the first that it asks.
+            for ring in self._rings[FIRST_ASKED:asked]:
+                if self.held_tokens[ring.number] < self._opening_pages * PAGE_SLOTS:
+                    del self.held_tokens[ring.number]
         self.awaited = {ring.first_stage: ring.number for ring in further}
         self.held_tokens |= dict.fromkeys(self.awaited.values(), 0)
         return list(self.awaited)

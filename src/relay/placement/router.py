@@ -22,7 +22,8 @@ ROWS_A_TOKEN = 4  # What each other stream puts before a token, drafts included.
 CLEARLY_SLOWER = 1.3  # Measured speeds are rough, so only what passes this ratio counts.
 # Load comes and goes, and a cache stays. So a ring that has the whole prompt is forgiven this much slowness.
 LOYALTY = 0.1
-UNASKED_SURCHARGE = 0.1  # On a ring that was not asked, since the next turn may not find it there.
+# On a ring that is far down a conversation's order, since each later turn would have to look for it there.
+FAR_PREFILL_WEIGHT, FAR_SURCHARGE = 8, 0.1
 SLACK_STREAMS = (
     4  # A prompt too short to ask about goes to the first in its order, up to this much more load.
 )
@@ -77,7 +78,7 @@ class Costs(NamedTuple):
 @dataclass(slots=True)
 class Route:
     job: Job
-    # How much of the prompt each ring that was asked has. Requests with one prompt share this.
+    # How much of the prompt each ring has, but for far ones. Requests with one prompt share this.
     held_tokens: dict[int, int] = field(default_factory=dict)
 
     def choose(self, ready: Sequence[Candidate], busy: Sequence[Candidate] = (), waited_s: float = 0) -> int:
@@ -115,14 +116,14 @@ class Route:
         work_s = (length - held + PAGE_SLOTS) * speed.row_s * row_weight((held + length) // 2, far_share)
         # Prompts share a ring fairly, so none holds this one up for longer than it takes itself.
         queue_s = min(status.waiting_rows * speed.row_s, (status.waiting_prompts + ring.unreported) * work_s)
-        load, leaning = ring.load, 1.0
+        load, leaning, weight = ring.load, 1.0, PREFILL_WEIGHT
         if not self.held_tokens:
             load -= SLACK_STREAMS * is_first
         elif status.ring in self.held_tokens:
             leaning -= LOYALTY * held / length
         else:
-            leaning += UNASKED_SURCHARGE
+            leaning, weight = 1 + FAR_SURCHARGE, FAR_PREFILL_WEIGHT
         token_s = speed.trip_s + load * ROWS_A_TOKEN * speed.row_s
         answer_s = leaning * min(self.job.max_tokens, USUAL_ANSWER_TOKENS) * token_s
         pages_s = 0 if ring.has_room(length) else FULL_WAIT_S + USUAL_ANSWER_TOKENS * token_s
-        return Costs(PREFILL_WEIGHT * work_s, queue_s, answer_s, pages_s)
+        return Costs(weight * work_s, queue_s, answer_s, pages_s)
