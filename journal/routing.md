@@ -31,12 +31,16 @@ Four rings of four stages, two gateways, and 16 conversations of 25,000 tokens o
 
 These runs were made before the fair queue and the far rings' surcharge. They were ended before their answers had been checked, since the reference then read each turn from its start.
 
+A later run checked its answers, and all 16 were exact: `--conversations 4 --turns 4 --stages 2`, with the whole cluster and other work on three cores. **But 2 of its 12 later turns left their pages.**
+The cause was not found. A ring that a gateway takes for down is not asked, one with a straggler is not waited for, and nor is an answer that takes over 3 s. Starved cores can cause each.
+
 ## Wrong guesses
 
 - **The measured trip is no measure of speed.** It is near zero on an idle ring of one stage, and swings with each prefill. A conversation left its pages for a ring that had just come. Rings now report a lone row's trip,
   and speeds within 1.3 of the median count as equal.
 - **A first turn must stay near.** A cold prompt is looked for on every ring, and at first any of them could then take it. On 34 rings 99.2% of later turns' input was still cached, but the median turn had to ask all of them: 34.5 KB.
-  A far ring's prefill now counts 8 times where a near one's counts 5.
+  A far ring's prefill now counts 8 times where a near one's counts 5. With 200 conversations the median turn then sent 4.1 KB, and 99.2% was cached after every gateway's restart too.
+  The run of 1,000 was not repeated, and was ended after ten later turns each.
 
 The weights were set by reasoning, and were not swept. The mix of short requests below was not replayed under this router.
 

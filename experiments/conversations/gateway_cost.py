@@ -53,9 +53,9 @@ def as_messages(system: str, results: list[str]) -> dict:
     return {"system": system, "messages": messages, "tools": [TOOL | {"input_schema": SCHEMA}]}
 
 
-def clocks(gateway: psutil.Process) -> tuple[float, float]:
-    """The time, and the processor time that it and its living children have had."""
-    family = [gateway, *gateway.children(recursive=True)]
+def clocks(gateway: list[psutil.Process]) -> tuple[float, float]:
+    """The time, and the processor time that its front, its core and their living children have had."""
+    family = {each for process in gateway for each in (process, *process.children(recursive=True))}
     return time.monotonic(), sum(sum(each.cpu_times()[:2]) for each in family)
 
 
@@ -73,9 +73,11 @@ def main(template: str | None = None) -> None:
             ) as cluster,
             httpx.Client(base_url=cluster.url, timeout=900) as http,
         ):
-            gateway = psutil.Process(
-                next(node["pid"] for node in cluster.status() if node["role"] == "gateway")
-            )
+            gateway = [
+                psutil.Process(node["pid"])
+                for node in cluster.status()
+                if node["role"] in ("gateway", "front")
+            ]
             for path, body_of in (("/v1/chat/completions", as_chat), ("/v1/messages", as_messages)):
                 marks, tokens = [], []
                 for calls in range(EARLIER_CALLS, EARLIER_CALLS + TURNS + 1):
