@@ -1,5 +1,7 @@
 # Quantized kernels that give the same bits everywhere
 
+*The arithmetic stands. The tiles' shapes and prefetching have [since changed](kernels-at-the-limit.md).*
+
 **The problem.** Relay turned every weight into float32, so an 8B took eight times its file and ran at a fraction of llama.cpp's speed.
 ggml's kernels were no way out: their bits change with the batch, and Relay's output may not.
 

@@ -107,7 +107,7 @@ class ServingOptions:
     ] = None
     # A BF16 model gets over twice the rows a second, in half the memory. Unset because it changes tokens: 1
     # of 192 greedy ones of SmolLM2-1.7B. Set it unless you need the stored weights' own tokens. See
-    # journal/quantized-kernels.md.
+    # journal/kernels-at-the-limit.md.
     quantize: Quantize = None
     override_generation_config: SamplingOverride = None
     suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
