@@ -62,6 +62,20 @@ ring. Banning every suspect in a silent city broke another case, that of a singl
 the ban applies only when several of the city's stages are silent at once. At eight rings, that took replanning from
 13.7 s and 21 plans to 8.8 s and 9. The table above is from before.
 
+## An idle pass
+
+Every gateway decides ten times a second, on its event loop. Once a KV cache was sized by its machines' memory, each pass worked out again what every spare could hold of every stage.
+Sizes are now remembered. And while every ring answers, none is moving and nothing has changed, decisions are skipped for a tenth of the time since the last change, up to 5 s (`planner/rest.py`).
+We did not make the planner purely event-driven: a dozen of its rules wait for a time, each would have to name its deadline, and one that was forgotten would wait for ever.
+
+| ms of one core, the toy's footprint, one run each | forming: before, after | a tick with nothing to do: before, after |
+|---|---|---|
+| 24 rings, 8 spares | 144, 62 | 35, 0.5 |
+| 24 rings, 96 spares | 559, 94 | 316, 0.5 |
+| 170 rings, 36 spares | 9,620, 918 | 1,093, 1.8 |
+
+Forming gains only from remembering. The ticks afterwards are skipped ones, which still look at every member for the failure detector.
+
 ## What would break first
 
 At 10,000 streams nothing in the planner would; it is spare capacity that runs out when a city goes. At 100,000 (330

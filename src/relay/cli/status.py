@@ -68,7 +68,7 @@ def status(
     if cluster.emulated:
         console.print(f"Its cities are emulated: {cluster.emulated}.")
     why = cluster.problem and f"Why: {cluster.problem}"
-    for line in filter(None, (why, *cluster.notices, *cluster.about_drafters())):
+    for line in filter(None, (why, cluster.next_ring, *cluster.notices, *cluster.about_drafters())):
         console.print(line, markup=False, soft_wrap=True)
     console.print(_ring_table(cluster))
     console.print(_draft_limits(cluster), end="", soft_wrap=True)

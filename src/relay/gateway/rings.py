@@ -21,6 +21,7 @@ from relay.control.membership import Membership
 from relay.control.plan import LEAST_HORIZON, Asked, Member, Peer, View
 from relay.control.plan_checks import flaw
 from relay.control.planner.footprint import footprint_of
+from relay.control.planner.forming import why_no_new_ring
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import MOST_PAGES, Settings
 from relay.errors import UserError
@@ -194,6 +195,10 @@ class Rings:
     @property
     def unheard(self) -> Container[Peer]:
         return self._placer.monitor.observe().unheard_s
+
+    @property
+    def next_ring(self) -> str | None:
+        return why_no_new_ring(self.view, self._planning)
 
     @property
     def queued(self) -> int:

@@ -58,6 +58,7 @@ class Status(Struct, frozen=True):
     problem: str | None = None  # Why it is not ready, and what to do.
     is_stuck: bool = False  # Waiting will not end the problem.
     queued: int = 0  # Requests that wait at this gateway to begin.
+    next_ring: str | None = None  # Why spares that could be another ring are not.
     notices: list[str] = []  # What its operator should put right about its API keys.
 
     def about_drafters(self) -> list[str]:
@@ -72,7 +73,7 @@ def describe(cluster: "Rings", model_name: str, fronts: Mapping[str, "Hello"]) -
     nodes += [_front(name, hello) for name, hello in sorted(fronts.items())]
     links, fingerprint = list(list_links(cluster)), cluster.membership.member.fingerprint
     status = Status(model_name, cluster.ready, recoveries, nodes, rings, links, cluster.emulated, fingerprint)
-    status = replace(status, queued=cluster.queued)
+    status = replace(status, queued=cluster.queued, next_ring=cluster.next_ring)
     if problem := cluster.problem:
         return replace(status, problem=problem.told(to_operator=True), is_stuck=problem.is_final)
     return status
