@@ -1,5 +1,6 @@
 """Long prompts, and how much of them was cached."""
 
+import asyncio
 from contextlib import closing
 from random import Random
 
@@ -23,8 +24,8 @@ def cached_tokens(sim: Simulation, job: Job = JOB) -> int:
 
     async def ask() -> int:
         with closing(await gateway.start(job, ())) as stream:
-            while not (await stream.read(1)).tokens:
-                pass
+            while not stream.take():
+                await asyncio.sleep(0.01)
             return stream.cached_tokens
 
     asking = gateway.process.loop.create_task(ask())
