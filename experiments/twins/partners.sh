@@ -1,17 +1,12 @@
 #!/usr/bin/env bash
-# The figures in docs/failover.md, once each, side by side on 30 cores. Give `faults` or `copying`.
+# The figures in docs/failover.md, once each, side by side on 32 cores.
 set -u
-drills="python -m experiments.twins --threads 1"
-single="$drills --no-standby"
-cell() { taskset -c "$1" bash -c "$3" 2>&1 | sed -E "s/^/$2: /; s/  +/ /g"; }
+drills="python -m experiments.twins kill:2 pause:0 cut:1"
+copying="python -m experiments.copying"
+cell() { taskset -c "$1" bash -c "$3" 2>&1 | sed -uE "s/^/$2: /; s/  +/ /g"; }
 
-if [ "$1" = faults ]; then
-    cell 0-7 contexts "$single kill:2 pause:0 cut:1 --workload contexts --limit-s 3.5" &
-    cell 8-19 twins "$drills kill:2 pause:0 cut:1 --spares 0" &
-    cell 20-29 spares "$single kill:2 pause:0 cut:1 restart:drain" &
-else
-    cell 0-9 copying "python -m experiments.copying steady" &
-    cell 10-19 copying "python -m experiments.copying contexts --max-tokens 30" &
-    cell 20-29 copying "python -m experiments.copying steady --layouts twins spares" &
-fi
+cell 0-5 contexts "$drills --threads 1 --no-standby --workload contexts --limit-s 3.5" &
+cell 6-13 spares "$drills restart:drain --threads 1 --no-standby" &
+cell 14-23 twins "$drills --threads 1 --spares 0; $copying steady --layouts twins" &
+cell 24-31 copying "$copying steady; $copying contexts --streams 24 --max-tokens 30" &
 wait
