@@ -61,7 +61,7 @@ times as slow as every other, and the last stage is judged by its pings alone.
 
 On separate machines, a delayed stage and a pausing one each lost their streams 2 s after the fault, and their place
 5.5 s later. On one machine all nine paused or delayed stages were replaced, and [eight of the nine
-drills](../docs/failover.md#measurements) kept the promised speed. In the other, a stage that paused for 75 ms in every
+drills](twins.md#the-drills-of-04) kept the promised speed. In the other, a stage that paused for 75 ms in every
 100 kept many of its streams for over 5 s. Such pauses make a ping only some 50 ms late, which is near the noise of a
 crowded machine.
 

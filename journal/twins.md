@@ -123,3 +123,102 @@ twin lacked.
   stage at once, and would save about 0.1 s there, but says nothing of a pause or a cut.
 - One stream that stalls while its ring answers the others is not hedged. It waits for its deadline.
 - Nothing keeps a pair's load within what one ring can hold.
+
+## The drills of 0.4
+
+A *gap* is the time between two tokens at an HTTP client. Each figure is the longest gap in any stream, with 300 streams
+of `steady` held in flight. Every request of every run below was complete, and equal to the unsplit reference.
+
+The latest are the audit's (`python tools/audit/audit.py twins twins-300 --seed 91`, and 92, on eight cores): 0.81 to 1.04 s when a stage is killed, paused or
+cut off, but 2.7 s once, soon after the other twin had lost a stage. A drain cost 0.63 s. With fewer streams, no fault of one stage cost over 0.69 s, with etcd or without. The rest of this section is from
+before [hedges were made sooner](bugs/t3-hedges-in-waves.md).
+
+![Every stream's gaps through eleven faults, on separate machines](../docs/plots/failover-machines.png)
+
+*One machine* is `experiments/twins/table.sh` at `e22fa48`, each drill once, on 32 AVX2 cores that had no other work.
+Two clusters ran side by side and took about 20 of them, so the streams ran at 10 to 11 tokens a second. *Separate
+machines* are 11 virtual ones of 2 to 6 cores, with `harbourline`'s delays, 0.1% loss and 1,500-byte packets. They ran
+`relay serve --standby` and `relay join` under `python -m experiments.twins.hold`, at 12 to 14 tokens a second, once at
+`5ca9c95` (the plot) and once at `e22fa48`. Misses are in bold.
+
+| fault | bound, s | one machine | separate machines |
+|---|---|---|---|
+| Stage 0, 1, 2 or 3 is killed | 1.0 | 0.90, 0.85, **1.06**, **just over 1.00** | 0.79; **1.05** for one stream, and the rest under 1.0 |
+| paused | 1.0 | 0.92, 0.91, 0.99, 0.86 | 0.70 |
+| hung | 1.0 | 0.95, 0.86, 0.92, 0.94 | |
+| cut off | 1.0 | 0.91, 0.95, 0.92, **1.03** | 0.67 |
+| cut off outwards | 1.0 | 0.92, **1.07**, 0.94, **1.07** | 0.83 |
+| cut off inwards | 1.0 | 0.87, 0.96, 0.90, 0.80 | 0.80 |
+| With 1% loss on all links: killed, paused, hung | 1.2 | 1.00, 0.83, 1.10 | |
+| With etcd down: eight drills, of every kind and stage | 1.2 | 0.88 to 1.17 in seven, and **1.43**, on a busy machine (a load of 111) | |
+| Every worker restarted in turn: by SIGTERM, by SIGKILL | 1.0 | **1.08** for one stream, **1.35** | |
+| Each link between cities cut for 1 s in 4; nothing was replaced | 2.5 | 1.55, 1.81, 1.68, 1.82 | 1.77 |
+| All links out for 1, 2, 3, 5, 8 s; nothing was replaced | 1.5 more | 1.63, 2.54, 3.55, 5.58, 9.11 | 3.49; 8.99, 8.70 |
+| Melbourne, Perth or Brisbane lost: the first stream is back after | 3 | 2.2, 1.8, 1.9 | 1.7, 1.6 |
+| the last | 15 | 10.6, 8.1, 9.3 | 8.1, 9.1 |
+| its stages are home, after its return | 60 | 21, 24, 28 | 26, 25 |
+
+In the five misses of a single stage, at most eight streams passed a second. [The
+journal](#what-still-misses) says what bounds them. The drills with etcd down were since run on a quiet machine, below.
+
+**Stragglers.** From 5 to 10 s after the fault, streams should run at 0.7 of a healthy single ring's speed. On that one
+machine such a ring gave a median of 9.5 and 8.2 tokens a second in two like spans. The ratios are to the higher.
+
+| a stage is | median of all streams, tokens a second | ratio | replaced |
+|---|---|---|---|
+| paused for 75 ms in 100 (stages 0, 2) | 8.4, 6.8 | 0.88, **0.72, with a quarter of the streams under 0.4** | yes |
+| paused for 0.3 s in 0.4 (1, 3), or 1.5 s in 2 (2) | 8.0, 8.0, 6.8 | 0.84, 0.84, 0.72 | yes |
+| delayed by 300 ms (each) | 7.4, 7.6, 7.6, 8.6 | 0.78 to 0.91 | yes |
+| losing 20% of its packets (each) | 9.4, 11.2, 9.8, 9.0 | 0.95 to 1.18 | no: parity hides the loss |
+
+**Later runs.** The first four rows are of `5e75ea7`, with two clusters side by side on 32 quiet cores, as above. The others are of
+`8dd2a4e`, on one machine of 8 cores with `--threads 1`. That saturates it: even with no fault one stream had a gap of 1.23 s there, and
+only 10 of the first row's drills were within their bound. Every request was complete and exact.
+
+| fault | bound, s | longest gap, s |
+|---|---|---|
+| A stage is killed, paused, hung, or cut off in either or both directions | 1.0 | 16 of 24 took 0.85 to 0.99, and **eight 1.03 to 1.31** |
+| The same with etcd down | 1.2 | 11 of 12 took 0.87 to 1.05, and **one 1.24** |
+| Every worker restarted in turn by SIGTERM | 1.0 | 0.94 |
+| by SIGKILL | 1.0 | **1.10** |
+| With 1% loss: killed, paused, hung | 1.2 | 0.86, 0.68, 0.81 |
+| Each link cut for 1 s in 4 | 2.5 | 1.46, 1.48, 1.86, 1.46 |
+| All links out for 1, 2, 3, 5, 8 s | 1.5 more | 1.97, 2.53, 3.93, 6.22, 8.99 |
+| A city lost: the first stream; the last; home | 3; 15; 60 | 1.7 to 1.9; 7.8 to 9.5; 17 to 26 |
+| The nine stages above that pause or are delayed | | All were replaced. Streams ran at 8.1 to 10.3 tokens a second, where one sound ring gave 7.2 to 9.2 on a like machine |
+
+**Lossy links, and no spares.** These are of `6640881`, each drill once, on 32 quiet cores with `--threads 2`. The lossy drills ran as two
+clusters side by side, one for stages 0 and 1 and one for 2 and 3. All 3,463 requests were complete and exact.
+
+| fault | bound, s | longest gap, s |
+|---|---|---|
+| With `--profile lossy`, stage 1 or 3 is killed; hung; cut off outwards | 1.2 | 1.00, 0.93; 1.02, 0.89; 0.97, 1.02 |
+| stage 0 or 2 is paused; cut off; cut off inwards | 1.2 | 0.88, 0.79; 0.98, 0.94; 1.01, 1.02 |
+| Perth is lost, with `--spares 0` | 15 | 11.3 |
+| the first stream is back after; the stages are home after | 3; 60 | 1.7; 30 |
+
+The script holds these lossy drills to the 1.0 s of clean links, so it printed `MISS` for four, in which one to seven streams passed a second.
+Outside the drills, one lossy cluster had a gap of 1.13 s. With no spares, some streams stalled for over a second as late as 59 s in, probably on going home.
+
+**Eight machines against four** (`relay bench --speculation adaptive --threads 2`, with and without `--standby`, side by
+side) gave medians of 15.69, 15.83 and 15.90 tokens a second against 11.93, 12.08 and 12.18. That is 1.31 times, for a
+bound of 1.15. Held at 300 (`--streams 750 --concurrency 300`, once) it was 12.73 against 9.87, or 1.29 times.
+
+**An hour at full load** on the separate machines replaced nothing. It served 38,575 requests and 19.2 million tokens,
+and its longest gap was 0.95 s. It ran `b376e53` with the change of `15d3f9b`, which predates the present drafter.
+
+**In the simulator,** seeds 0 to 9,999 (`python -m tools simulate --seeds 0:10000`) gave no wrong token. The first 3,000 ran on commits
+from `33a83b6` to `1db8e45`, and the rest on the serving code of `e9e6d20`. Seed 2286 failed and [is mended](overload-on-machines.md#a-seed-that-proved-nothing-and-then-something).
+Eight others failed then, and [are mended](bugs/h15-eight-seeds.md). The whole range has not been run since.
+
+**Without `--standby`** recovery is about as fast as at `9fe4d89` (`python -m tools chaos --drill D`, alternating on one machine of
+8 cores, at `096eb6c`). A third `pause:2` did not start, since a port was taken.
+
+| seconds until the first stream and the last are back | `9fe4d89` | now |
+|---|---|---|
+| `pause:2` | 1.6; 11.4, 14.6 and 10.1 | **1.7**; 10.8 and 10.8 |
+| `kill:0` | 1.3; 9.7 | 1.3; 9.6 |
+| `etcd-leader:1`, whose bound for the first is 3 | | 1.9; 11.1. With `--standby`, a longest gap of 0.98 |
+
+After `deafen:0` and `deafen:2` the first stream was back in 1.3 and 2.0 s, and after killing those stages in 1.2 and 2.0
+(`python -m experiments.twins --no-standby`).

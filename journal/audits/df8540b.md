@@ -67,7 +67,7 @@ about speed**. A gap is the longest that a stream waited between two tokens.
 
 ## On separate machines
 
-The same person judged the raw records of [the failover runs](../../docs/failover.md#measurements) on separate machines, which are
+The same person judged the raw records of [the failover runs](../twins.md#the-drills-of-04) on separate machines, which are
 of earlier commits. All 44,369 requests, of 22 million tokens, were complete and exact. Fourteen of the 15 faults kept
 within their bounds on gaps; one killed first stage cost 1.05 s, for a bound of 1.0. An hour at full load replaced
 nothing, and its longest gap was 0.95 s. That page's figures for one quiet machine left no records to check.
@@ -87,7 +87,7 @@ nothing, and its longest gap was 0.95 s. That page's figures for one quiet machi
   for the check's limit of 20. At a load of about 90 it was 14 s.
 - **Without `--standby`, a stage that can send but not receive** was replaced only after 11 to 12 s. It now takes about 2.
 - **The gap of under a second with `--standby` was not always met,** even on quiet machines. [The latest
-  runs](../../docs/failover.md#measurements) met it. A fault that hits both twins costs a full recovery.
+  runs](../twins.md#the-drills-of-04) met it. A fault that hits both twins costs a full recovery.
 - **Twins without room for each other's streams make some wait:** up to 154 s here, and 49 s in an earlier run. They now go before
   new requests on both twins, and wait 11 s in [the simulator's test](../bugs/t3-hedges-in-waves.md).
 - **A gateway cannot learn of a deletion that no machine within its reach knows of:** see

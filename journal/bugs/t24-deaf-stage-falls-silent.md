@@ -5,7 +5,7 @@ State: mended. A stage that was found deaf stays so until it answers a ping.
 ## How it showed
 
 In the audit's `cities-single` with seed 102, Melbourne could send but heard nothing, and the first stream was back after 3.4 to 3.7 s. P41 allows 3.
-In virtual time the same fault cost 1.5 s, which is why no test had seen it.
+In virtual time the same fault cost 1.5 s, which is why no test had seen it. With the fix, the audit saw 1.6 s.
 
 ## Cause
 

@@ -51,13 +51,16 @@ The slower case is expected to fail, in `tests/known_issues/test_time.py`. We tr
 So mirroring unfinished pages would help where rows are dear. But halving the page doubles every cost of a page, and leaves no slack. And we did not build the real thing: an unfinished page
 has no key, and holds drafts that may yet be rejected, so a mistake there would give wrong tokens. Nor should it help the audit's toy, whose last pages take about a tenth of a second.
 
+Since then a stage that closes its link is hedged at once, and with no limit but a window. That took the slower case to about 1.3 s. The rest is work: the twin computes
+some 1,500 rows of unfinished pages, which is 0.8 s, beside its own streams and before a trip. So that case is still expected to fail.
+
 ## Test
 
 `tests/simulator/test_gaps.py`, `tests/ring/test_time_floor.py` and `tests/ring/test_reading_between_steps.py`.
 
 ## Cost
 
-A hiccup of a quarter of a second now starts some hedges that are then withdrawn. The twin's own streams go without drafts for a few tenths of a second. `RingStatus` has a new field.
+On lightly loaded twins, a hiccup of a quarter of a second starts some hedges that are then withdrawn. The twin's own streams go without drafts for a few tenths of a second. `RingStatus` has a new field.
 The twin must compute each stream's last, unfinished page, so where that alone takes half a second, the gap is 0.98 s, and no order of hedges can shorten it much.
 In the audit's `flood-twins` with seed 92, 12% of the streams were hedged before any fault, where P72 allows 1%. Such a hiccup is the likely cause, but hedges are not logged.
-A pause of 0.35 s does the same in a test that is expected to fail, in `tests/known_issues/test_time.py`.
+That is fixed: a gateway [waits out a silence](../partners.md#twins) for as long as hedging would cost, which makes a real pause of busy twins up to 0.25 s longer.

@@ -69,9 +69,9 @@ class ServingOptions:
     # model is found anyway. Set it if that is elsewhere. See journal/default-drafter.md and journal/heads.md.
     draft_model: DraftModel = None
     draft_choice: Annotated[Literal["found", "declined"] | None, Option(hidden=True)] = None  # For the nodes.
-    # A twin ring cuts the gap after a lost stage from about 12 s to about 1 s among 300 streams, and gives
-    # 1.3 times the median speed (1.14 in virtual time). Off because it takes twice the machines. Turn it on
-    # where a stall of seconds is too long. See journal/twins.md.
+    # A twin for every ring cuts the gap after a lost stage from about 2 s to about 1 s. Off because each ring
+    # must have room for both's streams, and `relay serve` makes a twin of a lone ring's spares by itself.
+    # Turn it on for several rings that must not stall for 2 s. See journal/partners.md.
     standby: Standby = False
     # Nodes send no UDP. It has no measured gain, and links fall back to TCP by themselves. Off because TCP is
     # slow under loss: 3.6 tokens a second at 1%, against 13.9. Turn it on where UDP is forbidden. See
