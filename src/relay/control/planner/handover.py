@@ -131,7 +131,9 @@ def _is_due(decision: Decision, plan: Plan, spec: StageSpec, heir: Member) -> bo
         is_down = seen.policy(plan).left_by == "recover"
         return is_synced or is_down or liveness.draining_for_s(spec.worker) >= timing.drain_s
     # Only an idle ring can use a larger worker's memory, since its other stages may have to load again.
-    gains_now = is_idle or spec.worker.site != spec.home == heir.peer.site
+    # And while false alarms go on, the next might undo a move that a busy ring's streams had paid for.
+    is_way_home = spec.worker.site != spec.home == heir.peer.site
+    gains_now = is_idle or (is_way_home and not liveness.hindsight.expects_false_alarms)
     return is_synced and is_filled(backup) and gains_now
 
 

@@ -88,6 +88,10 @@ class Hindsight:
         woke_s = max(self._woke_s.get(peer, -math.inf) for peer in (accuser, suspect))
         return min(standing_s, self._now_s - woke_s) < wait_s
 
+    @property
+    def expects_false_alarms(self) -> bool:
+        return self._wait_s > 0
+
     def may_return(self, peer: Peer) -> bool:
         """Whether a stage that works may be given to it. One that is lost goes to anyone."""
         banned_there = [
