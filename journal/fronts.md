@@ -1,4 +1,63 @@
 # Fronts and cores
 
 **A gateway is cut in two. A front holds each client's socket, job and tokens, and starts the stream again on any core, so a stock client
-survives the loss of a gateway.** [Fronts](../docs/fronts.md) says how it behaves.
+survives the loss of a gateway.** Four cores stream about three times as much, at the price of 2 s of start-up and 170 MB. [Fronts](../docs/fronts.md) says how it behaves.
+
+## The problem
+
+A killed worker was invisible to clients, but a killed gateway cut every stream that it had. No stock client knows `resume`, and Responses and Messages carry no
+token ids to resume from. A gateway was also one event loop, at 150 to 180 µs an event. A second copy brought a second planner, and a second link to every worker.
+
+## The choices
+
+Only the chosen designs were built. The others lost on paper.
+
+| question | chosen | not chosen |
+|---|---|---|
+| Who keeps a stream? | Whoever keeps its socket. A core is told the job and the tokens, as a ring is. | Records replicated between gateways: the socket would still be lost. |
+| Who knows the keys? | The core. A front asks before it reads a body, and the key goes with every job again. | A cache of answers in the front, which would make a revocation late. Each request pays one round trip to its core instead. |
+| When is a core left? | By one ranking, `Drawbacks`: silent, behind on keys, or doing worse than another for a second. That also covers a drain, and a core that hears its front but no ring. | Dropping a silent link at once. With one core, a pause of a second would restart every stream. |
+| What of new requests while a city's ring is repaired? | They wait, for 15 s after a core's loss and at no other time. | Always waiting, which would make an honest 503 take 15 s. |
+| How are a front's processes made? | Forked once the tokenizer is loaded, each with its own `SO_REUSEPORT` socket, which their parent keeps. With one process there is no parent. | One socket for all: whichever process wakes first would take an idle client's whole pool. Separate commands: each would import everything again. |
+| How do their metrics add up? | In shared memory, a row for each process. | Sending them to the core, whose restart would reset them. Prometheus's files, which need a disk with room. |
+| How does a front know the arithmetic? | It adopts its first core's, and then uses no other. | Probing for itself, which compiles the kernels for over a minute on a machine that never runs them. |
+| How does a token reach the socket? | The choice's task sleeps, and lends `Stream.read` a function that detokenizes, makes the dialect's event and writes it. What ends a choice or needs a check is handed back. | A template of bytes for each dialect: faster, and a second copy of every format. |
+
+A front's certificate is of the nodes' authority, with the role `front`. The registrar refuses that role unless a route asks for it, and gives it only the pieces of the
+model's files that are not its layers. Fronts have their own list in the roster, since a gateway that restarts waits to hear from the machines of the other.
+
+A stage compiles a schema in its own process, and used to rely on the gateway's having done so first within a helper's limits. Now the core tries each new one in a helper too.
+
+## Throughput
+
+From `experiments/fronts/throughput.py`, **with stand-ins for the rings** that give each stream 20 tokens a second. Each row is one run, on four cores of a machine with a load near 30.
+The stand-ins and the clients shared two of those cores. An event is late by 0.1 s or more, and a load is sustained if at most 1% are.
+
+| | streams | tokens/s | events/s | late | cores: fronts; the core, or the whole gateway |
+|---|---|---|---|---|---|
+| `744b338` | 450 | **9,015** | 8,231 | 0% | 0.98 |
+| | 550 | 11,076 | 7,220 | 3.2% | 1.05 |
+| one front process, on two cores of their own | 600 | 11,830 | 11,830 | 0% | 0.92; 0.51 |
+| three front processes | 1,350 | 26,447 | 23,998 | 0.1% | 1.89; 0.71 |
+| | 1,500 | **29,482** | 28,594 | 0% | 1.92; 0.73 |
+| | 1,800 | 34,879 | 20,750 | 8.7% | 2.00; 0.85 |
+
+That is 3.3 times, and between 2.7 and 3.9 given the steps between loads. Tokens a second alone would mislead: a gateway that is behind puts several in an event, so the old one passed 12,100 with a third of its events late.
+
+The gain is mostly from more processes. An event cost the old gateway 119 µs, and now costs a front 67 and the core 26, with the requests' own work. The direct write was not measured
+by itself, and neither half has been profiled. A bare relay needs 17.
+
+On two cores, `relay serve toy` served after 8.0 and 8.8 s, against 5.9 and 6.0 at `744b338`, and took 708 and 755 MB, against 548 and 583. Other changes since then are in those figures too.
+
+## What went wrong
+
+- **`/admin` was open on a cluster with no keys.** Moving the check to the core put it after "no key is demanded". An existing test caught it before it was merged.
+- **`relay status` got a 401 on a busy machine.** The key that a gateway's own user has for free is known to that core alone, and the front had turned to another for a moment. Requests with that key now stay at home.
+- **A drained gateway would have gone on serving,** through the other cores. So `relay drain` now reaches that machine's front, and waits for it.
+
+## What is left
+
+- `steady` has not been run against `744b338` since the cut, and the faults only with 48 clients.
+- A front imports Numba without needing it, by way of `placement/` and the datagrams' parity: about 0.4 s and 60 MB.
+- Tensors in the model's files that no layer reads, such as an MTP head's, count as its other contents, and so reach a front.
+- A front keeps its first fingerprint for life. If every core's arithmetic changes with no change of spec, restart it.

@@ -27,7 +27,7 @@ from tests.gateway.stock_clients import harmed, stock_load
 from tools.machines import Machine, Machines
 
 HOME, STRUCK = "brisbane", "perth"
-TOKENS, BEFORE_S, AFTER_S, SETTLING_S = 120, 10, 20, 12
+TOKENS, BEFORE_S, AFTER_S, SETTLING_S = 120, 6, 16, 5
 
 
 class Cities:
