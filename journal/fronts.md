@@ -61,3 +61,4 @@ On two cores, `relay serve toy` served after 8.0 and 8.8 s, against 5.9 and 6.0 
 - A front imports Numba without needing it, by way of `placement/` and the datagrams' parity: about 0.4 s and 60 MB.
 - Tensors in the model's files that no layer reads, such as an MTP head's, count as its other contents, and so reach a front.
 - A front keeps its first fingerprint for life. If every core's arithmetic changes with no change of spec, restart it.
+- Of the first 30 seeds with fronts, 30049 fails: with a KV cache of 12 pages, the last of its 88 streams is still getting tokens when its 300 s are up. That looks like the cache's doing, but it has not been shown.
