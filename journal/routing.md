@@ -32,6 +32,7 @@ Four rings of four stages, two gateways, and 16 conversations of 25,000 tokens o
 These runs were made before the fair queue and the far rings' surcharge. They were ended before their answers had been checked, since the reference then read each turn from its start.
 
 A later run checked its answers, and all 16 were exact: `--conversations 4 --turns 4 --stages 2`, with the whole cluster and other work on three cores. **But 2 of its 12 later turns left their pages.**
+With no other work on those cores, one still did, and again all 16 were exact.
 The cause was not found. A ring that a gateway takes for down is not asked, one with a straggler is not waited for, and nor is an answer that takes over 3 s. Starved cores can cause each.
 
 ## Wrong guesses
