@@ -42,7 +42,7 @@ beside twelve hogs from 5.2 s to 1.8.
 - **Refunds then broke that.** A full cache sent a hog's request back again and again. Each try moved the newcomers' tag and was refunded, so another tenant waited 5 s. A refund now stops at that tag.
 - **We dropped the rule for impatient clients, and had to bring it back.** With clients that leave after 12 s, one tenant's flood completed nothing, since every request was started as its client left.
 - **A busy ring looks stalled at about one heartbeat in sixteen.** The clock stopped for those, and a bound of 40 s took 42. It now runs through a second of silence.
-- **With no partner, 453 streams took over 80 s to recover, for a bound of 77.** Recovered streams' tenth of each small step was rounded up. It is now rounded down, which is [not quite enough](bugs/t30-cold-recovery-passes-its-bound.md).
+- **With no partner, 453 streams took over 80 s to recover, for a bound of 77.** Recovered streams' tenth of each small step was rounded up. It is now rounded down, which was [not quite enough](bugs/t30-cold-recovery-passes-its-bound.md).
 - **A recovery left tenants in debt at the first stage,** and a request that had its 200 waited 27 s for a token. Resumed rows are now refunded.
 - **Lost:** a flood of names that each ask once now delays known tenants as much as itself. The reserve had told them apart by their history. API keys and weights are the way to say so.
 

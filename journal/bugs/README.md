@@ -204,7 +204,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T22](t22-chats-wait-behind-a-large-prompt.md) | Where the KV cache is small, chats can wait over 15 s behind a large prompt | mended |  |
 | [T23](t23-each-session-a-tenant.md) | Without keys, each Claude Code session computed its system prompt again | mended |  |
 | [T24](t24-deaf-stage-falls-silent.md) | A city that heard nothing was replaced only after three seconds | mended |  |
-| [T30](t30-cold-recovery-passes-its-bound.md) | With no partner, a very full ring recovers a little more slowly than promised | **open** |  |
+| [T30](t30-cold-recovery-passes-its-bound.md) | With no partner, a very full ring recovers a little more slowly than promised | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

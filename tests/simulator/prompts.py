@@ -24,8 +24,10 @@ def cached_tokens(sim: Simulation, job: Job = JOB) -> int:
 
     async def ask() -> int:
         with closing(await gateway.start(job, ())) as stream:
+            stream.on_news = (news := asyncio.Event()).set
             while not stream.take():
-                await asyncio.sleep(0.01)
+                await news.wait()
+                news.clear()
             return stream.cached_tokens
 
     asking = gateway.process.loop.create_task(ask())

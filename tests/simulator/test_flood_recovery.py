@@ -118,3 +118,12 @@ def test_no_stream_ends_stalled_while_its_rows_are_being_recomputed(stage, promp
     sim.run_until(lambda: all(each.ended() or len(each.tokens) > had + 1 for each, had in lengths.items()))
 
     assert longest_gap_s(sim.streams) > 4 * sim.stall_s and not any(each.failures for each in sim.streams)
+
+
+def test_a_stage_lost_in_a_flood_of_long_answers_is_recovered_in_time():
+    sim = cold_cluster()
+    for number in range(600):
+        sim.submit_job(job(sim.rng, f"t{number % 40}", 10, 200), number / 10, retries=False)
+    sim.run_for(60)
+
+    assert_recovers_in_time(sim)

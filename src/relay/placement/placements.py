@@ -52,7 +52,10 @@ class Placements:
         job = replace(job, max_tokens=min(job.max_tokens, ring.slots - len(job.prompt)))
         can_wait = (purpose, lane) == ("recover", "spare")
         waited_s = min(record.waited_for_pages_s(now_s), MAX_SECONDS) if len(record.placements) == 1 else 0
-        submit = Submit(ring.plan.generation, placement.ticket, job, tuple(record.tokens), can_wait, waited_s)
+        lacks_pages = purpose == "recover" and not record.has_pages_on(ring)
+        submit = Submit(
+            ring.plan.generation, placement.ticket, job, tuple(record.tokens), can_wait, waited_s, lacks_pages
+        )
         return Send(ring.first_stage, submit)
 
     def hold(self, placement: Placement) -> None:

@@ -190,6 +190,7 @@ class Submit(Struct, frozen=True, tag=True):
     committed: Tokens
     can_wait: bool = False  # Though it has begun, the running streams are not to be slowed for it.
     waited_s: Seconds = 0  # For room in a KV cache, since its last token.
+    lacks_pages: bool = False  # Some stage is thought to have none of it.
 
 
 class Cancel(Struct, frozen=True, tag=True):

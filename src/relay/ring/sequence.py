@@ -28,6 +28,8 @@ _KEY_BYTES = 16
 _HASHES = {kind: blake2b(digest_size=_KEY_BYTES, person=kind) for kind in (b"tenant", b"page")}
 # Accepted rows that are out of place enter no cache, and reach no disk or twin, until a rollback moves them.
 MAX_MOVED_ROWS = 256
+# If a stage lacks a text's pages, the rows after them are sent in vain. Of a text this short, that is much.
+RESENT_SLOTS = 8 * PAGE_SLOTS
 
 
 def _key(kind: bytes, contents: bytes) -> bytes:
@@ -72,7 +74,7 @@ class Sequence:
         self.last_serial = 0  # Of the batch that took the latest window.
         self.root_serial = 0  # Its newest committed token, if it is in flight, left in this batch or before.
         self.cached_tokens = 0  # What the prefix cache has of it, or will have once it is loaded.
-        self.can_wait = submit.can_wait
+        self.can_wait, self._lacks_pages = submit.can_wait, submit.lacks_pages
         self.waiting_from_s = now_s - submit.waited_s  # For pages. It stays as it is once it has them.
         self._first_length = len(self.text)
         self.next_tapped = 0  # The position whose taps would continue those that have come.
@@ -181,6 +183,8 @@ class Sequence:
         self.cached_tokens = held if self.is_new else self.cached_tokens
         if self.is_scoring:
             held = 0  # The last stage must see every row to score it. Stages still recall what they hold.
+        elif self.is_new and self._lacks_pages and held <= RESENT_SLOTS:
+            held = 0
         self._open_epoch(min(held, len(self.text) - 1), moved=())
         self._header_due = True
         self._keys_sent = 0
