@@ -3,7 +3,7 @@
 **With the same bits, a Q4_K_M step is 1.06 to 1.11 times as fast from 8 rows up, attention over 8,000 tokens 1.4 to 1.6 times,
 and a step of 64 streams 1.16 to 1.19 times (1.32 with AVX2).** A step of 64 rows runs at 62% of the int8 peak, where its arithmetic
 allows 73%. We had hoped for 1.4 times, and for 60% from 16 rows on. Both were missed: 16 rows reach 51 to 55%, and large
-steps of Q8_0 with VNNI gained nothing.
+steps of Q8_0 with VNNI lost up to 7% on a busy machine.
 
 **The problem.** With a good drafter, a row's cost sets the speed of SmolLM2-1.7B. Its steps had been measured at 35 to 50% of the
 int8 peak, and its long attention at 20%.
@@ -87,6 +87,19 @@ A prompt of 2,048 tokens on three threads, with no HTTP on either side. Theirs i
 | one earlier and quieter round of each | 320, 285 | 256, 327 | 316, 310 |
 
 So Relay leads by 1.2 and more on a busy machine. That one round shows no such lead on a quiet one.
+
+## 300 streams
+
+**The ring gained about a tenth, where we had hoped for 1.4 times.** `relay bench` sent the 1.7B 300 requests at once, each of about 24 tokens and for 48 more, with
+`harbourline`'s delays, no sibling and 7 threads a stage. The machine had 32 virtual cores of a Zen 3, so AVX2. All 1,800 outputs were exact. The later code has other changes than the kernels' too.
+
+| total tokens a second (seconds that the cores waited for their host), runs in turn | | | |
+|---|---|---|---|
+| 744b338 | 356 (155, with computing the reference) | 405 (1) | 354 (39) |
+| 7b676c8 | 384 (14) | 429 (1) | 449 (0) |
+
+The medians differ by 1.21 times, but the host held the old code back more. The undisturbed runs differ by 1.06 and 1.11. Every stage is bound by its products.
+The last worked a fifth longer than the middle ones, since it has the head besides as many layers. One layer moved off it should gain about 5%, which was not tried.
 
 ## Waking threads was a wrong guess
 
