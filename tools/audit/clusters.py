@@ -83,6 +83,11 @@ def kill(processes: list[psutil.Process]) -> None:
                 process.send_signal(number)
 
 
+def core_of(gateway: dict) -> dict:
+    """Harm to it spares the front, and excuses no broken connection."""
+    return gateway | {"front": None, "url": None}
+
+
 class Machine:
     """One command, with its state folder."""
 
@@ -133,10 +138,13 @@ class Cluster:
         return key | {"Content-Type": "application/json"}
 
     async def status(self) -> dict:
+        """A gateway is one node here. Its `pid` is its core's, and its `front` is its other half."""
         for url in self.urls:
             code, status, _ = await self.call("/status", url=url)
             if code == 200:
-                return status
+                fronts = {node["url"]: node for node in status["nodes"] if node["role"] == "front"}
+                others = (node for node in status["nodes"] if node["role"] != "front")
+                return status | {"nodes": [node | {"front": fronts.get(node["url"] or "")} for node in others]}
         return {"ready": False, "nodes": [], "rings": []}
 
     async def nodes(self, **having: object) -> list[dict]:
@@ -145,9 +153,9 @@ class Cluster:
     async def stage(self, stage: int, ring: int = 0) -> dict:
         return (await self.nodes(ring=ring, stage=stage))[0]
 
-    async def metric(self, name: str, label: str = "") -> float:
-        """The first gateway's, summed over its labels."""
-        lines = str((await self.call("/metrics"))[1]).splitlines()
+    async def metric(self, name: str, label: str = "", url: str | None = None) -> float:
+        """The first gateway's by default, summed over its labels."""
+        lines = str((await self.call("/metrics", url=url))[1]).splitlines()
         return sum(float(line.split()[-1]) for line in lines if line.startswith(name + "{") and label in line)
 
     async def is_whole(self) -> bool:
@@ -158,6 +166,10 @@ class Cluster:
             and len(healthy) == len(status["nodes"]) == self.size
             and all([(await self.call("/health", url=url))[0] == 200 for url in self.urls])
         )
+
+    async def has_partners(self) -> bool:
+        loads = [load for ring in (await self.status())["rings"] if ring["report"] for load in ring["report"]["loads"]]
+        return bool(loads) and all(load["backup"]["is_synced"] for load in loads)
 
     async def is_home(self) -> bool:
         stages = await self.nodes(role="stage")
@@ -201,16 +213,18 @@ class Up(Cluster):
     async def harm(self, how: str, node: dict, seconds: float, other: dict | None = None) -> None:
         """Returns after `seconds`, with the harm undone. A node that was killed comes back by itself."""
         signals = {"kill": signal.SIGKILL, "drain": signal.SIGTERM, "interrupt": signal.SIGINT, "pause": signal.SIGSTOP}
-        name = node["name"]
+        name, halves = node["name"], list(filter(None, [node, node.get("front")]))
+        names = [each["name"] for each in halves]
         if how == "hang":
             await must(sys.executable, "-c", HANG, node["pid"], seconds)
             return
         if how in signals:
-            os.kill(node["pid"], signals[how])
+            for each in halves:
+                os.kill(each["pid"], signals[how])
         else:
             neighbour = other and other["name"]
             await self.fault(*{
-                "stop": ("stop", name),
+                "stop": ("stop", *names),
                 "reset": ("reset", name),
                 "cut": ("cut", name),
                 "mute": ("cut", name, "--one-way"),
@@ -220,10 +234,13 @@ class Up(Cluster):
             }[how])  # fmt: skip
         await asyncio.sleep(seconds)
         if how == "pause":
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(node["pid"], signal.SIGCONT)
+            for each in halves:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(each["pid"], signal.SIGCONT)
+        elif how == "stop":
+            await self.fault("resume", *names)
         elif how not in (*signals, "reset"):
-            await self.fault("resume" if how == "stop" else "heal", name)
+            await self.fault("heal", name)
 
 
 class Machines(Cluster):
@@ -257,10 +274,15 @@ class Machines(Cluster):
             self.keys = dict(zip(("default", "operator"), printed, strict=True))
         await self.started()
 
-    def add(self, city: str, *words: object) -> Machine:
+    def add(self, city: str, *words: object, site: str | None = None) -> Machine:
         port = self.port + 10 * len(self.machines)
-        url = f"http://{self.wan.address(city)}:{port}" if {"serve", "--gateway"} & {*words} else None
-        own = [f"--site={city}", f"--advertise={self.wan.address(city)}", f"--node-port={port + 1}", "--threads=1"]
+        url = f"http://{self.wan.address(city)}:{port}" if {"serve", "--gateway", "--front"} & {*words} else None
+        own = [
+            f"--site={site or city}",
+            f"--advertise={self.wan.address(city)}",
+            f"--node-port={port + 1}",
+            "--threads=1",
+        ]
         own += [f"--port={port}", *self._access] if url else []
         line = self.wan.inside(city, *self.relay, *words, *own, *self.node_flags)
         self.machines.append(Machine(self.folder / f"{city}-{len(self.machines)}", line, url))

@@ -23,7 +23,9 @@ CITIES = "sydney", "melbourne", "perth", "brisbane"
 
 # For each kind of fault: the promise and its seconds, for the first stream that is back and for the longest gap.
 BOUNDS = {
-    "stage": (("P41", 3), ("P42", 12)),
+    "stage": (("P41", 2.5), ("P42", 2.5)),
+    "stage, no partner": (("P41", 3), ("P42", 12)),
+    "handover": (None, ("P93", 1.5)),
     "second fault": (None, ("P43", 22)),
     "hang": (None, ("P44", 22)),
     "ring": (None, ("P48", 20)),
@@ -35,11 +37,16 @@ BOUNDS = {
     "outage": (None, ("P54", 1.5)),  # More than the outage itself.
     "city": (("P55", 3), ("P55", 15)),
     "both twins": (None, ("P58", 22)),
-    "flood": (None, ("P74", 12)),
+    "flood": (None, ("P74", 3.5)),
+    "flood, no partner": (None, ("P74", 5)),  # More than RECOMPUTING times the lost rows' work.
     "attack": (None, ("P96", 1.0)),
 }
 REPLACE_NOTHING = "flap", "outage", "attack"
 KEEP_ALIVE_S = 6.5  # One comes every 5 s. This is how long the clients of docs/scale.md wait for it.
+QUEUED_S = 26.5  # A queued stream has its 200 after 25 s, with the same allowance.
+RECOMPUTING, FIRST_TOKEN_AFTER_A_LOSS_S = 1.3, 27  # P74, P75
+EARLY_200_S = 25  # Under a `--max-queue-s` of this or less, no 200 is followed by `full`.
+TRANSIT_S = 0.5  # A client does not see exactly when a request joins the queue, or leaves it.
 STALL_SLACK_S = 2  # A client sees neither the gateway's last token nor its deadline exactly.
 FIRST_TOKEN_S, OVERLOAD_GAP_S, REFUSAL_S, BACK_TO_NORMAL_S = 15, 3, 1, 20  # docs/overload.md
 IN_AN_EXPONENT = re.compile(r'(?:[^"]|"(?:[^"\\]|\\.)*")*[0-9][eE][-+0-9]*')  # Such JSON ends with a token on trial.
@@ -125,6 +132,7 @@ class Judge:
             self.fact(fact)
         if self.lines["phase"]:
             self.overload()
+        self.conversations()
         for profile in self.settings.get("profiles", ()):
             self.on_over_off(profile)
         if not self.lines["end"] or self.lines["end"][0]["problem"]:
@@ -171,6 +179,10 @@ class Judge:
             met_fault = any(self.faults_during(each.attempt) for each in outcome.attempts)
             is_done = outcome.end in ("complete", "hung up") or (outcome.end == "error" and not request["retries"])
             self.check("P4" if met_fault else "P3", is_done, f"{name} never finished: its end was '{outcome.end}'")
+        if request.get("is_stock"):
+            why = outcome.attempts[-1].error or outcome.attempts[-1].attempt.get("why")
+            is_served = [each.end for each in outcome.attempts] in (["complete"], ["hung up"])
+            self.check("P110", is_served, f"{name} failed a stock client: {outcome.end}, {str(why)[:160]}")
         return outcome
 
     def true_reading(self, request: dict) -> Reading | None:
@@ -203,26 +215,19 @@ class Judge:
             self.check(promise, is_excused, f"{name} lost a gateway that was not harmed: {attempt.get('why')}")
         else:
             self.check("P3", reading.end != "silent", f"{name} ended without a word")
-        if not is_excused:
+        if reading.is_stream and not is_excused:
             self.keep_alive(name, reading)
 
     def keep_alive(self, name: str, reading: Reading) -> None:
-        """Clients are told how long a live gateway may be silent. Only a whole reply's status may take longer."""
+        """Clients are told how long a live gateway may leave a stream in silence."""
         attempt = reading.attempt
-        times = [
-            attempt["sent"],
-            attempt.get("answered", attempt["sent"] if reading.is_stream else attempt["ended"]),
-            *attempt.get("heard", ()),
-            *(at for at, _ in attempt["data"]),
-            attempt["ended"],
-        ]
+        answered = attempt.get("answered", attempt["ended"])
+        times = [attempt["sent"], answered, *(at for at, _ in attempt["data"]), attempt["ended"]]
         first_s, *later_s = (b - a for a, b in itertools.pairwise(times))
-        grace_s = 0 if reading.is_stream else 1.5 * self.settings.get("stall_s", 60)
         self.check(
             "P28",
-            max(first_s - grace_s, *later_s) <= KEEP_ALIVE_S,
-            f"{name}, {'streamed' if reading.is_stream else 'not streamed'}, heard nothing for "
-            f"{max(first_s, *later_s):.1f} s; its status was {attempt['status']}",
+            first_s <= QUEUED_S and max(later_s) <= KEEP_ALIVE_S,
+            f"{name} had its {attempt['status']} after {first_s:.1f} s, and then a silence of {max(later_s):.1f} s",
         )
 
     def error(self, name: str, request: dict, reading: Reading, true: Reading | None) -> None:
@@ -258,6 +263,7 @@ class Judge:
             has_begun = attempt["resume"] or any((part["committed"] or {}).get("token_ids") for part in parts)
             is_due = not (has_begun or reading.arrivals) and waited_s >= self.settings.get("max_queue_s", 300)
             is_due = is_due and self.were_others_served(attempt)
+            is_due = is_due and attempt["status"] == 200 and self.settings.get("max_queue_s", 300) > EARLY_200_S
             self.check("P6 P69", is_due, f"{name} ended as full after {waited_s:.1f} s")
         elif code != "harmful":
             is_due = code == "shutdown" and any(attempt["url"] in each["gateways"] for each in faults)
@@ -373,14 +379,13 @@ class Judge:
             self.check("P29", longest_gap(streams, at, until) <= limit_s, f"a stream outwaited --stall-s: {what}")
         if not fault["bound"]:
             return
-        first, (promise, limit_s) = BOUNDS[fault["bound"]]
+        first, (promise, limit_s) = bounds_of(fault)
         caught = [times for times in streams if times[0] < at and times[-1] > at + 2]
         if not caught:
             return self.untested(f"no stream was in flight for: {what}")
         if first:
             back_s = min(longest_gap([times], at, at + 2) for times in caught)
             self.within(first[0], f"{what}: first stream back, s", back_s, (at, until), at_most=first[1])
-        limit_s += fault.get("outage_s", 0)
         self.within(promise, f"{what}: longest gap, s", longest_gap(streams, at, until), (at, until), at_most=limit_s)
         before, after = fault["before"], fault["after"]
         if fault["bound"] in REPLACE_NOTHING:
@@ -409,7 +414,7 @@ class Judge:
     # Whole loads.
 
     def overload(self) -> None:
-        phases, capacity = self.lines["phase"], self.settings["capacity"]
+        phases, least_tokens = self.lines["phase"], 0.9 * self.settings["tokens_per_s"]
         fault_at = min((each["at"] for each in self.faults), default=float("inf"))
 
         def sent_in(span: tuple[float, float], is_refused: bool = False) -> list[Outcome]:
@@ -424,9 +429,6 @@ class Judge:
             served = [each for each in sent_in(span) if each.sent + each.wait_s < fault_at]
             waits_s = [each.wait_s for each in served if each.attempts[-1].arrivals]
             self.within("P69", f"{what}: first token's p99, s", p99(waits_s), span, at_most=FIRST_TOKEN_S)
-            # One that ends as `full` never has a first token, so the p99 has room for only one in a hundred.
-            share = 1 - len(waits_s) / len(served) if served else 0
-            self.within("P69", f"{what}: share of the accepted that got no token", share, span, at_most=0.01)
             longest_s = max((each.wait_s for each in served), default=0)
             self.within(
                 "P69", f"{what}: longest wait for a token or an error, s", longest_s, span, at_most=FIRST_TOKEN_S
@@ -435,17 +437,17 @@ class Judge:
             self.within("P70", f"{what}: longest gap, s", longest_gap(unharmed, *span), span, at_most=OVERLOAD_GAP_S)
             if not (refused := sent_in(span, is_refused=True)):
                 self.untested(f"{what} nothing was refused")
-            self.within(
-                "P71", f"{what}: a refusal's p99, s", p99(each.wait_s for each in refused), span, at_most=REFUSAL_S
-            )
-            if not self.faults:
-                done = sum(each.end == "complete" and span[0] <= each.ended < span[1] for each in self.outcomes)
-                self.within(
-                    "P68", f"{what}: completions a second", done / (span[1] - span[0]), span, at_least=0.85 * capacity
-                )
+            latest_s = max((each.wait_s for each in refused if each.ended < fault_at), default=0)
+            limit_s = self.settings["max_queue_s"] + REFUSAL_S
+            self.within("P69", f"{what}: the latest refusal, s", latest_s, span, at_most=limit_s)
+            since = min((each.ended for each in refused), default=span[0])  # From then on it is plainly overloaded.
+            arrivals = (arrival for each in self.outcomes for arrival in each.attempts[-1].arrivals)
+            rate = sum(count for at, count in arrivals if since <= at < span[1]) / (span[1] - since)
+            self.within("P68", f"{what}: tokens a second", rate, (since, span[1]), at_least=least_tokens)
+        self.floods_are_refused([each for each in self.outcomes if each.sent + REFUSAL_S < fault_at])
         for fault in self.faults:
             waits = [each.wait_s for each in sent_in((0, phases[-1]["until"])) if each.sent + each.wait_s > fault["at"]]
-            limit_s, span = FIRST_TOKEN_S + BOUNDS["flood"][1][1], (fault["at"], phases[-1]["until"])
+            limit_s, span = max(FIRST_TOKEN_AFTER_A_LOSS_S, bounds_of(fault)[1][1]), (fault["at"], phases[-1]["until"])
             self.within("P75", f"{fault['what']}: longest first token, s", max(waits), span, at_most=limit_s)
         for each in self.outcomes:
             if each.request["body"]["user"] == "quiet" and each.sent + FIRST_TOKEN_S < fault_at:
@@ -465,6 +467,32 @@ class Judge:
                 "P73", "back to normal after, s", max(late, default=last[0]) - last[0], last, at_most=BACK_TO_NORMAL_S
             )
 
+    def floods_are_refused(self, outcomes: list[Outcome]) -> None:
+        """Each that comes while an older one of its tenant has waited a quarter of the bound, and still waits."""
+        quarter_s, earlier = self.settings["max_queue_s"] / 4, collections.defaultdict(list)
+        for each in sorted(outcomes, key=lambda each: each.sent):
+            attempt, older = each.attempts[0].attempt, earlier[each.request["body"]["user"]]
+            if any(sent + quarter_s + TRANSIT_S < each.sent < answered - TRANSIT_S for sent, answered in older):
+                is_refused = attempt["status"] == 429 and attempt["retry_after"] and each.wait_s <= REFUSAL_S
+                what = f"request {each.request['id']} of a backlogged tenant got {attempt['status']}"
+                self.check("P71", is_refused, f"{what} after {each.wait_s:.1f} s")
+            older.append((each.sent, attempt.get("answered", each.ended)))
+
+    def conversations(self) -> None:
+        """A turn's new tokens are those past the last turn's prompt and answer."""
+        by_name = collections.defaultdict(list)
+        for each in self.outcomes:
+            if "conversation" in each.request and each.end == "complete":
+                by_name[each.request["conversation"]].append(each)
+        for name, turns in sorted(by_name.items()):
+            computed = new = 0
+            for last, turn in itertools.pairwise(turns):
+                length = len(turn.request["body"]["prompt"])
+                computed += length - turn.attempts[-1].cached_tokens
+                new += length - len(last.request["body"]["prompt"]) - count_tokens(last.attempts[-1])
+            what = f"conversation {name}: tokens computed for each new one"
+            self.within("P112", what, computed / max(new, 1), (turns[0].sent, turns[-1].ended), at_most=1.2)
+
     def on_over_off(self, profile: str) -> None:
         arms = [
             [each for each in self.outcomes if each.request.get("arm") == [profile, arm]] for arm in ("off", "adaptive")
@@ -477,6 +505,17 @@ class Judge:
             self.within("P5", f"{profile}: {name}, on over off", on[name] / off[name], span, at_least=0.95)
         limit_s = max(1.25 * off_wait_s, off_wait_s + 0.25)
         self.within("P77", f"{profile}: first token's p99, s", on_wait_s, span, at_most=limit_s)
+
+
+def bounds_of(fault: dict) -> tuple:
+    """Its row of BOUNDS. Only where a scenario allows it does a stage's lack of a partner excuse anything."""
+    bound, more_s = fault["bound"], fault.get("outage_s", 0)
+    if fault.get("may_lack_partner"):
+        lost = [node for name, node in fault["before"]["nodes"].items() if name in fault["victims"]]
+        if any(node["stage"] is not None and node.get("pages_at") in (None, *fault["victims"]) for node in lost):
+            bound, more_s = f"{bound}, no partner", RECOMPUTING * fault.get("work_s", 0)
+    first, (promise, limit_s) = BOUNDS[bound]
+    return first, (promise, limit_s + more_s)
 
 
 def overlap(one: dict, other: dict) -> bool:

@@ -1,6 +1,6 @@
 """Each scenario is a function of a `Run`. It starts a cluster, loads it and harms it, and notes what it saw."""
 
-from scenarios import api, faults, keys, loads, machines, neighbours, state, trials, upgrades
+from scenarios import api, faults, fronts, keys, loads, machines, neighbours, routing, state, trials, upgrades
 
 SCENARIOS = {
     each.__name__.replace("_", "-"): each
@@ -11,6 +11,8 @@ SCENARIOS = {
         faults.no_spare,
         faults.rings,
         faults.gateways,
+        fronts.fronts,
+        routing.conversations,
         faults.twins,
         faults.twins_300,
         faults.random,

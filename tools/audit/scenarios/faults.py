@@ -8,18 +8,27 @@ from pathlib import Path
 
 import psutil
 
-from clusters import RELAY, Up, command, eventually, living, must
+from clusters import RELAY, Up, command, core_of, eventually, living, must
 from replies import readings
 from run import TOY, Run
 from workload import excerpt, plain
 
 CLIENTS = 40
 RESTART_S = 20  # A gateway that was killed may be unreachable for this long.
+SHUTDOWN_DELAY_S = 5  # The default: for so long after SIGTERM, only /health fails.
 BETWEEN_TWO = "cut-link", "one-way"
+
+
+async def partners_ready(run: Run, up: Up) -> None:
+    """After the last fault, a new partner may still be being filled."""
+    run.saw("P42", "by default, every stage's partner has its pages", await eventually(up.has_partners, 20))
 
 
 async def drill(run: Run, up: Up, bound: str | None, how: str, stage: int, ring: int = 0, seconds: float = 6) -> None:
     """One stage is harmed. Of a link that is cut, either end may be blamed."""
+    if bound == "stage":
+        await partners_ready(run, up)
+        bound = "handover" if how == "drain" else bound
     node, before = await up.stage(stage, ring), await up.stage((stage - 1) % 4, ring)
     victims = [node, before] if how in BETWEEN_TWO else [node]
     async with run.fault(up, bound, f"{how} stage {stage}" + f" of ring {ring}" * (up.rings > 1), victims):
@@ -106,15 +115,20 @@ async def gateways(run: Run) -> None:
         for how, seconds in ("interrupt", 3), ("pause", 14), ("cut", 8):
             async with run.fault(up, None, f"{how} a gateway", [node := await any_gateway()]):
                 await up.harm(how, node, seconds)
+        for how in "kill", "pause":
+            async with run.fault(up, None, f"{how} a core alone", [node := core_of(await any_gateway())]):
+                await up.harm(how, node, 5)
         await own_client(run, up, await any_gateway())
         await drain_gateway(run, up, await any_gateway())
         for node in await up.nodes(role="gateway"):  # One of them plans.
+            await partners_ready(run, up)
             stage = await up.stage(run.rng.randrange(4))
             async with run.fault(up, "stage", f"kill {node['name']} with stage {stage['stage']}", [node, stage]):
                 await asyncio.gather(up.harm("kill", node, 4), up.harm("kill", stage, 4))
         members = run.rng.sample(await up.etcd_members(), 3)
         pids = {words[0]: words[3] for words in map(str.split, (await up.fault("nodes")).splitlines())}
         for name in members:  # One of them leads.
+            await partners_ready(run, up)
             stage = await up.stage(run.rng.randrange(4))
             async with run.fault(up, "stage", f"kill {name} with stage {stage['stage']}", [stage]):
                 await asyncio.gather(
@@ -154,18 +168,17 @@ async def own_client(run: Run, up: Up, node: dict) -> None:
 
 
 async def drain_gateway(run: Run, up: Up, node: dict) -> None:
-    process, here = psutil.Process(node["pid"]), up.urls.index(node["url"])
-    asked = asyncio.create_task(run.ask(up, plain(run.rng, max_tokens=40, speculation="off"), gateway=here))
+    halves, here = [psutil.Process(each["pid"]) for each in (node, node["front"])], up.urls.index(node["url"])
+    asked = asyncio.create_task(run.ask(up, plain(run.rng, max_tokens=70, speculation="off"), gateway=here))
     await asyncio.sleep(2)
     async with run.fault(up, None, "drain a gateway", [node]):
         await up.harm("drain", node, 0.5)
-        answers = (
-            await up.call("/health", url=node["url"]),
-            await up.call("/v1/completions", {"prompt": "a"}, url=node["url"]),
-        )
+        answers = [await up.call("/health", url=node["url"])]
+        await asyncio.sleep(SHUTDOWN_DELAY_S)
+        answers.append(await up.call("/v1/completions", {"prompt": "a"}, url=node["url"]))
         run.saw("P35", "a draining gateway's answers", [status for status, *_ in answers], [503, 503])
         run.saw("P35", "its stream's ends", [each.end for each in readings(await asked)], ["complete"])
-        run.saw("P35", "it exits", await eventually(lambda: asyncio.to_thread(lambda: not living([process])), 90))
+        run.saw("P35", "it exits", await eventually(lambda: asyncio.to_thread(lambda: not living(halves)), 90))
 
 
 async def twins(run: Run) -> None:
@@ -215,6 +228,7 @@ async def overlapping(run: Run, up: Up, count: int) -> None:
             nodes = [node for node in await up.nodes() if node["role"] in ("stage", "gateway")]
             if len(nodes := [node for node in nodes if node["name"] not in harmed]) > 1:
                 node, other = run.rng.sample(nodes, 2)
+                node = core_of(node) if run.rng.random() < 0.5 else node
                 group.create_task(one(run.rng.choice(hows), node, run.rng.uniform(0.3, 8), other))
             await asyncio.sleep(run.rng.uniform(0.5, 6))
 

@@ -20,7 +20,8 @@ EVERY_LINK = None, None
 
 
 async def power_cut(run: Run, cluster: Machines, bound: str | None, what: str, *machines: Machine, meanwhile=None):
-    async with run.fault(cluster, bound, what, await cluster.nodes_of(*machines), may_stall=not bound):
+    victims = await cluster.nodes_of(*machines)
+    async with run.fault(cluster, bound, what, victims, may_stall=not bound, may_lack_partner=bound == "stage"):
         cluster.power_off(*machines)
         await asyncio.sleep(3)
         if meanwhile:
@@ -77,14 +78,18 @@ async def cities_single(run: Run) -> None:
                 (mute, "is not heard", [(mute, None)]),
                 (lost, "is lost", [(None, lost), (lost, None)]),
             ):
-                async with run.fault(cluster, "stage", f"{city} {what}", await cluster.nodes(site=city)):
+                victims = await cluster.nodes(site=city)
+                async with run.fault(cluster, "stage", f"{city} {what}", victims, may_lack_partner=True):
                     cluster.cut(*cuts)
                     await asyncio.sleep(15)
                     run.saw(
                         "P47", f"stages in {city} while it {what}", await cluster.nodes(role="stage", site=city), []
                     )
                     cluster.cut(EVERY_LINK, loss=0)
-        run.saw("P47", "the stages go home once the ring is idle", await eventually(cluster.is_home, 60))
+                    returned = time.time()
+                async with run.fault(cluster, "handover", f"{city}'s stage goes home", [], count=0):
+                    await eventually(cluster.is_home, 75)
+                    run.saw("P47", f"{city}'s stage home after, s", time.time() - returned, at_most=60)
 
 
 async def preempt(run: Run) -> None:
