@@ -151,6 +151,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H69](h69-catching-up-in-one-piece.md) | A stage followed up to 4,096 costly tokens without a pause | mended |  |
 | [H56](h56-reset-ends-the-agent.md) | Interrupting one gateway ended its agent, and all of `relay up` | mended |  |
 | [H57](h57-more-logprobs-than-tokens.md) | A commit with more log-probabilities than tokens failed its request with a traceback | mended |  |
+| [H75](h75-resume-needs-a-fingerprint.md) | A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -205,6 +206,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T23](t23-each-session-a-tenant.md) | Without keys, each Claude Code session computed its system prompt again | mended |  |
 | [T24](t24-deaf-stage-falls-silent.md) | A city that heard nothing was replaced only after three seconds | mended |  |
 | [T30](t30-cold-recovery-passes-its-bound.md) | With no partner, a very full ring recovers a little more slowly than promised | mended |  |
+| [T31](t31-a-flood-of-strangers.md) | A flood of tenants that each ask once delays quiet and light tenants | **open** |  |
+| [T32](t32-first-token-after-a-cold-loss.md) | After a stage with no partner is lost in a flood, a first token can take over 27 s | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -4,7 +4,6 @@ import re
 import shutil
 import socket
 import subprocess
-from collections import Counter
 
 import httpx
 import pytest
@@ -136,9 +135,10 @@ def test_sigterm_fails_health_and_only_later_refuses_new_requests_and_finishes_t
         guarded.wait_until(lambda: ask().status_code == 503)
 
         assert served.status_code == 200 and ask().headers["Retry-After"] == "1"
-        assert (
-            Counter(reading.until().tokens) == Counter(32 * reference(TOKENS, temperature=0)) and reading.done
-        )
+        outputs: list[list[int]] = [[] for _ in range(32)]
+        for choice in reading.until().choices:
+            outputs[choice["index"]] += choice["token_ids"]
+        assert outputs == 32 * [reference(TOKENS, temperature=0)] and reading.done
     guarded.wait_until(lambda: guarded.nodes() != before)
 
 

@@ -3,12 +3,13 @@
 from random import Random
 
 from relay.placement.record import Reason
-from tests.simulator.load import cluster, job
+from tests.simulator.load import cluster, ended_after_s, job, wait_s
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 
 ROW_S, PROMPT_TOKENS, OUTPUT_TOKENS = 0.003, 60, 40
 CAPACITY = 1 / (ROW_S * (PROMPT_TOKENS + OUTPUT_TOKENS))  # Completions a second, if steps cost nothing.
+REFUSAL_S = 1  # How late a 429 may be.
 
 
 def cold_cluster(**settings) -> Simulation:
@@ -43,6 +44,24 @@ def assert_recovers_in_time(sim: Simulation) -> None:
     assert all(each.ended() or len(each.tokens) > before + 1 for each, before in lengths.items())
 
 
+def spare_takes_over(has_pages: bool, gateways: int) -> tuple[list[Stream], float]:
+    """A whole flood in which a stage is lost, and the longest gap that is promised for that."""
+    sim = cold_cluster(spares=1, gateway_count=gateways)
+    if not has_pages:
+        sim.crash(sim.plans[0].stages[2].spare.name)
+    sim.run_for(8)
+    streams = offer(sim, 4, 50)
+    sim.run_for(35)
+    bound_s = 3.5 if has_pages else cold_stall_s(sim)
+    sim.crash(sim.stage(2), power_loss=True)
+    sim.finish()
+    return streams, bound_s
+
+
+def longest_first_token_s(streams: list[Stream]) -> float:
+    return max(wait_s(each) for each in streams if each.tokens)
+
+
 def count_served(sim: Simulation) -> int:
     return sum(bool(each.tokens) for each in sim.streams)
 
@@ -51,6 +70,9 @@ def assert_no_error_after_a_200(sim: Simulation, least_served: int) -> None:
     assert not any(each.accepted_s and each.failures for each in sim.streams)
     assert {reason for each in sim.streams for _, reason in each.failures} <= {Reason.FULL}
     assert count_served(sim) >= least_served
+    assert max(ended_after_s(sim.streams), default=0) < sim.max_queue_s + REFUSAL_S
+    waiting = (each for each in sim.streams if not (each.accepted_s or each.failures))
+    assert all(sim.clock.now_s - each.sent_s < sim.max_queue_s + REFUSAL_S for each in waiting)
 
 
 def flood(sim: Simulation, prompt_tokens: int, output_tokens: int) -> None:

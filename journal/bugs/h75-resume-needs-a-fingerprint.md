@@ -1,0 +1,23 @@
+# H75: A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone
+
+State: open
+
+## How it showed
+
+Under `truncate_prompt_tokens: -1`, such a `resume` gets a 400 even if the cache never changed. At `7e9898e3` it was served. The audit restored the two cases, since P26 was not restated.
+
+## Cause
+
+It is the cost of mending [W75](w75-resume-of-a-cut-prompt.md), which gave wrong tokens: nothing records that a cache held the model's whole context for a while.
+
+## Fix
+
+None yet. Send the stream's `system_fingerprint` with the `resume`.
+
+## Test
+
+`tests/known_issues/test_resuming.py` is expected to fail. `tests/gateway/test_truncation.py` expects the 400 for the same two cases.
+
+## Cost
+
+None.

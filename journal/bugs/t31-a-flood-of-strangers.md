@@ -1,0 +1,24 @@
+# T31: A flood of tenants that each ask once delays quiet and light tenants
+
+State: open
+
+## How it showed
+
+Two tests that passed at `7e9898e3` failed under the fair queue, and were replaced by a weaker one. The audit restored them, since P76 was not restated.
+In virtual time, a tenant that asks every 15 s has no token 5 s later among 200 strangers, and a chat of 28 tokens has none after 18 s behind 700 long answers.
+
+## Cause
+
+Tenants with no recent use are all equal, so they are served in order of arrival. Neither a small request nor a history of asking seldom counts.
+
+## Fix
+
+None yet. With API keys, callers cannot make up tenants.
+
+## Test
+
+`tests/known_issues/test_strangers.py` is expected to fail.
+
+## Cost
+
+None.
