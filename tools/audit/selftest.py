@@ -3,8 +3,8 @@
     python selftest.py RECORD...
 
 Each lie goes into the first record that has a place for it, and that keeps the promise without it. Those of `no-spare`,
-`stages`, `trials`, `keys` and `from-04` have a place for all. Exits 1 if a lie goes unnoticed, and else 2 if one had
-no place.
+`stages`, `fronts`, `conversations`, `trials`, `keys` and `from-04` have a place for all. Exits 1 if a lie goes
+unnoticed, and else 2 if one had no place.
 """
 
 import copy
@@ -71,18 +71,26 @@ def delta(kind: str):
     )
 
 
-def whole_reply_late(seconds: float, *fields: str):
-    """Delays the body of a reply that is not streamed, and those of its other times."""
+def late_200(lines: list[dict]) -> None:
+    attempt = find(lines)
+    attempt["sent"] = attempt["answered"] - 27
 
-    def plant(lines: list[dict]) -> None:
-        requests = (each for each in lines if each["kind"] == "request" and not each["body"]["stream"])
-        attempt = next(each.attempt for request in requests for each in readings(request) if each.end == "complete")
-        attempt["data"][0][0] += seconds
-        attempt["heard"] = [attempt["data"][0][0]]
-        for name in ("ended", *fields):
-            attempt[name] += seconds
 
-    return plant
+def carried(lines: list[dict]) -> dict:
+    """A stock client's stream that outlived the first fault."""
+    at = first(lines, "fault")["at"]
+    return find(lines, where=lambda request, each: request.get("is_stock") and each["sent"] < at < each["ended"])
+
+
+def refuse_a_stock_client(lines: list[dict]) -> None:
+    """With a 503 that any other promise allows."""
+    attempt = carried(lines)
+    attempt |= {"status": 503, "retry_after": "1", "data": [[attempt["ended"], '{"error":{"message":"no core"}}']]}
+
+
+def cold_turn(lines: list[dict]) -> None:
+    attempt = find(lines[::-1], where=lambda request, _: "conversation" in request)
+    edit(attempt, '"cached_tokens"', lambda event: event["usage"]["prompt_tokens_details"].update(cached_tokens=400))
 
 
 def cut_short(attempt: dict, keep_done: bool = False, cut: str | None = None) -> None:
@@ -105,9 +113,9 @@ def repeat_on_resuming(lines: list[dict]) -> None:
     edit(attempt, '"token_ids":[', lambda event: event["choices"][0]["token_ids"].insert(0, last))
 
 
-def delay(lines: list[dict], seconds: float, everyone: bool) -> None:
-    """After the first kill that has a bound."""
-    at = next(each["at"] for each in lines if each["kind"] == "fault" and each["bound"] and "kill" in each["what"])
+def delay(lines: list[dict], seconds: float, everyone: bool, after: str = "kill") -> None:
+    """After the first such fault that has a bound."""
+    at = next(each["at"] for each in lines if each["kind"] == "fault" and each["bound"] and after in each["what"])
     attempts = [
         attempt for each in lines if each["kind"] == "request" and each["is_plain"] for attempt in each["attempts"]
     ]
@@ -191,10 +199,13 @@ LIES = {
     "the error full before --max-queue-s": ("P69", swap('"stalled"', '"full"', "error")),
     "a good answer called invalid": ("P6", swap('"stalled"', '"invalid_output"', "error")),
     "a refusal without Retry-After": ("P30", lambda lines: find(lines, "refused").update(retry_after=None)),
-    "one late stream": ("P42", lambda lines: delay(lines, 12, everyone=False)),
+    "one late stream": ("P42", lambda lines: delay(lines, 2.5, everyone=False)),
+    "a slow handover": ("P93", lambda lines: delay(lines, 1.5, everyone=False, after="drain")),
     "a silence with no keep-alive": ("P28", lambda lines: delay(lines, 7, everyone=False)),
-    "a whole reply with no early 200": ("P28", whole_reply_late(97, "answered")),
-    "an early 200 with no blank lines": ("P28", whole_reply_late(7)),
+    "a stream with no 200 for 27 s": ("P28", late_200),
+    "a lost core that cuts a stock client off": ("P110", lambda lines: cut_short(carried(lines), cut="broken")),
+    "a lost core that a stock client hears of": ("P110", refuse_a_stock_client),
+    "a turn that went to another ring": ("P112", cold_turn),
     "every stream a little late": ("P41", lambda lines: delay(lines, 2.5, everyone=True)),
     "wrong text for the right tokens": ("P13", swap('"text":"', '"text":"x')),
     "wrong text in Responses": ("P1", delta("output_text")),
