@@ -173,10 +173,13 @@ async def drain_gateway(run: Run, up: Up, node: dict) -> None:
     await asyncio.sleep(2)
     async with run.fault(up, None, "drain a gateway", [node]):
         await up.harm("drain", node, 0.5)
-        answers = [await up.call("/health", url=node["url"])]
-        await asyncio.sleep(SHUTDOWN_DELAY_S)
-        answers.append(await up.call("/v1/completions", {"prompt": "a"}, url=node["url"]))
-        run.saw("P35", "a draining gateway's answers", [status for status, *_ in answers], [503, 503])
+        for when, wait_s in ("at once", 0), ("after --shutdown-delay-s", SHUTDOWN_DELAY_S):
+            await asyncio.sleep(wait_s)
+            answers = (
+                await up.call("/health", url=node["url"]),
+                await up.call("/v1/completions", {"prompt": "a", "max_tokens": 1}, url=node["url"]),
+            )
+            run.saw("P35", f"a draining gateway's answers, {when}", [status for status, *_ in answers], [503, 503])
         run.saw("P35", "its stream's ends", [each.end for each in readings(await asked)], ["complete"])
         run.saw("P35", "it exits", await eventually(lambda: asyncio.to_thread(lambda: not living(halves)), 90))
 
