@@ -207,7 +207,6 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T24](t24-deaf-stage-falls-silent.md) | A city that heard nothing was replaced only after three seconds | mended |  |
 | [T30](t30-cold-recovery-passes-its-bound.md) | With no partner, a very full ring recovers a little more slowly than promised | mended |  |
 | [T31](t31-a-flood-of-strangers.md) | A flood of tenants that each ask once delays quiet and light tenants | **open** |  |
-| [T32](t32-first-token-after-a-cold-loss.md) | After a stage with no partner is lost in a flood, a first token can take over 27 s | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

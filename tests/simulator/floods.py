@@ -3,7 +3,7 @@
 from random import Random
 
 from relay.placement.record import Reason
-from tests.simulator.load import cluster, ended_after_s, job, wait_s
+from tests.simulator.load import cluster, ended_after_s, job
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 
@@ -42,24 +42,6 @@ def assert_recovers_in_time(sim: Simulation) -> None:
 
     assert lengths
     assert all(each.ended() or len(each.tokens) > before + 1 for each, before in lengths.items())
-
-
-def spare_takes_over(has_pages: bool, gateways: int) -> tuple[list[Stream], float]:
-    """A whole flood in which a stage is lost, and the longest gap that is promised for that."""
-    sim = cold_cluster(spares=1, gateway_count=gateways)
-    if not has_pages:
-        sim.crash(sim.plans[0].stages[2].spare.name)
-    sim.run_for(8)
-    streams = offer(sim, 4, 50)
-    sim.run_for(35)
-    bound_s = 3.5 if has_pages else cold_stall_s(sim)
-    sim.crash(sim.stage(2), power_loss=True)
-    sim.finish()
-    return streams, bound_s
-
-
-def longest_first_token_s(streams: list[Stream]) -> float:
-    return max(wait_s(each) for each in streams if each.tokens)
 
 
 def count_served(sim: Simulation) -> int:

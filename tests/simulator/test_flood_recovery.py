@@ -11,11 +11,10 @@ from tests.simulator.floods import (
     PROMPT_TOKENS,
     assert_recovers_in_time,
     cold_cluster,
-    longest_first_token_s,
+    cold_stall_s,
     offer,
-    spare_takes_over,
 )
-from tests.simulator.load import cluster, job, longest_gap_s
+from tests.simulator.load import cluster, job, longest_gap_s, wait_s
 from tests.simulator.stories import pause
 from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
@@ -36,11 +35,18 @@ def test_a_stage_lost_in_a_flood_is_recovered_in_time():
 @pytest.mark.parametrize("gateways", [1, 3])
 @pytest.mark.parametrize("spare_has_pages", [False, True])
 def test_a_spare_takes_over_a_flooded_ring_in_time_with_its_pages_or_without(spare_has_pages, gateways):
-    streams, bound_s = spare_takes_over(spare_has_pages, gateways)
+    sim = cold_cluster(spares=1, gateway_count=gateways)
+    if not spare_has_pages:
+        sim.crash(sim.plans[0].stages[2].spare.name)
+    sim.run_for(8)
+    streams = offer(sim, 4, 50)
+    sim.run_for(35)
+    bound_s = 3.5 if spare_has_pages else cold_stall_s(sim)
+    sim.crash(sim.stage(2), power_loss=True)
+    sim.finish()
 
     assert longest_gap_s(streams) < bound_s
-    is_t32 = not spare_has_pages and gateways == 3  # Its promised bound is tested in `known_issues`.
-    assert longest_first_token_s(streams) < (15 + bound_s if is_t32 else max(27, bound_s))
+    assert max(wait_s(each) for each in streams if each.tokens) < max(27, bound_s)
 
 
 def test_a_flood_that_is_queued_and_not_yet_refused_is_recovered_in_time_too():
