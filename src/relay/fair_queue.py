@@ -26,10 +26,11 @@ class _Tenant(Generic[Item]):
     tag: float
     serial: int  # Among equal tags, the earliest goes first.
     items: list[tuple[Rank, Item]] = field(default_factory=list)  # Sorted.
+    head_start: float = 0  # Until its first turn.
 
     @property
     def turn(self) -> tuple[float, int, str]:
-        return self.tag, self.serial, self.name
+        return self.tag - self.head_start, self.serial, self.name
 
 
 class FairQueue(Generic[Item]):
@@ -56,12 +57,15 @@ class FairQueue(Generic[Item]):
     def count_of(self, tenant: str) -> int:
         return len(self._tenants[tenant].items) if tenant in self._tenants else 0
 
-    def add(self, item: Item, tenant: str, weight: float = 1, priority: Rank = ()) -> None:
-        """`priority` orders a tenant's own items, and then their arrival does. Its latest weight holds."""
+    def add(self, item: Item, tenant: str, weight: float = 1, priority: Rank = (), head_start: float = 0) -> None:
+        """`priority` orders a tenant's own items, and then their arrival does. Its latest weight holds.
+
+        A tenant that was not waiting has its first turn earlier by `head_start`, and no later turn.
+        """
         assert weight > 0 and item not in self._items, weight
         if (own := self._tenants.get(tenant)) is None:
             tag = max(self._idle_tags.pop(tenant, 0), self._newcomers_tag)
-            own = self._tenants[tenant] = _Tenant(tenant, 0, tag, next(self._serials))
+            own = self._tenants[tenant] = _Tenant(tenant, 0, tag, next(self._serials), head_start=head_start)
             insort(self._turns, own.turn)
         self._weight, own.weight = self._weight + weight - own.weight, weight
         rank = (*priority, next(self._serials))
@@ -104,7 +108,7 @@ class FairQueue(Generic[Item]):
 
     def _retag(self, own: _Tenant[Item], tag: float) -> None:
         del self._turns[bisect_left(self._turns, own.turn)]
-        own.tag, own.serial = tag, next(self._serials)
+        own.tag, own.serial, own.head_start = tag, next(self._serials), 0
         insort(self._turns, own.turn)
 
     def _remember(self, idle: _Tenant[Item]) -> None:

@@ -19,6 +19,7 @@ from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.long_prompts import LONG_S
 from relay.ring.page_waiters import OVERDUE_S
 
+_SMALL_TOKENS = 128  # Among tenants that have had nothing, a prompt shorter than this passes longer ones.
 _CHAT_TOKENS = 256  # No shorter prompt leaves the short lane, however slow the ring.
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
@@ -63,7 +64,7 @@ class Queues:
         """One that resumes is mid-answer. It passes only its own tenant's, since any client can resume."""
         job = record.job
         priority = not record.tokens, job.priority, since_s
-        self._queues[record.queue].add(record, job.tenant, job.weight, priority)
+        self._queues[record.queue].add(record, job.tenant, job.weight, priority, max(_SMALL_TOKENS - record.length, 0))
 
     def take_back(self, record: Record) -> None:
         """A ring had no room for it after all."""

@@ -110,6 +110,11 @@ class Placements:
         first, second = record.placements
         if leader is second:
             return self.withdraw(first)
+        if second.purpose == "hedge" and first.ring.has_just_hung_up(now_s) and record.length < second.ring.slots:
+            # The token had passed the stage before it died. The hedge starts afresh, so that it is not behind.
+            effects = [*self.withdraw(second), self.place(record, second.ring, "hedge", "spare", now_s)]
+            record.placements[-1].is_counted = second.is_counted
+            return effects
         if second.purpose == "hedge" and not first.ring.is_being_left:
             record.hedged_at = None  # A false alarm.
             return self.withdraw(second)

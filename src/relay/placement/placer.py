@@ -259,7 +259,8 @@ class Placer:
     def _on_admission(self, placement: Placement, answer: Admission, now_s: float) -> list[Effect]:
         record, ring = placement.record, placement.ring
         if answer.outcome == "admitted":
-            self.admissions[placement.purpose if record.last else "start"] += 1
+            self.admissions[placement.purpose if record.last else "start"] += not placement.is_counted
+            placement.is_counted = True
             if not record.last:
                 record.cached_tokens = answer.cached_tokens
                 self.admission.charge(record, -min(answer.cached_tokens, record.length))

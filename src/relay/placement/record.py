@@ -43,6 +43,7 @@ class Placement:
     lane: Lane
     placed_s: float
     is_admitted: bool = False
+    is_counted: bool = False  # In the metrics, where a hedge that is started afresh counts once.
     has_begun: bool = False  # The ring has said that it is prefilling it.
     has_answered: bool = False  # It has brought a token, even if the record had that one.
 

@@ -90,7 +90,7 @@ class Ring:
         quiet_s = now_s - self.answered_s
         if quiet_s > max(self._timing.confirm_s, self.window_s):
             self.see(Seen.SILENCE)
-        elif self._has_just_hung_up(now_s) or self._is_late(quiet_s, now_s):
+        elif self.has_just_hung_up(now_s) or self._is_late(quiet_s, now_s):
             self.see(Seen.OVERDUE)
         elif quiet_s > self._timing.unheard_s:
             self.see(Seen.PAUSE)
@@ -98,7 +98,7 @@ class Ring:
     def _is_late(self, quiet_s: float, now_s: float) -> bool:
         return quiet_s > self._patience_s and bool(quiet_s > self.timeout_s or self.overdue(now_s))
 
-    def _has_just_hung_up(self, now_s: float) -> bool:
+    def has_just_hung_up(self, now_s: float) -> bool:
         return self.plan.twin is not None and now_s - self.hung_up_s < self._timing.retry_s
 
     @property
@@ -113,7 +113,7 @@ class Ring:
         steps_s = self._present_steps_s
         late_s = max(steps_s / 2, steps_s - 1.5 * HEARTBEAT_S, HEARTBEAT_S)
         due_s = now_s - max(self.status.trip_s + late_s, self._timing.min_timeout_s - HEARTBEAT_S / 2)
-        if self.answered_s < due_s or self._has_just_hung_up(now_s):
+        if self.answered_s < due_s or self.has_just_hung_up(now_s):
             return [each.record for each in self.placements.values()]
         return self._streams_silent_since(due_s)
 

@@ -124,7 +124,7 @@ class PageWaiters:
         for sequence, held in kv.preemptible(None if claim.is_on_ring else claimant.job.tenant):
             if lacking <= 0:
                 break
-            if _MUCH_SMALLER * held <= pages or sequence.waiting_from_s > claimant.waiting_from_s:
+            if _MUCH_SMALLER * held <= pages or _came_after(sequence, claimant):
                 victims.append(sequence)
                 lacking -= held
         return victims if lacking <= 0 else None
@@ -138,3 +138,9 @@ class PageWaiters:
             for claim in (self._on_ring, self._claims.get(sequence.job.tenant))
             if claim
         )
+
+
+def _came_after(sequence: Sequence, claimant: Sequence) -> bool:
+    """A stream that was resumed came before its own tenant's requests that have not begun."""
+    is_senior = sequence.was_resumed and not claimant.has_output and sequence.job.tenant == claimant.job.tenant
+    return sequence.waiting_from_s > claimant.waiting_from_s and not is_senior

@@ -100,6 +100,10 @@ class Sequence:
         return len(self.text) > len(self.job.prompt)
 
     @property
+    def was_resumed(self) -> bool:
+        return self._first_length > len(self.job.prompt)
+
+    @property
     def is_scoring(self) -> bool:
         """Whether each of its waiting rows, cached or not, will cost the last stage the LM head."""
         return self.job.sampling.prompt_logprobs is not None and not self.has_output
