@@ -206,7 +206,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T23](t23-each-session-a-tenant.md) | Without keys, each Claude Code session computed its system prompt again | mended |  |
 | [T24](t24-deaf-stage-falls-silent.md) | A city that heard nothing was replaced only after three seconds | mended |  |
 | [T30](t30-cold-recovery-passes-its-bound.md) | With no partner, a very full ring recovers a little more slowly than promised | mended |  |
-| [T31](t31-a-flood-of-strangers.md) | A flood of tenants that each ask once delays quiet and light tenants | **open** |  |
+| [T31](t31-a-flood-of-strangers.md) | A flood of tenants that each ask once delays quiet and light tenants | mended |  |
+| [T40](t40-partner-passed-over.md) | A partner with the pages was passed over, for a cut link that had healed | mended |  |
+| [T41](t41-resumed-stream-preempted.md) | A recovered stream lost its pages to its own tenant's new request | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -1,6 +1,6 @@
 # T31: A flood of tenants that each ask once delays quiet and light tenants
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -13,12 +13,13 @@ Tenants with no recent use are all equal, so they are served in order of arrival
 
 ## Fix
 
-None yet. With API keys, callers cannot make up tenants.
+A tenant's first turn comes earlier by as many tokens as its prompt is short of 128. Ordering wholly by when requests would end, as weighted fair queueing does, was not chosen:
+on paper, a quiet tenant's prompt of 1,500 tokens would then wait six rounds behind 40 tenants that flood with 238.
 
 ## Test
 
-`tests/known_issues/test_strangers.py` is expected to fail.
+`tests/simulator/test_strangers.py`.
 
 ## Cost
 
-None.
+A prompt that is no shorter than the strangers' still waits its turn among them. With API keys, callers cannot make up tenants.

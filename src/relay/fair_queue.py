@@ -57,7 +57,9 @@ class FairQueue(Generic[Item]):
     def count_of(self, tenant: str) -> int:
         return len(self._tenants[tenant].items) if tenant in self._tenants else 0
 
-    def add(self, item: Item, tenant: str, weight: float = 1, priority: Rank = (), head_start: float = 0) -> None:
+    def add(
+        self, item: Item, tenant: str, weight: float = 1, priority: Rank = (), head_start: float = 0
+    ) -> None:
         """`priority` orders a tenant's own items, and then their arrival does. Its latest weight holds.
 
         A tenant that was not waiting has its first turn earlier by `head_start`, and no later turn.

@@ -11,7 +11,13 @@ from tools.machines import Machines
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.parametrize(("memory_gb", "drafter"), [(2, "the draft model sibling"), (0.45, "n-grams only")])
+@pytest.mark.parametrize(
+    ("memory_gb", "drafter"),
+    [
+        (2, "the draft model sibling"),
+        (0.45, "retrieval, untrained. For more speed, run `relay distill --model MODEL --minutes 20`"),
+    ],
+)
 def test_it_names_the_drafter_that_the_ring_has_memory_for(tmp_path, memory_gb, drafter):
     memory = f"--memory-gb={memory_gb}"
     with closing(Machines(tmp_path)) as machines:

@@ -12,6 +12,7 @@ from relay.control.planner.forming import SETTLE_S
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation
+from relay.store.copies import Backup
 from tests.control.planning import FIRST, SITES, Cluster
 
 SECOND = ["syd1", "mel1", "per1", "bri1"]
@@ -121,6 +122,19 @@ def test_a_suspect_is_replaced_from_its_own_city_and_then_from_the_nearest():
     cluster.accuse(1)
     cluster.decide(after_s=1)
     assert cluster.workers() == ["syd0", "syd1", "per0", "bri0"]
+
+
+def test_a_partner_with_the_pages_is_not_passed_over_for_a_link_that_has_healed():
+    cluster = Cluster(2)
+    cluster.accuse(1)
+    cluster.decide(), cluster.decide(), cluster.decide(after_s=17)
+    backup = Backup(partner=cluster.members["mel0"].peer.incarnation, pages=9, copied=9)
+    cluster.seen = Observation(backups={cluster.members["mel1"].peer: backup})
+
+    cluster.accuse(1)
+    cluster.decide()
+
+    assert cluster.workers() == FIRST
 
 
 def test_a_worker_outside_the_ring_cannot_accuse():

@@ -64,7 +64,9 @@ class Queues:
         """One that resumes is mid-answer. It passes only its own tenant's, since any client can resume."""
         job = record.job
         priority = not record.tokens, job.priority, since_s
-        self._queues[record.queue].add(record, job.tenant, job.weight, priority, max(_SMALL_TOKENS - record.length, 0))
+        self._queues[record.queue].add(
+            record, job.tenant, job.weight, priority, max(_SMALL_TOKENS - record.length, 0)
+        )
 
     def take_back(self, record: Record) -> None:
         """A ring had no room for it after all."""

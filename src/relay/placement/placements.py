@@ -110,8 +110,12 @@ class Placements:
         first, second = record.placements
         if leader is second:
             return self.withdraw(first)
-        if second.purpose == "hedge" and first.ring.has_just_hung_up(now_s) and record.length < second.ring.slots:
-            # The token had passed the stage before it died. The hedge starts afresh, so that it is not behind.
+        if (
+            second.purpose == "hedge"
+            and first.ring.has_just_hung_up(now_s)
+            and record.length < second.ring.slots
+        ):
+            # The token had passed the stage before it died. The hedge starts afresh, or it would be behind.
             effects = [*self.withdraw(second), self.place(record, second.ring, "hedge", "spare", now_s)]
             record.placements[-1].is_counted = second.is_counted
             return effects

@@ -142,5 +142,7 @@ class PageWaiters:
 
 def _came_after(sequence: Sequence, claimant: Sequence) -> bool:
     """A stream that was resumed came before its own tenant's requests that have not begun."""
-    is_senior = sequence.was_resumed and not claimant.has_output and sequence.job.tenant == claimant.job.tenant
+    is_senior = (
+        sequence.was_resumed and not claimant.has_output and sequence.job.tenant == claimant.job.tenant
+    )
     return sequence.waiting_from_s > claimant.waiting_from_s and not is_senior

@@ -181,14 +181,15 @@ class Liveness:
         """How many workers there have lately been blamed though alive. Several mean bad links."""
         return sum(blame.was_heard and peer.site == site for peer, blame in self._history.items())
 
-    def doubt(self, peer: Peer) -> tuple[bool, bool, float, bool]:
-        """A sort key that puts the worker likeliest to work first."""
+    def doubt(self, peer: Peer, *, has_the_pages: bool) -> tuple[bool, bool, float, bool]:
+        """A sort key that puts the worker likeliest to work first. A partner is worth a try after its ban."""
         blame = self._history.get(peer)
-        held_against = blame and (blame.was_heard or not self.is_trusted(peer))
+        is_forgiven = has_the_pages and self.hindsight.may_return(peer)
+        held_against = blame and ((blame.was_heard and not is_forgiven) or not self.is_trusted(peer))
         blamed_s = blame.at_s if blame and held_against else -math.inf
         may_never_load = peer.name in self._died_loading_s
         is_unheard = peer in self.seen.unheard_s or peer in self.seen.unmet
-        return is_unheard, may_never_load, blamed_s, self.live_culprits(peer.site) > 1
+        return is_unheard, may_never_load, blamed_s, self.live_culprits(peer.site) > 1 and not is_forgiven
 
     def present_for_s(self, peer: Peer) -> float:
         return self._now_s - self._arrived_s[peer]

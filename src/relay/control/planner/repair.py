@@ -158,12 +158,13 @@ def _ranked(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[M
 
     def rank(worker: Member) -> _Drawbacks:
         peer, is_its_machine = worker.peer, worker.peer.name == spec.worker.name
+        has_the_pages = backup.copied > 0 and backup.partner == peer.incarnation
         return _Drawbacks(
-            doubt=decision.liveness.doubt(peer),
+            doubt=decision.liveness.doubt(peer, has_the_pages=has_the_pages),
             lacks_grammars=lacks_grammars(worker, spec.layers, settings),
             lacking_context_pages=max(needed_pages - affordable_pages(worker, spec.layers, settings), 0),
             must_fetch_layers=not (is_ready(worker, spec) or is_its_machine),
-            lacks_open_streams=not (backup.copied and backup.partner == peer.incarnation),
+            lacks_open_streams=not has_the_pages,
             distance_ms=decision.geography.round_trip_ms(spec.home, peer.site),
             is_not_its_spare=peer != spec.spare,
             is_not_its_machine=not is_its_machine,
