@@ -65,7 +65,7 @@ the ban applies only when several of the city's stages are silent at once. At ei
 ## An idle pass
 
 Every gateway decides ten times a second, on its event loop. Once a KV cache was sized by its machines' memory, each pass worked out again what every spare could hold of every stage.
-Sizes are now remembered. And while every ring answers, none is moving and nothing has changed, decisions are skipped for a tenth of the time since the last change, up to 5 s (`planner/rest.py`).
+Sizes are now remembered. And while every ring answers, none is moving and nothing has changed, decisions are skipped for a fiftieth of the time since the last change, up to 5 s (`planner/rest.py`). A tenth brought a lost city's stages home 2 s late, and failed a test.
 We did not make the planner purely event-driven: a dozen of its rules wait for a time, each would have to name its deadline, and one that was forgotten would wait for ever.
 
 | ms of one core, the toy's footprint, one run each | forming: before, after | a tick with nothing to do: before, after |

@@ -57,7 +57,7 @@ class Cluster:
         backups = {
             s.worker: Backup(partner=s.partner.incarnation, is_synced=True) for s in specs if s.partner
         }
-        seen = dataclasses.replace(self.seen, backups=backups)
+        seen = dataclasses.replace(self.seen, backups=backups | dict(self.seen.backups))
         changes = self.planner.decide(
             View(dict(self.members), dict(self.plans)), seen, self.now_s, self.removed
         )

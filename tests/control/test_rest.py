@@ -25,7 +25,7 @@ def decisions(rest: Rest, cluster: Cluster, ticks: range) -> int:
 def test_a_sound_cluster_is_seldom_planned_until_something_changes(change):
     rest, cluster = Rest(), Cluster(2)
     cluster.see(answering=[0])
-    assert decisions(rest, cluster, range(3000)) < 110
+    assert decisions(rest, cluster, range(3000)) < 300
 
     change(cluster)
 

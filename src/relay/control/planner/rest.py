@@ -4,7 +4,7 @@ from relay.control.plan import View
 from relay.placement.monitor import Observation
 
 # Some changes wait for a time that began with the last change, and none may be later than this share of that.
-LATENESS = 0.1
+LATENESS = 0.02
 LONGEST_S = 5.0
 
 
