@@ -20,6 +20,7 @@ from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.terminal import Terminal
 from tests.agent.model_files import Gateway, contents, join
 from tests.agent.model_files import folder as folder
+from tests.speculation.heads import CONVERTED, OWN_HEADS, write_pair
 from tools.random_model import write_random_checkpoint
 
 
@@ -137,3 +138,23 @@ def test_files_in_a_folder_that_an_earlier_version_named_are_not_fetched_again(
 
     assert contents(root) == contents(tmp_path / "model") and gateway.sent == []
     assert list(folder.files.iterdir()) == [root]
+
+
+@pytest.mark.parametrize("kind", [*OWN_HEADS, "gguf"])
+def test_a_front_is_offered_no_weights_of_a_head_and_still_opens_the_model(
+    kind: str, gateway: Gateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    model = CONVERTED / "mtp.gguf" if kind == "gguf" else write_pair(kind, tmp_path)[0]
+    whole, original = gateway.serve(model), open_checkpoint(model)
+    folder.node_authority.rmdir()
+
+    replica = join(folder, whole.for_a_front()).replica
+
+    assert original.has_head
+    assert open_checkpoint(replica.path(whole.model), whole.digests).config == original.config
+    for name in whole.files:
+        copy = bytearray(replica.path(name).read_bytes())
+        for file, start, stop in original.header_extents:
+            if file == gateway.replica.path(name):
+                copy[start:stop] = bytes(stop - start)
+        assert not any(copy), name

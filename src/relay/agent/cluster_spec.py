@@ -3,22 +3,25 @@
 import re
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import asdict
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from relay.control.joining.manifest import File, describe_file
+from relay.control.joining.manifest import File, Range, describe_file
 from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import next_stamp
 from relay.disk import NAME_PATTERN
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
+from relay.model.stored import Extent
 from relay.options import ServingOptions
 from relay.speculation.drafters.distilled.file import default_path
 from relay.terminal import Terminal
+
+Ranges = Mapping[Path, list[Range]]
 
 
 def write_spec(
@@ -27,9 +30,8 @@ def write_spec(
     """Returns the spec in a replica that points at the original files, which are not copied."""
     given = {option: value for option, value in asdict(serving).items() if isinstance(value, Path)}
     roots = {"model": checkpoint.path, **{option: path.absolute() for option, path in given.items()}}
-    tensors: dict[Path, list[tuple[int, int]]] = defaultdict(list)
-    for path, start, stop in checkpoint.extents(range(checkpoint.config.layers)):
-        tensors[path].append((start, stop))
+    tensors = _by_file(checkpoint.extents(range(checkpoint.config.layers)))
+    headers = _by_file(checkpoint.header_extents)
     drafter = ("drafter", roots["drafter"]) if serving.drafter else ("model", default_path(checkpoint))
 
     def named(root: str, path: Path) -> str:
@@ -37,10 +39,11 @@ def write_spec(
             raise UserError(f"joiners could not be sent {str(path)!r}; give a path with a plainer name")
         return name
 
-    paths = {named("model", path): path for path in (*tensors, *(e.file for e in checkpoint.header_extents))}
+    paths = {named("model", path): path for path in (*tensors, *headers)}
     paths |= {named(option, path): path for option in given for path in _files_at(roots[option])}
     paths[named(*drafter)] = drafter[1]
-    files = _describe({name: path for name, path in paths.items() if path.exists()}, tensors, terminal)
+    present = {name: path for name, path in paths.items() if path.exists()}
+    files = _describe(present, tensors, headers, terminal)
     terminal.wait("Checking the model's weights")
     spec = ClusterSpec(
         stamp=next_stamp(last_stamp, time.time()),
@@ -61,7 +64,7 @@ def with_new_drafter(replica: Replica) -> Replica:
     spec, path = replica.spec, replica.path(replica.spec.drafter)
     files = {name: file for name, file in spec.files.items() if name != spec.drafter}
     if path.exists():
-        files[spec.drafter] = describe_file(path, (), lambda _: None)
+        files[spec.drafter] = describe_file(path, (), (), lambda _: None)
     if files == spec.files:
         return replica
     stamp = next_stamp(spec.stamp, time.time())
@@ -72,8 +75,15 @@ def _files_at(path: Path) -> Iterator[Path]:
     return (each for each in (sorted(path.iterdir()) if path.is_dir() else [path]) if each.is_file())
 
 
+def _by_file(extents: Iterable[Extent]) -> Ranges:
+    ranges: dict[Path, list[Range]] = defaultdict(list)
+    for path, start, stop in extents:
+        ranges[path].append((start, stop))
+    return ranges
+
+
 def _describe(
-    paths: Mapping[str, Path], tensors: Mapping[Path, list[tuple[int, int]]], terminal: Terminal
+    paths: Mapping[str, Path], tensors: Ranges, headers: Ranges, terminal: Terminal
 ) -> dict[str, File]:
     done_bytes, total_bytes = 0, sum(path.stat().st_size for path in paths.values())
 
@@ -82,4 +92,7 @@ def _describe(
         done_bytes += size_bytes
         terminal.wait("Making checksums for the machines that will join", done_bytes, total_bytes)
 
-    return {name: describe_file(path, tensors.get(path, ()), on_hashed) for name, path in paths.items()}
+    return {
+        name: describe_file(path, tensors.get(path, ()), headers.get(path, ()), on_hashed)
+        for name, path in paths.items()
+    }

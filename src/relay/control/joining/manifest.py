@@ -6,7 +6,7 @@ No piece crosses the edge of a tensor. So a range of layers is a set of pieces, 
 import hashlib
 import os
 from bisect import bisect_left
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -16,7 +16,9 @@ from relay.model.disk_cache import remembered
 
 PIECE_BYTES = 4 * 2**20
 HASHING_THREADS = 4
+ALIGNMENT_BYTES = 32  # GGUF pads to this, so a shorter gap holds no weights.
 
+Range = tuple[int, int]  # A start, and a stop.
 Span = tuple[int, int, bool]  # A start, a stop, and whether a tensor lies between.
 Progress = Callable[[int, int], None]  # Takes the bytes done, and the bytes in all.
 
@@ -24,7 +26,7 @@ Progress = Callable[[int, int], None]  # Takes the bytes done, and the bytes in 
 class Piece(Struct, frozen=True, array_like=True):
     start: int
     stop: int
-    is_tensor: bool  # If not, every machine needs it.
+    is_tensor: bool  # If not, every worker and gateway needs it.
     sha256: bytes
 
     @property
@@ -41,9 +43,14 @@ class Piece(Struct, frozen=True, array_like=True):
         return _read(path, self.start, self.stop)
 
 
-class File(Struct, frozen=True):
+class File(Struct, frozen=True, omit_defaults=True):
     size_bytes: int
     pieces: tuple[Piece, ...]
+    other_weights: tuple[Range, ...] = ()  # No layer reads these: an MTP head, say, or a vision tower.
+
+    def without_other_weights(self) -> "File":
+        left_out = {piece for each in self.other_weights for piece in self.within(*each)}
+        return File(self.size_bytes, tuple(piece for piece in self.pieces if piece not in left_out))
 
     @property
     def has_tensors(self) -> bool:
@@ -56,8 +63,10 @@ class File(Struct, frozen=True):
         return self.pieces[first:last]
 
 
-def describe_file(path: Path, tensors: Iterable[tuple[int, int]], on_hashed: Callable[[int], None]) -> File:
-    """`tensors` are where each starts and stops."""
+def describe_file(
+    path: Path, tensors: Sequence[Range], headers: Sequence[Range], on_hashed: Callable[[int], None]
+) -> File:
+    """`tensors` are those of the model's layers. Only the model's own files have `headers`."""
 
     def describe(span: Span) -> Piece:
         start, stop, is_tensor = span
@@ -69,18 +78,29 @@ def describe_file(path: Path, tensors: Iterable[tuple[int, int]], on_hashed: Cal
             for piece in threads.map(describe, spans):
                 pieces.append(piece)
                 on_hashed(piece.size_bytes)
-        return File(size_bytes, tuple(pieces))
+        return File(size_bytes, tuple(pieces), others)
 
     size_bytes = path.stat().st_size
-    spans = list(_spans(size_bytes, tensors))
-    return remembered([path], spans, File, derive)
+    others = tuple(_gaps(size_bytes, [*tensors, *headers])) if headers else ()
+    spans = list(
+        _spans(size_bytes, {(*each, True) for each in tensors} | {(*each, False) for each in others})
+    )
+    return remembered([path], [*spans, *others], File, derive)
 
 
-def _spans(size_bytes: int, tensors: Iterable[tuple[int, int]]) -> Iterator[Span]:
+def _gaps(size_bytes: int, known: Iterable[Range]) -> Iterator[Range]:
     covered = 0
-    for start, stop in sorted(set(tensors)):
+    for start, stop in [*sorted(known), (size_bytes, size_bytes)]:
+        if start - covered >= ALIGNMENT_BYTES:
+            yield covered, start
+        covered = max(covered, stop)
+
+
+def _spans(size_bytes: int, weights: Iterable[Span]) -> Iterator[Span]:
+    covered = 0
+    for start, stop, is_tensor in sorted(weights):
         yield from _cut(covered, start, is_tensor=False)
-        yield from _cut(start, stop, is_tensor=True)
+        yield from _cut(start, stop, is_tensor=is_tensor)
         covered = stop
     yield from _cut(covered, size_bytes, is_tensor=False)
 

@@ -71,7 +71,7 @@ class ClusterSpec(Struct, frozen=True):
         """With no drafter of any kind, since their files are weights throughout."""
         options = {option: name for option, name in self.file_options.items() if option == "chat_template"}
         wanted = (name for name in self.files if name.startswith("model/") or name in options.values())
-        files = {name: self.files[name] for name in wanted if name != self.drafter}
+        files = {name: self.files[name].without_other_weights() for name in wanted if name != self.drafter}
         return replace(self, files=files, file_options=options, layout=replace(self.layout, etcd=()))
 
     def _but_for_drafter(self) -> "ClusterSpec":
