@@ -167,6 +167,8 @@ def test_the_core_decides_whose_key_opens_what(fronted):
         (Ask(1, (KEY,), "/admin/keys"), 403),
         (Ask(1, (KEY,), "/gossip", "POST"), 404),
         (Ask(1, (KEY,), "contexts", "PUT", body=b"77"), 503),
+        (Ask(1, (KEY,), "contexts", body=bytes(PART_BYTES)), 413),
+        (Ask(1, (), "/health", body=b"a", has_more=True), 413),
     ],
 )
 def test_a_front_that_skips_its_own_checks_gains_nothing(fronted, message, status):

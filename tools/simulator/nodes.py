@@ -123,7 +123,7 @@ class _OpenDesk:
     async def check_grammar(self, job: Job) -> None:
         """No helper process runs in virtual time."""
 
-    async def answer(self, front: Hello, ask: Ask) -> Answer:
+    async def answer(self, ask: Ask, tenant: str | None) -> Answer:
         return Answer(ask.ticket, 200, "", ask.body)
 
 

@@ -1,13 +1,13 @@
 """One link between a front and a core. Whatever is said in one pass of the event loop leaves as one frame."""
 
 import asyncio
-from collections import deque
+from collections import OrderedDict, deque
 from typing import Generic, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from relay.gateway.protocol.messages import PART_BYTES, Answer, Ask, Close, ToCore, ToFront
+from relay.gateway.protocol.messages import PART_BYTES, Answer, Ask, Close, Start, ToCore, ToFront
 from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection
 
@@ -31,7 +31,8 @@ class Channel(Generic[Heard]):
         self.connection, self._decoder, self._loop = connection, decoder, loop
         self._waiting: deque[bytes] = deque()
         self._bulk: deque[bytes] = deque()  # The parts of long bodies, which all else passes.
-        self._waiting_bytes = 0
+        self._starts = _UnsentStarts()  # These pass only those parts.
+        self._waiting_bytes, self._is_flushing = 0, False
 
     def decode(self, frame: bytes) -> list[Heard]:
         """Raises ProtocolError."""
@@ -41,9 +42,14 @@ class Channel(Generic[Heard]):
             raise ProtocolError(f"frame does not decode: {error}") from None
 
     def send(self, message: ToCore | ToFront) -> None:
-        if not self._waiting_bytes:
+        if not self._is_flushing:
+            self._is_flushing = True
             self._loop.call_soon(self._flush)
-        if isinstance(message, (Ask, Answer)) and len(body := message.body) > PART_BYTES:
+        if isinstance(message, Start):
+            self._starts.add(message)
+        elif isinstance(message, Close) and self._starts.withdraw(message.ticket):
+            pass
+        elif isinstance(message, (Ask, Answer)) and len(body := message.body) > PART_BYTES:
             for start in range(0, len(body), PART_BYTES):
                 stop = start + PART_BYTES
                 part = replace(message, body=body[start:stop], offset=start, has_more=stop < len(body))
@@ -54,16 +60,56 @@ class Channel(Generic[Heard]):
             (self._bulk if is_after_its_parts else self._waiting).append(encoded := _encode(message))
             self._waiting_bytes += len(encoded)
 
+    @property
+    def _has_more(self) -> bool:
+        return self.connection.is_open and bool(self._waiting_bytes or self._starts)
+
     def _flush(self) -> None:
         connection = self.connection
-        while self._waiting_bytes and connection.unsent_bytes < PART_BYTES:
-            lane, parts, frame_bytes = self._waiting or self._bulk, [], 0
-            while lane and frame_bytes < PART_BYTES:
-                parts.append(msgspec.Raw(part := lane.popleft()))
+        while self._has_more and connection.unsent_bytes < PART_BYTES:
+            parts, frame_bytes = [], 0
+            while self._has_more and frame_bytes < PART_BYTES:
+                parts.append(msgspec.Raw(part := self._take()))
                 frame_bytes += len(part)
-            self._waiting_bytes -= frame_bytes
             connection.send(_encode(parts))
         if self._waiting_bytes > MAX_WAITING_BYTES:
             connection.refuse(ProtocolError("the peer is not reading"))
-        if self._waiting_bytes:
+        self._is_flushing = self._has_more
+        if self._is_flushing:
             self._loop.call_later(FULL_PAUSE_S, self._flush)
+
+    def _take(self) -> bytes:
+        if self._starts and not self._waiting:
+            return _encode(self._starts.take())
+        self._waiting_bytes -= len(part := (self._waiting or self._bulk).popleft())
+        return part
+
+
+class _UnsentStarts:
+    """Tenants take turns. A job is encoded only as it leaves, since until then choices share its parts."""
+
+    def __init__(self) -> None:
+        self._by_tenant: OrderedDict[str, OrderedDict[int, Start]] = OrderedDict()
+        self._tenants: dict[int, str] = {}  # By ticket.
+
+    def __bool__(self) -> bool:
+        return bool(self._tenants)
+
+    def add(self, start: Start) -> None:
+        self._tenants[start.ticket] = start.job.tenant
+        self._by_tenant.setdefault(start.job.tenant, OrderedDict())[start.ticket] = start
+
+    def withdraw(self, ticket: int) -> bool:
+        """False if it has already left."""
+        if (tenant := self._tenants.pop(ticket, None)) is None:
+            return False
+        del self._by_tenant[tenant][ticket]
+        if not self._by_tenant[tenant]:
+            del self._by_tenant[tenant]
+        return True
+
+    def take(self) -> Start:
+        tenant, own = next(iter(self._by_tenant.items()))
+        self._by_tenant.move_to_end(tenant)
+        self.withdraw((start := next(iter(own.values()))).ticket)
+        return start

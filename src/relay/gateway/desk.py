@@ -31,6 +31,7 @@ from relay.ring.messages import Job, ProtocolError, Submit
 
 FRONTS_SHARES = 2  # A tenant may have open at one core what this many fronts would each allow it.
 MAX_KNOWN_FORMS = 4096
+TOKEN_BYTES = 32  # Of memory, for one in a decoded job. A bias takes three times that.
 JOBS_PATH = "/v1/completions"  # A key that opens this opens every route that makes a job.
 # The reason names machines, and there is no telling yet who is an operator.
 CATCHING_UP = Problem("this gateway is catching up with its cluster; its terminal says more")
@@ -73,8 +74,8 @@ class RealDesk:
             raise not_serving(CATCHING_UP, to_operator=False)
         return self._keys.tenant_of(keys, path, is_demanded=front.demands_keys)
 
-    async def answer(self, front: Hello, ask: Ask) -> Answer:
-        return await self._answer(ask, self.tenant_of(front, ask.keys, ask.path))
+    async def answer(self, ask: Ask, tenant: str | None) -> Answer:
+        return await self._answer(ask, tenant)
 
     @contextmanager
     def admitted(self, front: Hello, start: Start) -> Iterator[Job]:
@@ -86,7 +87,7 @@ class RealDesk:
         has_most_choices = self._choices.held(job.tenant) >= shares * MAX_OPEN_CHOICES
         if has_most_choices or self._tokens.held(job.tenant) >= shares * MAX_OPEN_PROMPT_TOKENS:
             raise StreamError(Reason.FULL)
-        tokens = len(job.prompt) + len(start.committed) + len(job.prediction)
+        tokens = len(start.committed) + _size_in_tokens(job)
         with self._choices.holding(job.tenant, 1), self._tokens.holding(job.tenant, tokens):
             yield job
 
@@ -113,6 +114,14 @@ class RealDesk:
             raise StreamError(Reason.UNAVAILABLE, Problem("this gateway is too slow just now")) from None
         if flaw:
             raise StreamError(Reason.INVALID_JOB)
+
+
+def _size_in_tokens(job: Job) -> int:
+    """Each of a request's choices comes with its own copy of all this."""
+    sampling = job.sampling
+    grammar = sampling.grammar.size_bytes // TOKEN_BYTES if sampling.grammar else 0
+    lists = (job.prompt, job.prediction, sampling.allowed_tokens, sampling.stop_tokens)
+    return sum(map(len, lists)) + 3 * len(sampling.logit_bias) + grammar
 
 
 def is_valid(job: Job, committed: tuple[int, ...], limits: ModelLimits) -> bool:

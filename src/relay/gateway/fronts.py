@@ -19,7 +19,7 @@ from relay.control.host import Host
 from relay.control.joining.roster import FRONT_SUFFIX, machine_of
 from relay.gateway.channel import FROM_FRONT, Channel
 from relay.gateway.errors import ApiError
-from relay.gateway.interface import MAX_ADMIN_BYTES, StreamError
+from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES, StreamError
 from relay.gateway.protocol.core_table import FrontTiming
 from relay.gateway.protocol.messages import (
     Accepted,
@@ -44,6 +44,8 @@ from relay.transport.connection import Connection
 
 MAX_TICKETS = 2**17  # Open on one link. A front has fewer sockets, and rings take fewer streams.
 MAX_UPLOADING_BYTES = 2 * MAX_ADMIN_BYTES  # On one link.
+MAX_PLAIN_BODY_BYTES = 64  # Outside /admin, the only body is a number.
+MAX_PLAIN_PATH_CHARS = 64
 
 log = structlog.get_logger()
 
@@ -60,7 +62,8 @@ class Desk(Protocol):
 
     async def check_grammar(self, job: Job) -> None: ...
 
-    async def answer(self, front: Hello, ask: Ask) -> Answer: ...
+    async def answer(self, ask: Ask, tenant: str | None) -> Answer:
+        """For a caller whom `tenant_of` has let through."""
 
 
 @dataclass(slots=True)
@@ -169,13 +172,13 @@ class Fronts:
         if isinstance(request, Start):
             stack = link.open[request.ticket] = ExitStack()
             job = stack.enter_context(self._desk.admitted(link.hello, request))
-            return self._spawn(link, request.ticket, self._start(link, replace(request, job=job)))
+            return self._spawn(link, request.ticket, self._start(link, replace(request, job=job, keys=())))
         tenant = self._desk.tenant_of(link.hello, request.keys, request.path)
         if isinstance(request, Identify):
             link.channel.send(Identity(request.ticket, tenant))
-        elif whole := _uploaded(link, request):
+        elif whole := _uploaded(link, request) if request.path.startswith(ADMIN_PREFIX) else _small(request):
             link.open[request.ticket] = ExitStack()
-            self._spawn(link, request.ticket, self._answer(link, whole))
+            self._spawn(link, request.ticket, self._answer(link, replace(whole, keys=()), tenant))
 
     def _spawn(self, link: _Link, ticket: int, work: Coroutine[None, None, None]) -> None:
         def on_done(task: asyncio.Task[None]) -> None:
@@ -207,8 +210,8 @@ class Fronts:
         except StreamError as error:
             self._refuse(link, ticket, error)
 
-    async def _answer(self, link: _Link, ask: Ask) -> None:
-        link.channel.send(await self._desk.answer(link.hello, ask))
+    async def _answer(self, link: _Link, ask: Ask, tenant: str | None) -> None:
+        link.channel.send(await self._desk.answer(ask, tenant))
         del link.open[ask.ticket]
 
     def _refuse(self, link: _Link, ticket: int, error: BaseException) -> None:
@@ -221,6 +224,17 @@ class Fronts:
         else:
             log.error("request failed", front=link.name, exc_info=error)
             link.channel.send(Refusal(ticket, 500, "internal_error", "The gateway failed. Its log has more."))
+
+
+def _small(ask: Ask) -> Ask:
+    """Only an admin's key makes a core hold much for a question. Raises ApiError."""
+    if (
+        ask.has_more
+        or len(ask.body) > MAX_PLAIN_BODY_BYTES
+        or len(ask.path + ask.query) > MAX_PLAIN_PATH_CHARS
+    ):
+        raise ApiError(413, "body_too_large", "Only a request for /admin may be so large.")
+    return ask
 
 
 def _uploaded(link: _Link, part: Ask) -> Ask | None:

@@ -17,7 +17,8 @@ from relay.ring.messages import Job, TraceEvent
 
 PART_BYTES = 256 * 2**10  # A longer body goes in several messages, so that tokens can pass between them.
 
-Keys = Annotated[tuple[str, ...], Meta(max_length=2)]  # A request has two headers that may hold one.
+FromHead = Annotated[str, Meta(max_length=2**16)]  # A front takes no request with so long a head.
+Keys = Annotated[tuple[FromHead, ...], Meta(max_length=2)]  # A request has two headers that may hold one.
 Method = Literal["GET", "POST", "PUT", "DELETE"]
 
 
@@ -98,7 +99,7 @@ class Identify(_Message, frozen=True):
 
     ticket: Id
     keys: Keys
-    path: str
+    path: FromHead
 
 
 class Identity(_Message, frozen=True):
@@ -111,9 +112,9 @@ class Ask(_Message, frozen=True):
 
     ticket: Id
     keys: Keys
-    path: str
+    path: FromHead
     method: Method = "GET"
-    query: str = ""
+    query: FromHead = ""
     body: bytes = b""
     offset: Count = 0  # Of this part, in a long body.
     has_more: bool = False

@@ -1,0 +1,53 @@
+"""However many large jobs a front holds, its link stays up, and other tenants' jobs pass them (H90)."""
+
+import asyncio
+
+from relay.backend.interface import Sampling
+from relay.gateway.channel import FROM_CORE, FROM_FRONT, MAX_WAITING_BYTES, Channel
+from relay.gateway.protocol.messages import Close, Identify, Start, ToCore
+from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES
+from relay.grammar.spec import Grammar
+from relay.ring.messages import Job
+
+LARGE = Job("alice", (1,), 5, Sampling(0, grammar=Grammar(lark="a" * MAX_GRAMMAR_BYTES)))
+SMALL = Job("bob", (1,), 5, Sampling(0))
+
+
+class SlowConnection:
+    def __init__(self) -> None:
+        self.is_open, self.unsent_bytes, self._sent = True, 0, list[ToCore]()
+        self._has_sent = asyncio.Event()
+
+    def send(self, frame: bytes) -> None:
+        self.unsent_bytes += len(frame)
+        self._sent += FROM_FRONT.decode(frame)
+        self._has_sent.set()
+
+    def refuse(self, _: Exception) -> None:
+        self.is_open = False
+
+    async def read(self) -> list[ToCore]:
+        await self._has_sent.wait()
+        self._has_sent.clear()
+        sent, self._sent, self.unsent_bytes = self._sent, [], 0
+        return sent
+
+
+def test_a_backlog_of_large_jobs_drops_no_link_holds_up_nobody_and_can_be_withdrawn():
+    async def story() -> None:
+        channel = Channel(connection := SlowConnection(), FROM_CORE, asyncio.get_running_loop())
+        tickets = range(10, 10 + 2 * MAX_WAITING_BYTES // MAX_GRAMMAR_BYTES)
+        for ticket in tickets:
+            channel.send(Start(ticket, (), LARGE, ()))
+        channel.send(Start(1, (), SMALL, ()))
+        channel.send(Identify(2, (), "/health"))
+
+        assert [each.ticket for each in await connection.read()] == [2, 10, 1, 11]
+        assert connection.is_open
+
+        for ticket in tickets[:-1]:
+            channel.send(Close(ticket))
+
+        assert await connection.read() == [Close(10), Close(11), Start(tickets[-1], (), LARGE, ())]
+
+    asyncio.run(story())
