@@ -24,7 +24,7 @@ Only the chosen designs were built. The others lost on paper.
 | How does a token reach the socket? | The choice's task sleeps, and lends `Stream.read` a function that detokenizes, makes the dialect's event and writes it. What ends a choice or needs a check is handed back. | A template of bytes for each dialect: faster, and a second copy of every format. |
 
 A front's certificate is of the nodes' authority, with the role `front`. The registrar refuses that role unless a route asks for it, and gives it only the pieces of the
-model's files that are not its layers. Fronts have their own list in the roster, since a gateway that restarts waits to hear from the machines of the other.
+model's files that hold no weights. Fronts have their own list in the roster, since a gateway that restarts waits to hear from the machines of the other.
 
 A stage compiles a schema in its own process, and used to rely on the gateway's having done so first within a helper's limits. Now the core tries each new one in a helper too.
 
@@ -59,6 +59,5 @@ On two cores, `relay serve toy` served after 8.0 and 8.8 s, against 5.9 and 6.0 
 
 - `steady` has not been run against `744b338` since the cut, and the faults only with 48 clients.
 - A front imports Numba without needing it, by way of `placement/` and the datagrams' parity: about 0.4 s and 60 MB.
-- Tensors in the model's files that no layer reads, such as an MTP head's, count as its other contents, and so reach a front.
 - A front keeps its first fingerprint for life. If every core's arithmetic changes with no change of spec, restart it.
 - Of the first 30 seeds with fronts, 30049 fails: with a KV cache of 12 pages, the last of its 88 streams is still getting tokens when its 300 s are up. That looks like the cache's doing, but it has not been shown.

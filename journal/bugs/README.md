@@ -152,6 +152,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H56](h56-reset-ends-the-agent.md) | Interrupting one gateway ended its agent, and all of `relay up` | mended |  |
 | [H57](h57-more-logprobs-than-tokens.md) | A commit with more log-probabilities than tokens failed its request with a traceback | mended |  |
 | [H75](h75-resume-needs-a-fingerprint.md) | A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone | **open** |  |
+| [H90](h90-front-drops-its-own-links.md) | Large grammars made a front drop every link, and ended other tenants' streams | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -171,6 +172,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S14](s14-hung-agent-keeps-a-key.md) | A gateway whose agent hung went on taking a revoked key, or no key | mended |  |
 | [S15](s15-key-in-the-second-place.md) | A line with its key second made the first word a valid key | mended |  |
 | [S16](s16-revocation-in-an-upgrade.md) | In an upgrade, a revocation was confirmed while the only serving gateway ignored it | mended |  |
+| [S30](s30-weights-reach-a-front.md) | Weights that no layer reads reached a front | mended |  |
+| [S31](s31-front-fills-a-core.md) | A front could fill a core's memory with questions | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |

@@ -1,12 +1,20 @@
 """However many large jobs a front holds, its link stays up, and other tenants' jobs pass them (H90)."""
 
 import asyncio
+from contextlib import ExitStack
+from types import SimpleNamespace
+
+import pytest
 
 from relay.backend.interface import Sampling
 from relay.gateway.channel import FROM_CORE, FROM_FRONT, MAX_WAITING_BYTES, Channel
-from relay.gateway.protocol.messages import Close, Identify, Start, ToCore
+from relay.gateway.desk import ModelLimits, RealDesk
+from relay.gateway.interface import StreamError
+from relay.gateway.keys import ApiKeys
+from relay.gateway.protocol.messages import Close, Hello, Identify, Start, ToCore
 from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES
 from relay.grammar.spec import Grammar
+from relay.options import ApiOptions
 from relay.ring.messages import Job
 
 LARGE = Job("alice", (1,), 5, Sampling(0, grammar=Grammar(lark="a" * MAX_GRAMMAR_BYTES)))
@@ -51,3 +59,18 @@ def test_a_backlog_of_large_jobs_drops_no_link_holds_up_nobody_and_can_be_withdr
         assert await connection.read() == [Close(10), Close(11), Start(tickets[-1], (), LARGE, ())]
 
     asyncio.run(story())
+
+
+def test_a_tenants_grammars_count_against_its_share_of_a_core():
+    rings, front = (
+        SimpleNamespace(view=SimpleNamespace(plans={})),
+        Hello("", "a", "http://a:1", 0, demands_keys=False),
+    )
+    desk = RealDesk(rings, ApiKeys(ApiOptions(), 1), ModelLimits(100, 100), None, None)
+    with ExitStack() as held:
+        for ticket in range(2**27 // MAX_GRAMMAR_BYTES):
+            held.enter_context(desk.admitted(front, Start(ticket, (), LARGE, ())))
+
+        with pytest.raises(StreamError, match=r"(?i)full"):
+            held.enter_context(desk.admitted(front, Start(0, (), LARGE, ())))
+        assert held.enter_context(desk.admitted(front, Start(0, (), SMALL, ()))) == SMALL
