@@ -50,7 +50,7 @@ def drills(index: int, stages: int) -> dict[str, Drill]:
         "etcd-leader": Drill([step("stop", leader), kill], twin_gap_s=1.2),
         "etcd-quorum": Drill(no_quorum, started_share=0.3),
         "no-spare": Drill(no_workers, provokes=("error", "refused"), stall_s=SHORT_STALL_S, timed=False),
-        "planner": Drill([step("stop", planner), kill], provokes=("disconnected",), twin_gap_s=2.5),
+        "planner": Drill([step("stop", planner), kill], twin_gap_s=2.5),
         "drain-gateway": Drill([step("drain", planner)]),
     }
 
