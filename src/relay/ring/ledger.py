@@ -27,6 +27,9 @@ from relay.speculation.interface import Drafter
 from relay.speculation.windows import Window
 
 ALLOWANCE = 0.02  # The rest of the floor's 5% is for errors in what the costs are taken to be.
+# A start costs before it saves. So a drafter is lent this much more, times the share of a trip that it should
+# save at its proven hit rate.
+_CREDIT = 0.025
 _SAVED_SHARE = 0.9  # Of a saving. The rest is for errors in the costs, which grow with the gains.
 _DRAFTING_SHARE = 0.5  # Of the funds, which drafts may spend in a trip, before their verdicts are back.
 _LEAST_DRAFTS = 2  # A step may always carry these.
@@ -80,8 +83,8 @@ class Ledger:
     def close(self, sequence: Sequence) -> None:
         self._accounts.pop(sequence, None)
 
-    def review(self, take_saved_s: Callable[[int], float], answer_tokens: float, now_s: float) -> None:
-        """Decide whether to rest. `answer_tokens` is the usual length of an answer."""
+    def review(self, take_saved_s: Callable[[int], float], answer_tokens: float, hit_rate: float, now_s: float) -> None:
+        """Decide whether to rest, given the usual length of an answer, and the drafter's proven `hit_rate`."""
         if not self._accounts:
             return
         if self.is_asleep and now_s < self._review_s:
@@ -90,10 +93,11 @@ class Ledger:
         if now_s >= self._review_s:
             # What is saved is part of a trip, which without speculation would have been shorter.
             unslowed, funds_s = _SAVED_SHARE * (1 - self._slowing(now_s)), []
+            allowance = ALLOWANCE + _CREDIT * hit_rate * self._budget.savable_share
             for sequence, account in self._accounts.items():
                 account.saved_s += unslowed * take_saved_s(sequence.number)
                 life_s = now_s - account.opened_s + trip_s * sequence.tokens_to_come(answer_tokens)
-                funds_s.append(ALLOWANCE * life_s + account.saved_s - (self._cost_s - account.cost_before_s))
+                funds_s.append(allowance * life_s + account.saved_s - (self._cost_s - account.cost_before_s))
             self._funds_s, self._review_s = sum(funds_s) / len(funds_s), now_s + _REVIEW_S
             self._short_s = max(self._funds_s - median_low(funds_s), 0)
         self.is_resting = self._funds_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_resting else 0)

@@ -43,6 +43,7 @@ _MAX_LINK_DEBT_S = 1.0  # Or small errors would add up over a long flood, and ho
 
 # The price of a draft. See journal/draft-budget.md.
 _PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2.
+_ROWS_A_DRAFTED_TOKEN = 3.5
 _MIN_PRICE = 0.002
 _MAX_LOAD = 0.98  # Keeps `1 / (1 - load)` finite.
 # A new ring has measured little, and cheap drafts would flood a thin link. So its price starts high, and
@@ -108,6 +109,12 @@ class TokenBudget:
     def idle_trip_s(self) -> float:
         """What a trip takes with nothing else on the ring."""
         return (self._wire_s if self.trip_s else 0) + self.stages * (self.step_s + self.row_s)
+
+    @property
+    def savable_share(self) -> float:
+        """Of a trip, by drafts that are all right: its time on the wire, if the ring has room for them."""
+        has_room = _ROWS_A_DRAFTED_TOKEN * self.streams * self.row_s * self.last_row_weight < self.idle_trip_s
+        return self._wire_s / self.idle_trip_s if self.trip_s and has_room else 0
 
     @property
     def longest_step_s(self) -> float:

@@ -159,7 +159,7 @@ class TreeSpeculator(Speculator):
         if not self._forest:
             self._has_spent_funds = False
             return None
-        ledger.review(self._forest.take_saved_s, self._answer_tokens, now_s)
+        ledger.review(self._forest.take_saved_s, self._answer_tokens, self._policy.proven_hit_rate, now_s)
         if ledger.is_resting:
             self._forest.rest()
             return None

@@ -50,6 +50,10 @@ class DraftPolicy(Protocol):
     def always_notes(self) -> bool:
         """Whether the drafter notes even the chunks of long prompts, which have no plan."""
 
+    @property
+    def proven_hit_rate(self) -> float:
+        """How often the drafter has lately been right. Zero until it has been tried."""
+
     def plan(self, forest: Forest, terms: Terms, ahead: DraftAhead | None) -> DraftPlan:
         """Choose this step's drafts. `Forest.begin_step` has been called."""
 
@@ -108,6 +112,10 @@ class DraftBudget:
     def _hit_rate(self) -> float:
         return self._hits / self._trials
 
+    @property
+    def proven_hit_rate(self) -> float:
+        return max(self._hits - 1, 0) / self._trials
+
     def _probe(self, forest: Forest, terms: Terms) -> Queries | None:
         """One row now and then, so that a drafter that is not in use can show that it has improved."""
         if self._probed not in forest or self._probes >= _PROBES_A_STREAM:
@@ -143,6 +151,7 @@ class FixedDepth(NamedTuple):
 
     depth: int
     always_notes: bool = False
+    proven_hit_rate: float = 0
 
     def plan(self, forest: Forest, terms: Terms, ahead: DraftAhead | None) -> DraftPlan:
         forest.grow_chains(self.depth, terms.room, terms.now_s)
