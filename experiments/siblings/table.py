@@ -3,7 +3,7 @@
     python -m experiments.siblings.table MODEL SIBLING... [--streams 1 8 32] [--side-by-side]
 
 Off and each sibling get a fresh cluster, and every request a tenant of its own. A cell's requests are sent at
-once, and a lone stream is the median of five in turn. Off does not depend on the text, so it runs only chat.
+once, and a lone stream is the median of three in turn. Off does not depend on the text, so it runs only chat.
 Afterwards the unsplit model draws every token again. `--relay` measures another checkout's command.
 """
 
@@ -37,7 +37,7 @@ from relay.options import flags
 from relay.processes import RELAY
 
 PROFILE = "harbourline,layer_step_ms=0,layer_row_us=0"
-LONE_STREAMS, WARMING_TOKENS, PORTS_A_CLUSTER = 5, 14, 200
+LONE_STREAMS, WARMING_TOKENS, PORTS_A_CLUSTER = 3, 14, 200
 
 
 class Answer(NamedTuple):

@@ -34,7 +34,8 @@ from relay.worker.modelled_cost import ModelledCost
 from relay.worker.stage_runner import StageRunner
 from tools.simulator.models import timeless_constraints, toy_checkpoint
 
-PROFILE = Profile((23, 53, 63, 33), jitter_ms=1)  # Harbourline's delays, and 3 ms for each hop's own work.
+# Harbourline's delays, and 3 ms for each hop's own work. The first is from a drafting machine, if any.
+HOPS_MS = (3, 23, 53, 63, 33)
 # On two threads: a row's work in the 1.7B's layers, and what a pass takes.
 SIBLINGS = {"135M": (1.9, Cost(0.0075, 0.00045)), "360M": (5.2, Cost(0.016, 0.00105))}
 SAMPLER, STEP_OVERHEAD_S = Cost(0.003, 0.00025), 0.001
@@ -98,7 +99,8 @@ class TimedSibling(TrainedDrafter):
 class TimedRing(Ring):
     def __init__(self, traces: list[Trace], sibling: str, machine: Machine, mode: str) -> None:
         speculation, counts = SpeculationConfig.parse(mode), [*map(int, str(machine.split))]
-        super().__init__(traces, PROFILE, speculation, Shares(0, 0))
+        super().__init__(traces, Profile(HOPS_MS[-len(counts) :], jitter_ms=1), speculation, Shares(0, 0))
+        self._stages = [None] * len(counts)
         self._clocks, ends = [Clock() for _ in counts], np.cumsum([0, *counts]).tolist()
         specs = tuple(
             StageSpec(

@@ -64,7 +64,8 @@ class Ring:
     def __init__(self, traces: list[Trace], profile: Profile, speculation, shares: Shares) -> None:
         self.outcome, self._traces, self._profile = Outcome(traces), traces, profile
         self._events, self._order, self._random = [], itertools.count(), random.Random(0)
-        self._link_free_s, self._link_last_s, self._wake_s = [0.0] * 4, [0.0] * 4, [None] * 4
+        hops = len(profile.hops_ms)
+        self._link_free_s, self._link_last_s, self._wake_s = [0.0] * hops, [0.0] * hops, [None] * hops
         self._distinct = len({trace.request.seed for trace in traces})
         self._left, self._next = len(traces), iter(())
         layer = Cost(profile.layer_step_ms / 1e3, profile.layer_row_us / 1e6)
@@ -126,7 +127,9 @@ class Ring:
         for effect in effects:
             match effect:
                 case Forward(message):
-                    self._post(self._arrival_s(index, message, now_s), (index + 1) % 4, message)
+                    self._post(
+                        self._arrival_s(index, message, now_s), (index + 1) % len(self._stages), message
+                    )
                 case Announce(status):
                     self.outcome.statuses.append(status)
                 case Respond(_, Commits(commits)):

@@ -83,7 +83,9 @@ class Ledger:
     def close(self, sequence: Sequence) -> None:
         self._accounts.pop(sequence, None)
 
-    def review(self, take_saved_s: Callable[[int], float], answer_tokens: float, hit_rate: float, now_s: float) -> None:
+    def review(
+        self, take_saved_s: Callable[[int], float], answer_tokens: float, hit_rate: float, now_s: float
+    ) -> None:
         """Decide whether to rest, given the usual length of an answer, and the drafter's proven `hit_rate`."""
         if not self._accounts:
             return

@@ -28,7 +28,7 @@ SETTLE_S = 2.0  # Round trips, a drafting machine, or nearer workers if no citie
 AWAIT_SITES_S = 10.0  # Cities that the operator has named. A later one is given its stage when it comes.
 MAX_WAIT_S = 30.0  # Since there were enough workers, however often another arrives.
 CLEARLY_LARGER = 1.1  # Like machines differ a little in the memory that they offer.
-HEAVY_DRAFTING_SHARE = 0.5  # Of a stage's work. A sibling takes that, and a head does not.
+HEAVY_DRAFTING_SHARE = 0.4  # Of a stage's work. A sibling takes that, and a head does not.
 
 
 def form_ring(decision: Decision, *, is_one_moving: bool) -> bool:

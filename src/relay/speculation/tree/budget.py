@@ -29,7 +29,7 @@ _POOR_HIT_RATE = 0.15  # Below this it *rests*, unless its hits would repay a pa
 _RECORD_FADE = 0.99  # With each draft. Time forgives nothing, or every pause would start the trial again.
 _PROBE_SHARE = 0.005  # Of the first stage's time, in which a resting drafter is tried on one stream.
 _PROBES_A_STREAM = 16  # Moving on is dear, since a head must first read the next stream's text.
-_AHEAD_SHARE = 0.25  # Of a step's fixed cost, which drafting ahead of it may add.
+_AHEAD_SHARE = 0.25  # Of a step's cost, which drafting ahead of it may add: journal/sibling-drafter.md.
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
 # Runs the drafter at once. It is offered if that needs no state from the stage, and no prompt would wait.
