@@ -37,7 +37,7 @@ from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
 from tools.simulator.oracle_drafter import Answers, OracleDrafter
 
-FLOOR, PAIRS, LAYERS, VOCABULARY = 0.95, 3, 8, 64
+FLOOR, PAIRS, LAYERS, VOCABULARY, CONTEXT = 0.95, 3, 8, 64, 4096
 HARBOURLINE, LAN = (20, 50, 60, 30), (1, 1, 1, 1)
 PROCESSORS, ACCELERATORS = (10, 1100), (2.5, 60)  # A layer's step in ms, and its row in µs: an 8B's, a 70B's.
 LAYER_SHARES = {"head": 0.34, "sibling": 1.2}  # An 8B's EAGLE-3 head, and a 1B.
@@ -108,12 +108,12 @@ class _Trained(TrainedDrafter):
 def _draft_model(kind: str) -> Path:
     folder = Path(tempfile.mkdtemp(prefix="relay-floor-"))
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
-    draft = write_random_checkpoint(folder, seed=1, layers=3 if kind == "head" else 1, context=4096)
+    draft = write_random_checkpoint(folder, seed=1, layers=3 if kind == "head" else 1, context=CONTEXT)
     return _write_eagle3(draft, False) if kind == "head" else draft
 
 
 def _ring(case: Case, mode: str, answers: Answers) -> Simulation:
-    model = tiny_checkpoint(4096, layers=LAYERS)
+    model = tiny_checkpoint(CONTEXT, layers=LAYERS)
 
     def with_drafter(layers: range, loaded: Loaded) -> Loaded:
         if case.drafter in LAYER_SHARES and mode != "off":

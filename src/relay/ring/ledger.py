@@ -86,7 +86,7 @@ class Ledger:
     def review(
         self, take_saved_s: Callable[[int], float], answer_tokens: float, hit_rate: float, now_s: float
     ) -> None:
-        """Decide whether to rest, given the usual length of an answer, and the drafter's proven `hit_rate`."""
+        """Decide whether to rest, given an answer's usual length and the drafter's proven `hit_rate`."""
         if not self._accounts:
             return
         if self.is_asleep and now_s < self._review_s:
