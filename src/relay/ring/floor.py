@@ -24,6 +24,7 @@ _STEEPNESS = 4  # The charge is this power of the share of that which has been u
 _MAX_CHARGE = 16.0  # ...up to this, which no boost overcomes.
 _STREAMS_FOR_ONE_SPARED = 100  # The promise is of the slowest 1%.
 _MAX_MISSES, _MISS_FADE = 3, 0.97  # Rejects in a row that end catching up. They fade with each token.
+_LUCKLESS_MISSES = 6  # So many more, times the promise: with a good drafter, a run of them is only bad luck.
 _STALL_TRIPS = 5  # A longer wait for a token is a stall, of which drafts are not the cause.
 _TOKENS_A_MEAN = 4  # The mean time of a token is over about this many of each stream's.
 
@@ -45,6 +46,7 @@ class _Account:
 class Floor:
     def __init__(self, budget: TokenBudget, forest: Forest) -> None:
         self.delay = DraftDelay(budget)
+        self.promise = 0.0  # The share of a trip that the drafter should save, at its proven hit rate.
         self._budget, self._forest = budget, forest
         self._accounts: dict[Sequence, _Account] = {}
         self._behind: dict[Sequence, float] = {}  # By what share of what each is allowed.
@@ -101,6 +103,7 @@ class Floor:
             self._behind[sequence] = -account.lead / account.allowed
         else:
             self._behind.pop(sequence, None)
-        if (is_catching_up := account.lead < 0 and account.misses < _MAX_MISSES) != account.is_catching_up:
+        most_misses = _MAX_MISSES + _LUCKLESS_MISSES * self.promise
+        if (is_catching_up := account.lead < 0 and account.misses < most_misses) != account.is_catching_up:
             account.is_catching_up = is_catching_up
             self._forest.let_catch_up(sequence.number, is_catching_up)

@@ -27,8 +27,8 @@ from relay.speculation.interface import Drafter
 from relay.speculation.windows import Window
 
 ALLOWANCE = 0.02  # The rest of the floor's 5% is for errors in what the costs are taken to be.
-# A start costs before it saves. So a drafter is lent this much more, times the share of a trip that it should
-# save at its proven hit rate.
+# A start costs before it saves. So a drafter is lent this much more, times its *promise*: the share of a trip
+# that it should save at its proven hit rate.
 _CREDIT = 0.025
 _SAVED_SHARE = 0.9  # Of a saving. The rest is for errors in the costs, which grow with the gains.
 _DRAFTING_SHARE = 0.5  # Of the funds, which drafts may spend in a trip, before their verdicts are back.
@@ -84,9 +84,9 @@ class Ledger:
         self._accounts.pop(sequence, None)
 
     def review(
-        self, take_saved_s: Callable[[int], float], answer_tokens: float, hit_rate: float, now_s: float
+        self, take_saved_s: Callable[[int], float], answer_tokens: float, promise: float, now_s: float
     ) -> None:
-        """Decide whether to rest, given an answer's usual length and the drafter's proven `hit_rate`."""
+        """Decide whether to rest. `answer_tokens` is the usual length of an answer."""
         if not self._accounts:
             return
         if self.is_asleep and now_s < self._review_s:
@@ -95,7 +95,7 @@ class Ledger:
         if now_s >= self._review_s:
             # What is saved is part of a trip, which without speculation would have been shorter.
             unslowed, funds_s = _SAVED_SHARE * (1 - self._slowing(now_s)), []
-            allowance = ALLOWANCE + _CREDIT * hit_rate * self._budget.savable_share
+            allowance = ALLOWANCE + _CREDIT * promise
             for sequence, account in self._accounts.items():
                 account.saved_s += unslowed * take_saved_s(sequence.number)
                 life_s = now_s - account.opened_s + trip_s * sequence.tokens_to_come(answer_tokens)

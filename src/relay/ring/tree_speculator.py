@@ -159,7 +159,8 @@ class TreeSpeculator(Speculator):
         if not self._forest:
             self._has_spent_funds = False
             return None
-        ledger.review(self._forest.take_saved_s, self._answer_tokens, self._policy.proven_hit_rate, now_s)
+        self._floor.promise = promise = self._policy.proven_hit_rate * budget.savable_share
+        ledger.review(self._forest.take_saved_s, self._answer_tokens, promise, now_s)
         if ledger.is_resting:
             self._forest.rest()
             return None
