@@ -1,5 +1,7 @@
 # A ledger for speculation
 
+*[A later entry](mending-the-guards.md) changes how reading is bounded, and what `lan` loses.*
+
 **The problem.** Each cost of speculation had a price of its own, some had none, and nothing looked at the outcome. So speculation fell to between
 0.5 and 0.9 of off in five ways ([F3](bugs/f3-sibling-reads-again.md), [F4](bugs/f4-hard-stream-pays.md), [F6](bugs/f6-reading-is-not-priced.md),
 [F7](bugs/f7-drafter-runs-for-nothing.md), [F8](bugs/f8-one-stage-overhead.md)).

@@ -31,7 +31,8 @@ We had guessed that each waking read all 32 texts at once. A trace of the ledger
 | The median stream's funds bound reading, and not the poorest's, who is often the one that is yet to be read | Chat with the 360M 1.32 to 1.40 |
 | Right drafts that take the place of off's rows are free | `lan` 1.24 to 1.28 |
 | A stream that ends early counts until it would have ended, unless another arrives | `lan` 1.28 to 1.33, and its total 1.11 to 1.15 |
-| A drafter is lent 2.5% of the streams' lives, times its proven hit rate and the wire's share of a trip, if the ring has room | On the slower machine, the 360M's chat 0.98 to about 1.2, and its code 0.98 to about 1.45 |
+| A drafter is lent 2.5% of the streams' lives, times its proven hit rate and the wire's share of a trip, if the ring has room | On the slower machine, the 360M's chat 0.98 to 1.09, and its code 0.98 to 1.46 |
+| A stream goes on catching up through up to six more misses, by the same measure. On real processes, one unlucky stream had stopped all drafts for 5 s. | On the slower machine, chat 1.49 to 1.61 with the 135M, and 1.09 to 1.26 with the 360M |
 | A rest lasts 12 trips, and not 6 | A head over short answers on a full ring 0.947 to 0.97. It costs the 360M's chat 0.04. |
 
 ## What lost
@@ -39,7 +40,7 @@ We had guessed that each waking read all 32 texts at once. A trace of the ledger
 | design | `lan` | `lan`, sustained | chat, 360M | a stream that is never guessed, at worst |
 |---|---|---|---|---|
 | Before | 1.24 | 1.15 | 0.99 | 0.955 |
-| **As chosen** | 1.33 | 1.16 | 1.3 | |
+| **As chosen** | 1.33 | 1.16 | 1.3 | 0.960 |
 | One modelled account for both guards, with no `draft_delay.py` (commit `1da88e08`) | 1.28 | 1.01 | 1.35 | 0.946, and a drawn case 0.93 |
 | That, corrected by measured trips (`8df8143b`) | 1.11 to 1.31 | 1.00 | 1.35 to 1.41 | 0.946 |
 | An earlier form of it, with every right draft's row free | 1.35 | 1.19 | 1.32 | **0.62** |
@@ -55,4 +56,5 @@ The last column is of a stream that joins 7 to 40 others, whose drafts are right
 ## What is left
 
 - **128 streams of code with the 135M make 0.93 of off on the slower machine,** as they did before. Speculation soon rests, but the ring stays in a pattern of smaller batches whose trips are 7% longer ([F13](bugs/f13-slow-after-a-rest.md)).
+- Of 100 fresh draws (`python -m tests.simulator.floor 9000:9100`), three miss by their slowest stream: 9016, 9042 and 9070, at 0.946, 0.944 and 0.945. Before, those made 0.939, 0.940 and 0.963.
 - At 64 streams the 360M makes 0.95 to 1.02, and on the slow machine its chat at 32 streams makes about 1.0, where no guard gives 1.16.

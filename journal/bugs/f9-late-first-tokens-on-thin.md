@@ -58,3 +58,6 @@ With 160 requests in place of 100, the p99 is 4.2 to 5.3 s off, and 4.2 to 5.6 s
 
 The stall after the first overflow enters the first stage's estimate of a row's time on the link, by a different amount in each run. It has been seen at 135 and 150 µs, where the truth is about 120, and it takes
 several seconds to fall. Capping that estimate at what rows lately took still gave 3.3 to 5.3 s on `steady`, and at 0.85 of that, 2.6 to 6.6 s. The transport knows a full link's capacity, and telling the first stage has not been tried.
+
+Since prompts take fair turns, the 160 requests' p99 over twelve seeds is 6.5 to 7.8 s off, and 6.6 to 8.5 s on: 1.30 at worst. In the two worst runs only six drafts left before the backlog ended, and most of the loss was the stall after the first overflow.
+Sending 1.2 or 1.4 times as fast while the link shows no queue did not help. Capping the estimate at what rows lately took gave 6.3 to 7.5 s and 6.4 to 7.7 s over eight seeds. It was not kept: it leaves the stall, and may underprice drafts on slower links.
