@@ -1,7 +1,7 @@
 # Guards that stop only what loses
 
 **Both guards stay. The ledger no longer spends a sibling's start on half-read texts, and both count the rows and streams that off would have had.**
-In virtual time, 32 streams with the 360M went from 0.99 of off to 1.3 on chat, and from 1.17 to 1.67 on code. The toy on `lan` went from 1.24 to 1.33, where no guard at all gives 1.36.
+In virtual time, 32 streams with the 360M went from 0.99 of off to 1.42 on chat, and from 1.17 to 1.70 on code. The toy on `lan` went from 1.24 to 1.33, where no guard at all gives 1.36.
 One account for both guards was smaller, and lost. A drafter that could gain under about a quarter may still be rested.
 
     python -m experiments.siblings.record TRACES MODEL 135M=SIBLING 360M=SIBLING
@@ -28,7 +28,7 @@ We had guessed that each waking read all 32 texts at once. A trace of the ledger
 | A sibling begins only the texts that a pass can finish, and starts a text again if that is less to read than the gap | Tried only under the one account, below. Chat with the 360M stayed at 1.40. |
 | Reading's share of the funds is for a trip, and not a pass | Likewise: 1.22 to 1.33 |
 | A step may carry as many drafts as cost what the pass's fixed part did | Chat with the 360M 1.35 to 1.40, code 1.62 to 1.66, counting the whole pass. With the fixed part alone, 1.34 and 1.67. |
-| The median stream's funds bound reading, and not the poorest's, who is often the one that is yet to be read | Chat with the 360M 1.32 to 1.40 |
+| With a proven drafter, the median stream's funds bound reading, and not the poorest's, who is often the one that is yet to be read | Chat with the 360M 1.32 to 1.40 |
 | Right drafts that take the place of off's rows are free | `lan` 1.24 to 1.28 |
 | A stream that ends early counts until it would have ended, unless another arrives | `lan` 1.28 to 1.33, and its total 1.11 to 1.15 |
 | A drafter is lent 2.5% of the streams' lives, times its proven hit rate and the wire's share of a trip, if the ring has room | On the slower machine, the 360M's chat 0.98 to 1.09, and its code 0.98 to 1.46 |
@@ -40,7 +40,7 @@ We had guessed that each waking read all 32 texts at once. A trace of the ledger
 | design | `lan` | `lan`, sustained | chat, 360M | a stream that is never guessed, at worst |
 |---|---|---|---|---|
 | Before | 1.24 | 1.15 | 0.99 | 0.955 |
-| **As chosen** | 1.33 | 1.16 | 1.3 | 0.960 |
+| **As chosen** | 1.33 | 1.16 | 1.42 | 0.960 |
 | One modelled account for both guards, with no `draft_delay.py` (commit `1da88e08`) | 1.28 | 1.01 | 1.35 | 0.946, and a drawn case 0.93 |
 | That, corrected by measured trips (`8df8143b`) | 1.11 to 1.31 | 1.00 | 1.35 to 1.41 | 0.946 |
 | An earlier form of it, with every right draft's row free | 1.35 | 1.19 | 1.32 | **0.62** |
@@ -51,6 +51,7 @@ The last column is of a stream that joins 7 to 40 others, whose drafts are right
 - **Right drafts are not free to a bystander.** Off would have sent those rows too, but later, when the bystander has gone. Only a row for each stream in each trip may be refunded.
 - **A modelled cost is not good enough for the floor.** It took speculation for 26% of a trip where the truth was 9%, since a stage's first eight rows cost hardly more than one. The floor has 4% to play with.
 - Lending by each stream's own hit rate let 64 streams fall to 0.89. Lending on a ring with no room took 128 streams from 0.93 to 0.91.
+- Giving a poor head the loan, the extra misses and the median's funds took drawn case 48 from 0.964 to 0.946. So a drafter is *proven* only at a hit rate of a half.
 - Counting the last trip's savings again, for the drafts in flight, gained nothing once texts were read whole.
 
 ## What is left

@@ -68,7 +68,7 @@ class Ledger:
         self._budget, self._own_cost, self._layers = budget, own_cost, layers
         self._accounts: dict[Sequence, _Account] = {}
         self._funds_s = 0.0
-        self._short_s = 0.0  # How far the median stream's are below that. A few rich ones pay for no reading.
+        self._short_s = 0.0  # How far a poor stream's are below that, while the floor is in danger.
         self._reading = Rate(_READING_SPAN_S)  # Seconds of it.
         self._read_s = self._pass_s = 0.0  # The last trip's reading, and the last pass's fixed cost.
         self._cost_s = 0.0  # In all, to a stream that had always been there.
@@ -84,9 +84,18 @@ class Ledger:
         self._accounts.pop(sequence, None)
 
     def review(
-        self, take_saved_s: Callable[[int], float], answer_tokens: float, promise: float, now_s: float
+        self,
+        take_saved_s: Callable[[int], float],
+        answer_tokens: float,
+        promise: float,
+        is_any_behind: bool,
+        now_s: float,
     ) -> None:
-        """Decide whether to rest. `answer_tokens` is the usual length of an answer."""
+        """Decide whether to rest. `answer_tokens` is the usual length of an answer.
+
+        The floor's charge does not reach reading. So while `is_any_behind`, the poorest funds bound that. If
+        the drafter has `promise`, the median's do, since the poorest stream is one that it has yet to read.
+        """
         if not self._accounts:
             return
         if self.is_asleep and now_s < self._review_s:
@@ -101,7 +110,8 @@ class Ledger:
                 life_s = now_s - account.opened_s + trip_s * sequence.tokens_to_come(answer_tokens)
                 funds_s.append(allowance * life_s + account.saved_s - (self._cost_s - account.cost_before_s))
             self._funds_s, self._review_s = sum(funds_s) / len(funds_s), now_s + _REVIEW_S
-            self._short_s = max(self._funds_s - median_low(funds_s), 0)
+            poor_s = median_low(funds_s) if promise else min(funds_s)
+            self._short_s = is_any_behind * max(self._funds_s - poor_s, 0)
         self.is_resting = self._funds_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_resting else 0)
         self.is_asleep = self.is_resting and now_s - self._worked_s >= _SETTLING_TRIPS * self._budget.trip_s
 

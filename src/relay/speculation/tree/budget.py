@@ -24,6 +24,7 @@ _CHEAP_NOTING_SHARE = 0.035
 # that it adds, which leaves out the whole trip that each averted reject saves.
 _QUERY_DISCOUNT = 0.3
 _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
+_PROVEN_HIT_RATE = 0.5  # The guards give no credit to a drafter that is right less often.
 _GOOD_HIT_RATE = 0.25  # A drafter that is right less often never holds up a step.
 _POOR_HIT_RATE = 0.15  # Below this it *rests*, unless its hits would repay a pass on a single row.
 _RECORD_FADE = 0.99  # With each draft. Time forgives nothing, or every pause would start the trial again.
@@ -52,7 +53,7 @@ class DraftPolicy(Protocol):
 
     @property
     def proven_hit_rate(self) -> float:
-        """How often the drafter has lately been right. Zero until it has been tried."""
+        """How often the drafter has lately been right. Zero unless that has shown it to be good."""
 
     def plan(self, forest: Forest, terms: Terms, ahead: DraftAhead | None) -> DraftPlan:
         """Choose this step's drafts. `Forest.begin_step` has been called."""
@@ -114,7 +115,8 @@ class DraftBudget:
 
     @property
     def proven_hit_rate(self) -> float:
-        return max(self._hits - 1, 0) / self._trials
+        rate = (self._hits - 1) / self._trials
+        return rate if rate >= _PROVEN_HIT_RATE else 0
 
     def _probe(self, forest: Forest, terms: Terms) -> Queries | None:
         """One row now and then, so that a drafter that is not in use can show that it has improved."""
