@@ -5,7 +5,7 @@ State: mended
 ## How it showed
 
 Two tenants each sent 30 requests with `n: 64` and a Lark grammar of 124 kB, all within the limits. The front dropped its link to each core in turn, saying "the peer is not reading".
-A third tenant's stream ended `stalled`, and 40 requests got a 503. No node had failed.
+No node had failed by then. 40 requests got a 503, and a third tenant's stream ended `stalled`.
 
 ## Cause
 
