@@ -36,19 +36,20 @@ async def fronts(run: Run) -> None:
             run.saw("", f"streams that changed core when {what}", await carried() - before)
             await asyncio.sleep(5)  # For new streams to go to the preferred core again.
 
-        for number in signal.SIGKILL, signal.SIGSTOP:
-            (node,) = await cluster.nodes(role="gateway", site=near)
-            async with losing(f"the core gets {number.name}", [core_of(node)]):
-                os.kill(node["pid"], number)
-                await asyncio.sleep(6)
-                if number == signal.SIGSTOP:
-                    os.kill(node["pid"], signal.SIGCONT)
-        async with losing("its machine loses power", await cluster.nodes_of(preferred)):
-            cluster.power_off(preferred)
-            await asyncio.sleep(8)
-            preferred.start()
-        await eventually(cluster.is_home, 60)
-        async with losing("its city is lost", await cluster.nodes(site=near)):
-            cluster.cut((near, None), (None, near))
-            await asyncio.sleep(18)
-            cluster.cut(EVERY_LINK, loss=0)
+        async with run.load(cluster, 30, stock):
+            for number in signal.SIGKILL, signal.SIGSTOP:
+                (node,) = await cluster.nodes(role="gateway", site=near)
+                async with losing(f"the core gets {number.name}", [core_of(node)]):
+                    os.kill(node["pid"], number)
+                    await asyncio.sleep(6)
+                    if number == signal.SIGSTOP:
+                        os.kill(node["pid"], signal.SIGCONT)
+            async with losing("its machine loses power", await cluster.nodes_of(preferred)):
+                cluster.power_off(preferred)
+                await asyncio.sleep(8)
+                preferred.start()
+            await eventually(cluster.is_home, 60)
+            async with losing("its city is lost", await cluster.nodes(site=near)):
+                cluster.cut((near, None), (None, near))
+                await asyncio.sleep(18)
+                cluster.cut(EVERY_LINK, loss=0)
