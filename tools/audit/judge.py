@@ -365,7 +365,7 @@ class Judge:
         return [
             [at for at, _ in each.arrivals] + [each.attempt["ended"]] * (each.end in ("error", "gave up"))
             for each in attempts
-            if each.arrivals and each.end != "broken"
+            if each.arrivals
         ]
 
     def fault(self, fault: dict) -> None:
