@@ -60,5 +60,4 @@ On two cores, `relay serve toy` served after 8.0 and 8.8 s, against 5.9 and 6.0 
 - `steady` has not been run against `744b338` since the cut, and the faults only with 48 clients.
 - A front imports Numba without needing it, by way of `placement/` and the datagrams' parity: about 0.4 s and 60 MB.
 - A front keeps its first fingerprint for life. If every core's arithmetic changes with no change of spec, restart it.
-- Of the first 30 seeds with fronts, 30049 fails: with a KV cache of 12 pages, the last of its 88 streams is still getting tokens when its 300 s are up. Given longer, every stream ends exactly, within 330 s.
   With no fronts the same cluster takes 240 to 270 s, so most of that time is not theirs. The rest is not explained.

@@ -33,7 +33,8 @@ These runs were made before the fair queue and the far rings' surcharge. They we
 
 A later run checked its answers, and all 16 were exact: `--conversations 4 --turns 4 --stages 2`, with the whole cluster and other work on three cores. **But 2 of its 12 later turns left their pages.**
 With no other work on those cores, one still did, and again all 16 were exact.
-The cause was not found. A ring that a gateway takes for down is not asked, one with a straggler is not waited for, and nor is an answer that takes over 3 s. Starved cores can cause each.
+[T45](bugs/t45-turns-left-their-pages.md) has the causes. With its last two fixed, the same run on three cores gave 1.06 rows for each new token, and no turn left.
+With all four, and twice the conversations (`--conversations 8 --seed 1`), it gave 1.07, and none of 24 left. Neither run checked its answers.
 
 ## Wrong guesses
 

@@ -153,6 +153,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H57](h57-more-logprobs-than-tokens.md) | A commit with more log-probabilities than tokens failed its request with a traceback | mended |  |
 | [H75](h75-resume-needs-a-fingerprint.md) | A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone | **open** |  |
 | [H90](h90-front-drops-its-own-links.md) | Large grammars made a front drop every link, and ended other tenants' streams | mended |  |
+| [H100](h100-drain-stopped-the-service.md) | `relay drain` could stop the service | mended |  |
+| [H101](h101-idle-pages-fill-a-container.md) | Workers that shared a container could fill it with idle pages | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -214,6 +216,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T31](t31-a-flood-of-strangers.md) | A flood of tenants that each ask once delays quiet and light tenants | mended |  |
 | [T40](t40-partner-passed-over.md) | A partner with the pages was passed over, for a cut link that had healed | mended |  |
 | [T41](t41-resumed-stream-preempted.md) | A recovered stream lost its pages to its own tenant's new request | mended |  |
+| [T45](t45-turns-left-their-pages.md) | On starved cores, later turns left the ring that had their pages | mended |  |
+| [T46](t46-home-after-a-false-alarm.md) | After a false alarm, a busy ring did not go home while any machine kept pausing | mended |  |
+| [T47](t47-twins-stuck-across-cities.md) | Twins that were made of spares could stay spread over cities for good | mended |  |
+| [T48](t48-twins-slower-than-spares.md) | Twins that were made of spares recovered from two losses later than spares would | mended |  |
+| [T49](t49-small-cache-never-idle.md) | A busy ring kept a small machine's KV cache long after that machine had gone | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -1,9 +1,12 @@
 """A worker offers no more memory than its container allows."""
 
+from pathlib import Path
+
 import psutil
 import pytest
 
 from relay.backend.footprint import slot_bytes
+from relay.backend.memory import has_memory_to_spare
 from relay.options import MEMORY_SHARE, ServingOptions
 from relay.store.files import ENTRY_BYTES, FileIndex, Listed
 from relay.testbed.cluster.shares import shared_among
@@ -18,14 +21,31 @@ LAYOUTS = {
 }
 
 
-@pytest.mark.parametrize("layout", LAYOUTS)
-def test_a_containers_limit_bounds_the_default_and_what_is_asked_for(layout, tmp_path):
+def contain(layout: str, tmp_path: Path) -> Path:
+    """Returns the folder of the group that has the limit."""
     groups, limits = LAYOUTS[layout]
     files = {"proc/self/cgroup": groups} | {f"sys/fs/cgroup/{name}": each for name, each in limits.items()}
     for name, text in files.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(f"{text}\n")
+    return (tmp_path / "sys/fs/cgroup" / next(iter(limits))).parent
 
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_idle_pages_stop_growing_in_a_container_that_is_nearly_full(layout, tmp_path):
+    stat = contain(layout, tmp_path) / "memory.stat"
+    used, cached = ("total_rss", "total_cache") if layout == "the first version" else ("anon", "file")
+
+    stat.write_text(f"{used} {LIMIT // 2}\n{cached} {LIMIT // 2}\n")
+    assert has_memory_to_spare(tmp_path) == has_memory_to_spare(tmp_path / "no container")
+
+    stat.write_text(f"{used} {LIMIT * 9 // 10}\n{cached} 0\n")
+    assert not has_memory_to_spare(tmp_path)
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_a_containers_limit_bounds_the_default_and_what_is_asked_for(layout, tmp_path):
+    contain(layout, tmp_path)
     assert [usable_bytes(gb, tmp_path) for gb in (None, 0.05, 8)] == [MEMORY_SHARE * LIMIT, LIMIT / 2, LIMIT]
 
 

@@ -6,8 +6,11 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.placement.affinity import ranked
+from relay.placement.ring import Ring
 from relay.placement.router import Candidate, Route
+from relay.placement.timing import Timing
 from relay.ring.messages import Cost, Job, Load, RingStatus
+from tests.control.planning import Cluster
 
 
 def ring(number: int, sequences: int = 0, row_s: float = 40e-6, **status) -> Candidate:
@@ -50,6 +53,18 @@ def test_a_tenant_with_a_quarter_of_the_traffic_does_not_swamp_a_ring():
 def test_a_conversation_stays_on_a_ring_with_twice_the_load_and_a_long_prompt_to_read():
     home = ring(0, 8, reserved_pages=10_000, waiting_prompts=1, waiting_rows=100_000)
     assert turn().choose([home, ring(1, 4, reserved_pages=5000)]) == 0
+
+
+def test_a_ring_that_has_had_no_long_text_is_not_taken_to_prefill_one_cheaply():
+    home = ring(0, loads=(Load(Cost(0.005, 40e-6, far_slot_s=1.5e-7)),))
+    assert turn().choose([home, ring(1), ring(2)]) == 0
+
+
+def test_a_ring_that_seems_slow_during_a_long_prefill_keeps_its_conversations():
+    home = Ring(Cluster(1).plans[0], Timing(), 0)
+    for report, idle_trip_s in enumerate([0.1] + [0.6] * 300):
+        home.on_status(ring(0, trip_s=0.1, idle_trip_s=idle_trip_s).status, None, report / 10)
+    assert turn().choose([home.candidate(), ring(1), ring(2)]) == 0
 
 
 def test_a_conversation_moves_if_that_is_quicker():

@@ -58,6 +58,18 @@ def test_a_ring_moves_at_no_gain_to_make_way_for_another():
     assert cities(cluster) == [["mel"], ["syd"]]
 
 
+def test_spares_that_a_ring_is_about_to_move_to_do_not_become_its_twin():
+    cluster = joined()
+    order = "bri0 mel0 per1 syd2 per2 bri3 syd3 bri1 mel3 syd0 bri2 per0 syd1 mel1 mel2 per3"
+    for step in range(40):
+        cluster.join(*order.split()[step : step + 1])
+        for _ in range(8):
+            cluster.see(answering=cluster.plans, idle=[p.ring for p in cluster.plans.values() if p.draining])
+            cluster.decide(after_s=0.5)
+
+    assert {len(each) for each in cities(cluster) if each} == {1}
+
+
 def test_twins_move_together():
     cluster = joined(*(name for site in SITES for name in machines(site, 2)), rings=1, standby=True)
     cluster.join(*machines("mel", 6, start=2))

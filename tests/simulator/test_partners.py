@@ -196,3 +196,78 @@ def test_a_rolling_restart_leaves_only_short_gaps(pause_s, rings):
 
     assert_exact(sim)
     assert longest_gap_s(sim.streams) <= 1.5
+
+
+@pytest.mark.parametrize("rings", [1, None])
+def test_workers_that_are_asked_to_drain_serve_on_until_a_successor_comes(rings):
+    """Both were asked at once, so each was taken for the other's successor."""
+    sim = cluster(20e-6, stages=1, spares=0, rings=rings)
+    sim.start_worker("sydney-9", "sydney")
+    sim.run_for(15)
+    for name in sim.workers:
+        sim.ask_to_drain(name)
+    sim.run_for(70)
+
+    sim.submit_job(job(sim.rng, "a", 20, 20), retries=False)
+    assert_exact(sim)
+
+    sim.start_worker("late-9", "sydney")
+    sim.run_until(lambda: [sim.stage(0, ring) for ring in sim.plans] == ["late-9"], limit_s=10)
+
+
+def test_a_worker_that_was_asked_to_drain_and_has_no_successor_still_ends_on_sigterm():
+    sim = cluster(20e-6, spares=0)
+    sim.ask_to_drain(name := sim.stage(2))
+    sim.run_for(5)
+
+    sim.drain(name)
+
+    sim.run_until(lambda: not sim.workers[name].process.alive, limit_s=10)
+
+
+@pytest.mark.parametrize("others_keep_pausing", [False, True])
+def test_a_busy_ring_goes_home_within_a_minute_of_a_false_alarm(others_keep_pausing):
+    sim = cluster(20e-6, spares=0, poison=False)
+    sim.start_worker("melbourne-9", "melbourne")
+    sim.run_for(15)
+    for number in range(30):
+        sim.submit_job(job(sim.rng, "a", 20, 50), 2.5 * number)
+    away, other = sim.workers[sim.stage(2)].process, sim.workers[sim.stage(3)].process
+    away.pause()
+    sim.run_for(2.5)
+    assert sim.stage(2) == "melbourne-9"
+
+    away.resume()
+    for start_s in range(5, 60, 10) if others_keep_pausing else ():
+        sim.clock.after(start_s, other.pause)
+        sim.clock.after(start_s + 0.7, other.resume)
+
+    sim.run_until(lambda: sim.stage(2) == away.name, limit_s=60)
+
+
+def test_a_cache_that_is_far_too_small_grows_back_though_its_ring_is_never_idle():
+    sim = cluster(20e-6, spares=0, pages_of=lambda name: 12 if name == "perth-2" else 2**20)
+    for _ in range(40):
+        sim.submit_job(job(sim.rng, "a", 40, 30), retries=False)
+    sim.start_worker("perth-9", "perth")
+    sim.run_for(3)
+    sim.crash("perth-2")
+
+    sim.run_until(lambda: sim.plans[0].capacity_pages > 12, limit_s=70)
+
+    assert not all(each.ended() for each in sim.streams)
+    assert_exact(sim)
+
+
+@pytest.mark.parametrize(("stages", "age_s"), [((0, 1), 2), ((1, 3), 2), ((2, 0), 2), ((1, 3), 0)])
+def test_twins_made_of_spares_that_each_lose_a_stage_are_merged_at_once(stages, age_s):
+    """A new ring's stages are suspected `first_contact_s` later than others."""
+    sim = busy(20e-6, max_tokens=200, rings=None)
+    sim.run_until(lambda: len(sim.plans) == 2 and all(placed(sim)), limit_s=15)
+    sim.run_for(age_s)
+
+    for ring, stage in enumerate(stages):
+        sim.crash(sim.stage(stage, ring), power_loss=True)
+
+    assert_exact(sim)
+    assert longest_gap_s(sim.streams) <= (2.5 if age_s else 3.5)

@@ -9,6 +9,7 @@ from relay.placement.affinity import ranked
 from relay.placement.inquiry import Inquiry
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
+from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
 from tests.simulator.prompts import cached_tokens, text
 from tests.simulator.stored_pages import cluster, restart
@@ -120,7 +121,7 @@ def test_a_turn_asks_four_rings_a_kilobyte_each_and_more_only_if_they_lack_much(
     job = Job("team", text("long", 100_800), 1, Sampling(1), opening=20_100)
 
     def asked(home: int | None) -> int:
-        inquiry = Inquiry.about(job, rings.values())
+        inquiry = Inquiry.about(job, rings.values(), now_s=0)
         assert len(wire.encode(inquiry.lookup)) < 1200
         count = 0
         while workers := inquiry.begin_round():
@@ -134,3 +135,50 @@ def test_a_turn_asks_four_rings_a_kilobyte_each_and_more_only_if_they_lack_much(
 
     order = ranked(job, rings)
     assert [asked(home) for home in (order[3], order[4], None)] == [4, 12, 14]
+
+
+def warm_conversation(tokens: int = 25_000, **settings) -> tuple[Simulation, Job, int]:
+    """With its next turn, and the ring that has its pages."""
+    sim = many_rings(4, after_loading=hollow, gateway_count=1, **settings)
+    sim.run_for(3)
+    job = Job("team", text("long", tokens), 1, Sampling(1))
+    sim.submit_job(job)
+    sim.finish()
+    sim.run_for(10)
+    (home,) = (status.ring for status in sim.statuses if status.tally.committed)
+    return sim, replace(job, prompt=(*job.prompt, *text("new", 800))), home
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+@pytest.mark.parametrize("pause_s", [1, 2.5, 5])
+def test_a_ring_that_answers_late_keeps_its_conversation(pause_s):
+    sim, turn, home = warm_conversation()
+    process = sim.workers[sim.stage(0, home)].process
+    process.pause()
+    sim.clock.after(pause_s, process.resume)
+
+    assert cached_tokens(sim, turn) > 24_900
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+@pytest.mark.parametrize("after_s", [0, 0.5, 1, 1.5])
+def test_a_turn_that_comes_during_a_repair_waits_for_its_ring(after_s):
+    sim, turn, home = warm_conversation(10_000, spares=1)
+    sim.crash(sim.stage(0, home), power_loss=True)
+    sim.run_for(after_s)
+
+    assert cached_tokens(sim, turn) > 9900
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+def test_a_ring_that_is_only_suspected_of_a_straggler_keeps_its_conversation():
+    sim, turn, home = warm_conversation(stages=2, checkpoint=tiny_checkpoint(context=2**17, layers=2))
+    ring = sim.gateways["gateway-0"].placer.monitor.rings[home]
+    sim.network.impairments[name := sim.stage(1, home)] = Impairment(delay_s=0.3)
+    sim.run_until(lambda: ring.is_being_left, limit_s=20)
+    sim.clock.after(1, lambda: sim.network.impairments.pop(name))
+
+    assert cached_tokens(sim, turn) > 24_900

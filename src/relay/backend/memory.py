@@ -4,11 +4,14 @@ import math
 import mmap
 import sys
 from contextlib import suppress
+from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
 import psutil
 from numpy.typing import NDArray
+
+from relay.backend.cgroups import limited_groups
 
 Number = TypeVar("Number", bound=np.generic)
 
@@ -28,10 +31,11 @@ def reserve(shape: tuple[int, ...], number: type[Number]) -> NDArray[Number]:
     return np.frombuffer(mapped, number, count).reshape(shape)
 
 
-def has_memory_to_spare() -> bool:
-    """Of the whole machine, which other workers and other programs may share."""
+def has_memory_to_spare(root: Path = Path("/")) -> bool:
+    """Of the whole machine and of our container. Other workers and other programs may share either."""
     memory = psutil.virtual_memory()
-    return bool(memory.available > LEAST_AVAILABLE_SHARE * memory.total)
+    free_shares = (1 - group.used_bytes() / group.limit_bytes for group in limited_groups(root))
+    return bool(min([memory.available / memory.total, *free_shares]) > LEAST_AVAILABLE_SHARE)
 
 
 def use_huge_pages(mapped: mmap.mmap) -> None:

@@ -160,7 +160,7 @@ class Membership:
         self._version_seen = max(self._version_seen, written)
         if keys.drain_key(self.member.peer) in snapshot.entries and not self.member.draining:
             log.info("asked to drain")
-            self.publish(draining=True, has_streams=self.member.role == "gateway")
+            self.publish(draining=True, can_stay=True, has_streams=self.member.role == "gateway")
         self.changed.set()
         self._on_view(self.view)
 

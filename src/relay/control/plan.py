@@ -51,6 +51,7 @@ class Member(Struct, frozen=True):
     round_trips_ms: RoundTrips = field(default_factory=dict)  # Measured, by site.
     suspicions: Annotated[tuple[Suspicion, ...], Meta(max_length=MAX_STAGES)] = ()
     draining: bool = False
+    can_stay: bool = False  # It is draining at `relay drain`'s request, and has not been told to stop.
     has_streams: bool = False  # A gateway says so only while it is draining.
     first_layer: Count | None = None  # The first layer that it has loaded, as a stage or as a spare.
     loading: bool = False  # It has no layers yet, or is fetching or loading others.

@@ -123,7 +123,7 @@ class Rings:
         self.front_has_streams = (
             False  # That of this machine, through whichever core; or it may yet take some.
         )
-        self._inquiries = Inquiries(self._links.send)
+        self._inquiries = Inquiries(self._placer.monitor.rings.values(), self._links.send, self._now_s)
 
     @classmethod
     def of(cls, host: Host, settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> "Rings":
@@ -221,7 +221,7 @@ class Rings:
     async def start(self, job: Job, committed: Sequence[int]) -> Reader:
         """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
         began_s = self._now_s()
-        route = Route(job, await self._inquiries.held_tokens(job, self._placer.monitor.rings.values()))
+        route = Route(job, await self._inquiries.held_tokens(job, is_resumed=bool(committed)))
         if self.membership.member.draining:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
         record, effects = self._placer.start(job, committed, now_s := self._now_s(), now_s - began_s, route)

@@ -34,6 +34,7 @@ class Openings(NamedTuple):
     open: Sequence[Ring]  # Those too that have only stalled.
     reserved: Set[tuple[Ring, Lane]]  # Windows that lost streams are waiting for.
     held_tenants: Set[str]  # Theirs may not.
+    hopeful: Sequence[Ring]  # Those too that may soon be open. One is waited for only if it has the pages.
 
 
 class Turn(NamedTuple):
@@ -128,8 +129,8 @@ class Queues:
         """One that is not `ready` has its pages, and is worth waiting for. But not until it is late."""
         waited_s = now_s - record.arrived_s
         may_wait = record.route.held_tokens and waited_s < self._timing.late_s - self._timing.retry_s
-        others = (ring for ring in openings.open if may_wait and ring not in ready)
-        busy = [ring for ring in others if record.length < ring.slots and not ring.is_being_left]
+        others = (ring for ring in openings.hopeful if may_wait and ring not in ready)
+        busy = [ring for ring in others if record.length < ring.slots and _keeps_streams(ring)]
         number = record.route.choose(
             [ring.candidate() for ring in ready], [ring.candidate() for ring in busy], waited_s
         )
@@ -144,7 +145,18 @@ class Queues:
         free = (ring for ring in openings.taking if (ring, record.lane) not in openings.reserved)
         able = (ring for ring in free if record.length < ring.slots)
         fast = (ring for ring in able if record.tokens or self.speed_floor.lets_start(ring))
-        return best_of(ring for ring in fast if _can_start(record, ring, now_s))
+        best = best_of(rings := [ring for ring in fast if _can_start(record, ring, now_s)])
+        held = record.route.held_tokens
+        most_held = max((held.get(ring.number, 0) for ring in best), default=0)
+        return best + [
+            ring for ring in rings if held.get(ring.number, 0) > most_held and _keeps_streams(ring)
+        ]
+
+
+def _keeps_streams(ring: Ring) -> bool:
+    """A straggler that is only suspected is no reason for a whole prefill, as in `remedies.moves`."""
+    is_only_suspected = ring.plan.twin is None and ring.stragglers.culprit is None and not ring.plan.draining
+    return not ring.is_being_left or is_only_suspected
 
 
 def best_of(rings: Iterable[Ring]) -> list[Ring]:

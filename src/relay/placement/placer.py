@@ -15,6 +15,7 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Peer, Plan
 from relay.placement.admission import Openings, Queues, best_of, is_being_prefilled, lane_for
 from relay.placement.deadlines import Deadlines
+from relay.placement.inquiry import may_soon_serve
 from relay.placement.isolation import Isolation
 from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
@@ -438,8 +439,9 @@ class Placer:
         effects: list[Effect] = []
         taking = self._taking_rings()
         open_rings = [ring for ring in self._rings.values() if ring.is_open] or taking
+        hopeful = [ring for ring in self._rings.values() if may_soon_serve(ring, now_s)]
         for record, ring in self.admission.turns(
-            Openings(taking, open_rings, self._reserved, self._crowded), now_s
+            Openings(taking, open_rings, self._reserved, self._crowded, hopeful), now_s
         ):
             self._deadlines.credit_wait(record)
             if ring:

@@ -31,6 +31,8 @@ Lane = Literal["short", "medium", "long", "spare"]
 
 WINDOW_TIMEOUTS = 3  # Enough is owed to cover a trip, and to keep the first stage's steps at their longest.
 LEAST_SPARE = 0.01
+# At each report, so about 1% a second. On shared cores, a long prefill makes a ring seem six times as slow.
+IDLE_TRIP_RISE = 1.001
 
 
 class Ring:
@@ -71,7 +73,11 @@ class Ring:
 
     def on_status(self, status: RingStatus, twin: "Ring | None", now_s: float) -> None:
         before, loads = self.status, status.loads or self.status.loads
-        self.status = replace(status, ring=self.number, loads=loads)  # The plan says which ring it is.
+        idle_trip_s = min(
+            status.idle_trip_s, IDLE_TRIP_RISE * before.idle_trip_s if before.trip_s else math.inf
+        )
+        # The plan says which ring it is.
+        self.status = replace(status, ring=self.number, loads=loads, idle_trip_s=idle_trip_s)
         self.unreported = {each: rows for each, rows in self.unreported.items() if not each.is_admitted}
         has_committed, self._reported_s = self.answered_s > self._reported_s, now_s
         self._own_spare = max(status.spare, self._own_spare if self.owed_s["spare"] else 0)

@@ -7,6 +7,7 @@ speed that the ring's load allows. A gateway remembers nothing between requests.
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from statistics import median
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
@@ -43,6 +44,12 @@ class Candidate(NamedTuple):
     def row_s(self) -> float:
         return max((load.cost.row_s for load in self.status.loads), default=0.0)
 
+    @property
+    def far_share(self) -> float:
+        """See `row_weight`. It is zero until the ring has had a long text."""
+        far_slot_s = max((load.cost.far_slot_s for load in self.status.loads), default=0.0)
+        return far_slot_s / self.row_s if self.row_s else 0
+
     def has_room(self, tokens: int) -> bool:
         pages = (self.unreported + 1) * ((tokens + LEAN_SLOTS) // PAGE_SLOTS + 1)
         return self.status.reserved_pages + pages <= self.status.capacity_pages
@@ -51,12 +58,10 @@ class Candidate(NamedTuple):
 class _Speed(NamedTuple):
     trip_s: float
     row_s: float
-    far_slot_s: float
 
     @classmethod
     def of(cls, ring: Candidate) -> "_Speed":
-        far_slot_s = max((load.cost.far_slot_s for load in ring.status.loads), default=0.0)
-        return cls(ring.status.idle_trip_s, ring.row_s, far_slot_s)
+        return cls(ring.status.idle_trip_s, ring.row_s)
 
     def beside(self, usual: "_Speed") -> "_Speed":
         """Without the differences that may be noise."""
@@ -104,15 +109,18 @@ class Route:
         by_number = {ring.status.ring: ring for ring in rings}
         speeds = {number: _Speed.of(ring) for number, ring in by_number.items()}
         usual = _Speed(*(sorted(each)[len(each) // 2] for each in zip(*speeds.values(), strict=True)))
+        # It is the model's, and not a ring's. Like rings measure it five times apart, or not at all.
+        far_share = median([ring.far_share for ring in rings if ring.far_share] or [0.0])
         return {
-            number: self._costs_on(by_number[number], speeds[number].beside(usual), is_first=rank == 0)
+            number: self._costs_on(
+                by_number[number], speeds[number].beside(usual), far_share, is_first=rank == 0
+            )
             for rank, number in enumerate(ranked(self.job, by_number))
         }
 
-    def _costs_on(self, ring: Candidate, speed: _Speed, *, is_first: bool) -> Costs:
+    def _costs_on(self, ring: Candidate, speed: _Speed, far_share: float, *, is_first: bool) -> Costs:
         status, length = ring.status, len(self.job.prompt)
         held = self.held_tokens.get(status.ring, 0)
-        far_share = speed.far_slot_s / speed.row_s if speed.row_s else 0
         work_s = (length - held + PAGE_SLOTS) * speed.row_s * row_weight((held + length) // 2, far_share)
         # Prompts share a ring fairly, so none holds this one up for longer than it takes itself.
         queue_s = min(status.waiting_rows * speed.row_s, (status.waiting_prompts + ring.unreported) * work_s)

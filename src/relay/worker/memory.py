@@ -1,13 +1,12 @@
 """How much memory a worker may use: no more than it is told to, and no more than its container allows."""
 
 import math
-from collections.abc import Iterator
-from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import psutil
 
+from relay.backend.cgroups import limited_groups
 from relay.backend.footprint import slot_bytes
 from relay.backend.interface import PAGE_SLOTS
 from relay.model.config import Config
@@ -19,7 +18,7 @@ INDEX_IN_PROCESS_BYTES = 16 * 10**6  # The planner's `PROCESS_BYTES` has room fo
 
 
 def usable_bytes(memory_gb: float | None, root: Path = Path("/")) -> int:
-    limit_bytes = min(_cgroup_limits(root), default=math.inf)
+    limit_bytes = min((group.limit_bytes for group in limited_groups(root)), default=math.inf)
     if memory_gb:
         return int(min(memory_gb * 1e9, limit_bytes))
     return int(MEMORY_SHARE * min(psutil.virtual_memory().total, limit_bytes))
@@ -36,20 +35,3 @@ class Budget(NamedTuple):
         wanted_bytes = disk_bytes // page_bytes * ENTRY_BYTES
         index_bytes = max(min(wanted_bytes, int(MOST_INDEX_SHARE * memory_bytes)), INDEX_IN_PROCESS_BYTES)
         return cls(memory_bytes + INDEX_IN_PROCESS_BYTES - index_bytes, index_bytes // ENTRY_BYTES)
-
-
-def _cgroup_limits(root: Path) -> Iterator[int]:
-    """Of our control group and each above it, in either version. A container may see its own as the top."""
-    try:
-        lines = (root / "proc/self/cgroup").read_text().splitlines()
-    except OSError:
-        return
-    for line in lines:
-        _, controllers, path = line.split(":", 2)
-        if controllers and "memory" not in controllers.split(","):
-            continue
-        top, name = ("memory", "memory.limit_in_bytes") if controllers else ("", "memory.max")
-        own = Path(path.lstrip("/"))
-        for group in (own, *own.parents):
-            with suppress(OSError, ValueError):  # Where there is no limit, the file is missing or says "max".
-                yield int((root / "sys/fs/cgroup" / top / group / name).read_text())

@@ -217,7 +217,7 @@ class Worker:
     async def _drain(self) -> None:
         """Keep working until the planner has given our stage to another, or no stream can need it."""
         log.info("draining")
-        self.membership.publish(draining=True)
+        self.membership.publish(draining=True, can_stay=False)
         deadline_s = self._host.now_s() + DRAIN_LIMIT_S
         while (now_s := self._host.now_s()) < deadline_s:
             if self._departure.is_due(self._dispatcher.outlook(has_etcd=self.membership.is_in_touch), now_s):

@@ -45,15 +45,16 @@ def hand_over(decision: Decision, ring: int, draining_for_s: float, awaited: Con
     is_idle = plan.generation in seen.idle
     if plan.twin is None:
         moved = _reassigned(decision, plan, _due(decision, plan, heirs))
-        decision.put(_with_largest_cache(decision, moved) if is_idle else moved)
-        return _has_draining_worker(decision, moved)
+        larger = _with_largest_cache(decision, moved)
+        decision.put(larger if is_idle or _is_worth_a_pause(decision, plan, larger) else moved)
+        return _must_run_dry(decision, moved)
     wanted = _with_largest_cache(decision, _reassigned(decision, plan, heirs))
     # Its pages go to its twin, so its stages go home only once its streams have.
     urgent = wanted if is_idle else _reassigned(decision, plan, _heirs(decision, plan, may_go_home=False))
     twin = decision.plans[plan.twin] if plan.twin in decision.rings else None
     if twin is None or is_broken(decision, twin.ring):
         decision.put(urgent)
-        return _has_draining_worker(decision, decision.plans[ring])
+        return _must_run_dry(decision, decision.plans[ring])
     if twin.draining and (not plan.draining or twin.ring < ring):
         return False
     if _regroup(decision, plan, twin):
@@ -99,6 +100,12 @@ def _has_draining_worker(decision: Decision, plan: Plan) -> bool:
     return any(decision.liveness.is_draining(spec.worker) and not spec.successor for spec in plan.stages)
 
 
+def _must_run_dry(decision: Decision, plan: Plan) -> bool:
+    """Whether a worker is stopping with no successor. One that can stay serves on until there is one."""
+    members = (decision.liveness.member(spec.worker) for spec in plan.stages if not spec.successor)
+    return any(member and member.draining and not member.can_stay for member in members)
+
+
 def _name_successors(decision: Decision, ring: int, heirs: list[Member | None]) -> None:
     """That changes no generation. One that is named stays so, or it might load other layers again."""
     plan = decision.plans[ring]
@@ -131,9 +138,9 @@ def _is_due(decision: Decision, plan: Plan, spec: StageSpec, heir: Member) -> bo
         is_down = seen.policy(plan).left_by == "recover"
         return is_synced or is_down or liveness.draining_for_s(spec.worker) >= timing.drain_s
     # Only an idle ring can use a larger worker's memory, since its other stages may have to load again.
-    # And while false alarms go on, the next might undo a move that a busy ring's streams had paid for.
+    # And while false alarms go on at home, the next might undo a move that the ring's streams had paid for.
     is_way_home = spec.worker.site != spec.home == heir.peer.site
-    gains_now = is_idle or (is_way_home and not liveness.hindsight.expects_false_alarms)
+    gains_now = is_idle or (is_way_home and not liveness.hindsight.expects_false_alarms(spec.home))
     return is_synced and is_filled(backup) and gains_now
 
 
@@ -222,6 +229,13 @@ def _with_largest_cache(decision: Decision, plan: Plan) -> Plan:
     members = [(decision.liveness.member(spec.worker), spec.layers) for spec in plan.stages]
     pages = min(affordable_pages(each, layers, decision.settings) if each else 0 for each, layers in members)
     return replace(plan, capacity_pages=max(pages, plan.capacity_pages))
+
+
+def _is_worth_a_pause(decision: Decision, plan: Plan, larger: Plan) -> bool:
+    """Requests queue for a cache that is far too small, so its ring might never be idle."""
+    is_far_too_small = 2 * plan.capacity_pages <= min(larger.capacity_pages, _whole_context_pages(decision))
+    has_waited = decision.liveness.age_s(plan) >= decision.settings.timing.drain_s
+    return is_far_too_small and has_waited
 
 
 def is_settled(decision: Decision, spare: Member) -> bool:

@@ -16,6 +16,7 @@ from relay.placement.timing import Timing
 
 GROWTH = 4  # Each ban on the same thing is this many times as long as the last.
 LONGEST_BAN_S = 3600.0
+UNSTEADY_S = 30.0  # Half the time in which a stage is to go home (P47).
 STRAGGLERS_BAN_S = 300.0  # A spare computes nothing, so only another try can show that it is quick again.
 
 
@@ -44,6 +45,7 @@ class Hindsight:
             0.0  # It doubles at each false alarm, and lasts while silences keep ending by themselves.
         )
         self._alarmed_s = -math.inf
+        self._unsteady_s: dict[str, float] = {}  # By city: its latest short silence or false alarm.
         self._workers: dict[Peer, _Ban] = {}  # From getting a stage back.
         self._stages: dict[tuple[int, int], _Ban] = {}  # From losing another straggler. By ring and stage.
         self._at_work = Stopwatch[int]()  # Rings that have streams, and no straggler.
@@ -52,7 +54,7 @@ class Hindsight:
         self._now_s = now_s
         for peer in self._seen.unheard_s.keys() - seen.unheard_s.keys():
             if self._seen.unheard_s[peer] < self._timing.confirm_s:
-                self._woke_s[peer] = self._alarmed_s = now_s
+                self._woke_s[peer] = self._unsteady_s[peer.site] = self._alarmed_s = now_s
         for plan, stage, why in self._replaced(view):
             self._note_replacement(plan, stage, why, seen)
         for peer in [peer for peer, at_s in self._ousted_s.items() if self._woke_since(peer, at_s)]:
@@ -88,9 +90,9 @@ class Hindsight:
         woke_s = max(self._woke_s.get(peer, -math.inf) for peer in (accuser, suspect))
         return min(standing_s, self._now_s - woke_s) < wait_s
 
-    @property
-    def expects_false_alarms(self) -> bool:
-        return self._wait_s > 0
+    def expects_false_alarms(self, site: str) -> bool:
+        """Whether there have been some, and a machine in this city has lately paused or been accused."""
+        return self._wait_s > 0 and site in self._unsteady_s
 
     def may_return(self, peer: Peer) -> bool:
         """Whether a stage that works may be given to it. One that is lost goes to anyone."""
@@ -135,7 +137,7 @@ class Hindsight:
         del self._ousted_s[peer]
         timing, now_s = self._timing, self._now_s
         self._wait_s = min(max(2 * self._wait_s, timing.retry_s), timing.twin_grace_s)
-        self._alarmed_s = now_s
+        self._unsteady_s[peer.site] = self._alarmed_s = now_s
         self._workers[peer] = self._workers.get(peer, _Ban()).again(timing.distrust_s, now_s)
 
     def _forget(self) -> None:
@@ -143,6 +145,7 @@ class Hindsight:
         if now_s - self._alarmed_s > timing.memory_s:
             self._wait_s = 0
         self._woke_s = {peer: at_s for peer, at_s in self._woke_s.items() if now_s - at_s < timing.memory_s}
+        self._unsteady_s = {s: at_s for s, at_s in self._unsteady_s.items() if now_s - at_s < UNSTEADY_S}
         self._ousted_s = {p: at_s for p, at_s in self._ousted_s.items() if now_s - at_s < timing.confirm_s}
         self._workers = {p: ban for p, ban in self._workers.items() if ban.holds(now_s - LONGEST_BAN_S)}
         busy = (plan for plan in self._view.plans.values() if plan.generation not in seen.idle)

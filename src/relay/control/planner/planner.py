@@ -47,7 +47,8 @@ class Planner:
         self._drain(decision, now_s)
         self._form(decision, partial(form_ring, decision, is_one_moving=is_one_moving))
         if self.settings.rings is None and not self.settings.standby:
-            twin_with_spares(decision)
+            if not is_one_moving:  # As a twin, the spares that it is to move to would be out of reach.
+                twin_with_spares(decision)
             part_twins(decision, self._beyond_repair.past(self.settings.timing.retry_s))
         introduce_twins(decision)
         introduce_spares(decision)
@@ -85,10 +86,13 @@ class Planner:
         self._beyond_repair.observe((plan.generation for plan in broken), now_s)
         # A dissolved ring's caches are gone, so its silent stage gets a while to come back.
         overdue = self._beyond_repair.past(self.settings.timing.confirm_s)
-        merge(
-            decision,
-            [plan.ring for plan in broken if plan.generation in overdue or _lost_city(decision, plan)],
+        # But a twin that was made of spares is as ready to replace a stage as they were.
+        due = (
+            plan
+            for plan in broken
+            if plan.generation in overdue or plan.may_part or _lost_city(decision, plan)
         )
+        merge(decision, [plan.ring for plan in due])
         hopeless = self._beyond_repair.past(self.settings.timing.distrust_s)
         reshape(decision, [plan.ring for plan in broken if plan.generation in hopeless])
 
