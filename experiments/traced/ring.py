@@ -11,18 +11,27 @@ from experiments.traced.backend import Played, PlayedDrafter
 from experiments.traced.record import Trace
 from relay.backend.interface import Sampling
 from relay.control.plan import Peer, Plan, StageSpec
-from relay.ring.interface import Announce, Forward, Respond
+from relay.ring.interface import Announce, Forward, Respond, Step
 from relay.ring.messages import Batch, Commits, Cost, Job, RingStatus, Submit
 from relay.testbed.profile import Profile
 from relay.worker.assignment import Assignment
 from relay.worker.loading import Loaded
-from relay.worker.modelled_cost import ModelledCost
+from relay.worker.modelled_cost import LeastTimes, ModelledCost
 from relay.worker.stage_runner import StageRunner
 from tools.simulator.models import timeless_constraints, toy_checkpoint
 
 FEEDBACK_BYTES, WINDOW_BYTES = 128, 40
 PACKED_SHARE = 0.84  # As measured on the toy's rows.
 HOP_OVERHEAD_S = 0.0005
+FIRST_STAGE_OVERHEAD = 0.0  # As a share of its modelled cycle. See journal/short-rings.md.
+
+
+class FirstStageCost(ModelledCost):
+    """The overhead delays the next step, and not this one's batch."""
+
+    def least_times(self, step: Step, loaded: Loaded) -> LeastTimes:
+        least = super().least_times(step, loaded)
+        return least._replace(drafter_s=least.drafter_s + FIRST_STAGE_OVERHEAD * sum(least))
 
 
 @dataclass
@@ -73,8 +82,8 @@ class Ring:
         specs = tuple(StageSpec(Peer(str(n), n, "", ""), 2 * n, 2 * n + 2, cost) for n in range(4))
         loader = self._loader(shares)
         self._stages = [
-            StageRunner(loader, speculation, ModelledCost(layer), timeless_constraints(toy_checkpoint()))
-            for _ in specs
+            StageRunner(loader, speculation, modelled(layer), timeless_constraints(toy_checkpoint()))
+            for modelled in (FirstStageCost, ModelledCost, ModelledCost, ModelledCost)
         ]
         for number, stage in enumerate(self._stages):
             assignment = Assignment(Plan(0, 1, 1, specs, 10**6), number)

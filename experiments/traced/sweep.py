@@ -4,7 +4,7 @@
 
 A case is WORKLOAD[:PROFILE[:STREAMS]]; one stream means the first 20 in turn, and `sustained` three
 copies with 300 in flight. An arm is a comma-separated list of MODULE.CONSTANT=VALUE
-in `relay`, `rules.NAME=VALUE`, `shares.NAME=VALUE`, or `mode=fixed:8`.
+in `relay`, `rules.NAME=VALUE`, `shares.NAME=VALUE`, `traced.CONSTANT=VALUE` for `ring.py`, or `mode=fixed:8`.
 """
 
 import ast
@@ -22,7 +22,7 @@ from relay.speculation.drafters.distilled.file import read_drafter
 from relay.speculation.tree import budget
 from relay.testbed.profile import load_profile
 
-_MODULES = {"played": "experiments.traced.backend"}
+_MODULES = {"played": "experiments.traced.backend", "traced": "experiments.traced.ring"}
 RATIOS = ("median", "middle", "slowest", "total", "easy", "hot")
 
 
