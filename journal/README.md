@@ -78,6 +78,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [How the speed-up grew](speed-history.md). Each version's benchmarks, and the 42 cases in which speculation was never
   slower than off.
 - [What the fixes cost](cost-of-mending.md). Every run of 0.3.0 and of the mended version, in turn on one machine.
+- [What 0.5 cost `steady`](cost-of-0.5.md). Every run of it and of 0.4, in turn on one machine.
 
 ## Drafters
 

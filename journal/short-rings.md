@@ -49,6 +49,51 @@ The last two rows are of 200 layouts, and came by accident: the test's rings wer
 **Not every layout is within 1.1.** With no machine to spare, a ring has nowhere to move. Where machines join together, the misses are a few milliseconds that were given for a spare in the ring's own cities,
 and rings chosen when fewer were expected to follow than did.
 
+## What a ring inside one city gains
+
+**It makes streams 2.8 times as fast at 20 streams, and only 1.34 times at 300.** At 300 the first stage's own work is the limit, and shorter hops do not shorten that.
+We found that cause, and have not removed it.
+
+These are the median stream's tokens a second on `steady`, with speculation and real processes, at `d828b63`. `harbourline` had 18 cores of a quiet AMD EPYC, and `lan` the other 14, which gives
+each of its stages two threads. Every output was exact. The machine's host was busy during the first run of each.
+
+| streams | `lan` | `harbourline` | gain |
+|---|---|---|---|
+| 20 | 64.7, 68.2 | 23.9, 23.7 | 2.71, 2.87 |
+| 300 | 14.71, 16.79, 16.95 | 11.27, 12.45, 12.65 | 1.31, 1.35, 1.34 |
+
+Earlier figures showed no gain at 300. They set `lan` on eight cores, with one thread a stage, against `harbourline` on 32.
+
+### Where the milliseconds go
+
+`python -m experiments.timeline --profile lan --spares 0` times every worker under 300 streams. On five cores of a busy machine, with one thread a stage, a trip took 66 ms:
+42 of modelled steps, 4 on the wire, and 3.2 more at each hop. The first stage's cycle took 14.3 ms, where its model says 11.2. Of that, scheduling was 2.4, the layers 5.0, the drafter 1.7, verdicts 2.0 and sockets 2.2.
+
+We suspected the links. But `--tcp-only` made 14.3 tokens a second against 17.7, in one noisy run each, and sealing and opening packets were 1% of a middle stage's samples.
+
+So we gave each of the two excesses to a ring in virtual time, on generated `steady`:
+
+| virtual time, with | 20 streams: `lan` | `harbourline` | gain | 300: `lan` | `harbourline` | gain |
+|---|---|---|---|---|---|---|
+| neither | 73.4 | 23.3 | 3.15 | 28.4 | 15.2 | 1.87 |
+| 3.2 ms at each hop, in place of 0.5 | 60.9 | 22.2 | **2.74** | 27.9 | 14.8 | 1.89 |
+| a first stage's cycle 28% longer | | | | 21.4 | 13.3 | 1.61 |
+| both | | | | 18.9 | 13.0 | **1.45** |
+
+    python -m experiments.traced.sweep TRACES steady:lan,steady traced.HOP_OVERHEAD_S=0.0032,traced.FIRST_STAGE_OVERHEAD=0.28
+
+The hops explain all of the shortfall at 20 streams. At 300 they cost nothing by themselves, since a ring with time to spare hides them behind drafts. The longer cycle takes that time away.
+On `lan` there are few drafts to give up (1.3 rows a token, against 3.4), so the loss falls on true tokens, and the hops are then no longer hidden.
+With both, speculation is only 1.07 times off. The rest, from 1.45 to 1.34, we have not traced.
+
+### What would remove it
+
+Neither of these has been tried.
+
+- **Take the bookkeeping off the first stage's computing thread.** Scheduling, verdicts and sockets are 6.6 of its 14.3 ms, and share one interpreter with the layers. If the next step were decided in another process
+  while this one ran, or in compiled code that frees the interpreter's lock, the cycle would fit its model. The table's second row says what that is worth: 1.89.
+- **Run fewer streams on each ring.** That work grows with the streams in a step, so a twin halves it.
+
 ## Retiring
 
 A ring whose machines had been removed stayed `down` for good. The planner cannot tell scaling in from a long outage, so it is told: a ring that cannot be repaired, and waits for a machine that `relay remove` has named, is dissolved, and its other
