@@ -82,3 +82,8 @@ hangs up at each failure and sends harmless requests between. The test allows 10
 On twins, a sender that did not hang up killed 13 with its two jobs, where the test allows 12. So after one harmful job, a tenant's requests are suspects from their first failure.
 
 The core of retrials had to stay. No count of failures tells that sender from a client that gives up at each.
+
+## An empty queue forgives
+
+At first a tenant's tag outlived the queue. So on a ring that kept up, the largest tenant's prompts went last in every burst, and `steady`'s first tokens' p99 rose from 0.53 to 0.65 s in virtual time, and from 0.58 to 0.72 on real processes.
+Forgetting the tags whenever nobody waits gives 0.56. Also letting shorter prompts go first among newcomers gave 0.56 too, with a median of 0.29 s for 0.31, and was not kept.

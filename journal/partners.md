@@ -50,3 +50,9 @@ A twin that loses a worker is dissolved, so that a second loss finds spares.
 
 Hedging 60 streams for a hiccup costs a busy twin more than the hiccup does. So a silence is waited out for as long as the hedges would take, up to 0.5 s. Alone, that made
 [T3](bugs/t3-hedges-in-waves.md)'s slow case 1.87 s, from 1.63. Acting at once on a closed link made it 1.52, and lifting the limit on hedges then, 1.30. Its bound is 1.0.
+
+## What copying still costs `steady`
+
+On eleven cores of a busy machine, in turn: 11.34 and 11.55 tokens a second with `--spares 0`, and 11.13 and 10.80 with spares. That is about 4%, where we wanted 2. In virtual time it is nothing.
+Exporting, encoding and encrypting pages hold the first stage's interpreter lock for about 5% of the time that it is held. And each parcel leaves at the very moment that its step's batch does, through the same emulator.
+Not tried: sending a step's pages while the next step's kernels run, and encrypting them outside the lock.

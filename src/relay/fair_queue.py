@@ -114,6 +114,9 @@ class FairQueue(Generic[Item]):
         insort(self._turns, own.turn)
 
     def _remember(self, idle: _Tenant[Item]) -> None:
+        """Use counts against a tenant only for as long as others have been waiting."""
+        if not self._tenants:
+            return self._idle_tags.clear()
         self._idle_tags[idle.name] = idle.tag
         if len(self._idle_tags) > self._most_idle:
             self._idle_tags = {

@@ -95,3 +95,15 @@ def test_priority_orders_only_a_tenants_own_items():
         queue.add((item, 0), item[0], priority=(priority,))
 
     assert [serve(queue) for _ in range(4)] == ["a-urgent", "b-only", "a-next", "a-late"]
+
+
+def test_work_that_a_tenant_had_before_the_queue_emptied_is_not_held_against_it():
+    queue = FairQueue[str]()
+    queue.add("first", "large")
+    queue.serve("first", 1000)
+    queue.discard("first")
+
+    queue.add("second", "large")
+    queue.add("later", "small")
+
+    assert queue.head() == "second"
