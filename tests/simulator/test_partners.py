@@ -4,6 +4,7 @@ import pytest
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.placement.backups import recompute_s
+from tests.known_issues.marks import known_issue
 from tests.simulator.load import cluster, job, longest_gap_s
 from tests.simulator.stored_pages import rows_computed
 from tests.simulator.twins import placed
@@ -259,9 +260,11 @@ def test_a_cache_that_is_far_too_small_grows_back_though_its_ring_is_never_idle(
     assert_exact(sim)
 
 
-@pytest.mark.parametrize(("stages", "age_s"), [((0, 1), 2), ((1, 3), 2), ((2, 0), 2), ((1, 3), 0)])
+@pytest.mark.parametrize(
+    ("stages", "age_s"),
+    [((0, 1), 2), ((1, 3), 2), ((2, 0), 2), pytest.param((1, 3), 0, marks=known_issue("T50"))],
+)
 def test_twins_made_of_spares_that_each_lose_a_stage_are_merged_at_once(stages, age_s):
-    """A new ring's stages are suspected `first_contact_s` later than others."""
     sim = busy(20e-6, max_tokens=200, rings=None)
     sim.run_until(lambda: len(sim.plans) == 2 and all(placed(sim)), limit_s=15)
     sim.run_for(age_s)
@@ -270,4 +273,4 @@ def test_twins_made_of_spares_that_each_lose_a_stage_are_merged_at_once(stages, 
         sim.crash(sim.stage(stage, ring), power_loss=True)
 
     assert_exact(sim)
-    assert longest_gap_s(sim.streams) <= (2.5 if age_s else 3.5)
+    assert longest_gap_s(sim.streams) <= 2.5
