@@ -19,7 +19,7 @@ ANY_ROOM = 10**6
 class OneWindow:
     """Each true token leaves with a whole window of drafts, whatever the load."""
 
-    always_notes = False
+    always_notes, proven_hit_rate = False, 0
 
     def plan(self, forest, terms, ahead) -> DraftPlan:
         forest.grow_chains(WINDOW, ANY_ROOM, terms.now_s)
@@ -29,7 +29,7 @@ class OneWindow:
 class OneSyntheticWindow:
     """Its drafts are a synthetic trace's."""
 
-    always_notes = False
+    always_notes, proven_hit_rate = False, 0
 
     def __init__(self, traces: list[Trace]) -> None:
         self._drafter = PlayedDrafter(traces, 0, 0)
