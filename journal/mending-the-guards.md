@@ -2,6 +2,7 @@
 
 **Both guards stay. The ledger no longer spends a sibling's start on half-read texts, and both count the rows and streams that off would have had.**
 In virtual time, 32 streams with the 360M went from 0.99 of off to 1.42 on chat, and from 1.17 to 1.70 on code. The toy on `lan` went from 1.24 to 1.33, where no guard at all gives 1.36.
+[Real processes](sibling-drafter.md#on-real-processes) have shown that gain only in a single run.
 One account for both guards was smaller, and lost. A drafter that could gain under about a quarter may still be rested.
 
     python -m experiments.siblings.record TRACES MODEL 135M=SIBLING 360M=SIBLING
@@ -58,4 +59,5 @@ The last column is of a stream that joins 7 to 40 others, whose drafts are right
 
 - **128 streams of code with the 135M make 0.93 of off on the slower machine,** as they did before. Speculation soon rests, but the ring stays in a pattern of smaller batches whose trips are 7% longer ([F13](bugs/f13-slow-after-a-rest.md)).
 - Of 100 fresh draws (`python -m tests.simulator.floor 9000:9100`), three miss by their slowest stream: 9016, 9042 and 9070, at 0.946, 0.944 and 0.945. Before, those made 0.939, 0.940 and 0.963.
+  Of the next 100, on the final code, 9136 and 9192 miss at 0.924 and 0.935, both on links of 1 Mbit/s. Before, they made 0.933 and 0.932.
 - At 64 streams the 360M makes 0.95 to 1.02, and on the slow machine its chat at 32 streams makes about 1.0, where no guard gives 1.16.

@@ -1,6 +1,7 @@
 # What a sibling costs the first stage
 
-**Drafting no levels ahead of a step gains the 135M up to a fifth, on the same cores. A fifth machine gains a quarter more at 32 streams.** An uneven split gains less, and would slow a full ring.
+**On real processes, drafting no levels ahead of a step gained the 135M's lone chat a quarter, and cost its lone code 15%. At 32 streams that machine was too full to gain.**
+In virtual time, at a faster machine's costs, it gains a fifth at 32 streams, and a fifth machine a quarter more. An uneven split gains less, and would slow a full ring.
 A lone stream of chat is bound by its hit rate: even a free drafter would make only 3.8 times off.
 
 ## The table in virtual time
@@ -28,6 +29,29 @@ These are the median stream with the 135M, on over off, on the questions for tun
 - **The fifth machine** was only for siblings of half a stage. The 135M now gets it too, if the first city has two machines free. That is a gain from more cores.
 - A thread beside the layers would be a third core, or would take one of the layers' two. We did not build it, nor distil a head from the 1.7B.
 - The price (0.4 to 1.6 times), the rule for late drafts, the size of a step and the bar for a query each moved the 135M's cells by under 8%, and none gained in all.
+
+## On real processes
+
+    python -m experiments.siblings.table smollm2-1.7b-q4_k_m.gguf 135m-q8_0.gguf 360m-q8_0.gguf --side-by-side
+
+`744b338` and `f609284b` took turns, on questions that nothing was tuned on. Each had four stages of two threads, and the three clusters shared one machine of 32 cores (AMD's family 25). All 1,278 outputs were exact.
+The later version has new kernels too. A lone stream is the median of three answers.
+
+| median stream, on over off | aim | 135M, before | now | 360M, before | now |
+|---|---|---|---|---|---|
+| chat, 1 | 4.3 | 2.54, 2.77, 2.48 | 3.58, 3.56, 3.19 | 3.24, 3.52, 2.99 | 3.47, 3.34, 3.32 |
+| chat, 8 | 2.9 | 1.43, 1.29, 1.42 | 1.54, 1.53, 1.63 | 1.32, 1.34, 1.00 | 1.42, 1.15, 1.44 |
+| chat, 32 | 1.7 | 1.02, 1.01, 0.97 | 1.00, 0.96, 0.98 | 1.04, 1.00, 0.99 | 1.02, **0.93**, 1.01 |
+| code, 1 | 7 | 6.46, 6.52, 5.33 | 5.43, 5.78, 5.95 | 4.34, 4.57, 4.91 | 5.01, 5.37, 4.38 |
+| code, 8 | 4.4 | 2.58, 2.40, 2.39 | 2.98, 2.65, 2.88 | 2.18, 2.07, 1.05 | 2.33, 2.40, 2.31 |
+| code, 32 | 2.3 | 1.09, 0.99, 1.10 | 1.08, 1.01, 1.12 | 1.12, 1.04, 1.13 | 1.13, 1.09, 1.09 |
+
+- **Every aim is missed.** The cell in bold misses the floor, by its slowest stream too. Every other slowest stream made 0.97 or more.
+- A row cost twice what it does on the machine (Zen 5) that the aims and virtual time come from: 32 prompts took 6 s, and not 3. Off made 2.8 tokens a second at 32 streams, and not 3.9.
+  So these 32 streams are like virtual time's 64 or more, and this run does not show what [the mended guards](mending-the-guards.md) give.
+- Off's lone stream fell from 3.68 to 3.89 tokens a second to 3.47 to 3.59, for a reason that we have not found. That flatters the lone ratios by about 8%. With the 135M, chat went from 9.7 tokens a second to 12.3, and code from 23.8 to 20.1.
+- On the Zen 5, shared and busy, single runs of 32 chats with the 135M made 4.0 and 4.3 tokens a second before the loan, 5.3 with it, and 6.2 with no guards. Off made 3.9. The last change to the floor was not run there.
+- Not tried: passes ahead only for a stream whose drafts are nearly sure, which might give lone code its speed back.
 
 ## The toy
 

@@ -1,6 +1,6 @@
 # F12: A good sibling was rested when many streams came at once
 
-State: mended. A sibling reads whole texts, a few in each trip, and a proven one is lent the cost of its start.
+State: mended in virtual time. A sibling reads whole texts, a few in each trip, and a proven one is lent the cost of its start.
 
 ## How it showed
 
