@@ -28,3 +28,11 @@ The host was busy during the first pair, and more so for 0.4, so that pair compa
 | gateway | 0.38, 0.38 | front 0.19, 0.18; core 0.17, 0.16 |
 | busiest spare | 0.03, 0.03 | 0.10, 0.09 |
 | link emulator | 0.24, 0.24 | 0.30, 0.29 |
+
+## After the queue's fix
+
+One run of `1433755` on `harbourline`, on 18 cores of another such machine, made a median of 11.92, a slowest 1% of 9.26 and a total of 2,308. All 300 outputs were exact.
+**Its first token's p99 was 0.84 s, so the fix is not confirmed.** Nor is it refuted: 0.4 did not run beside it, the cores waited 13 s for the host, and the other 14 had heavier work than before.
+
+That work was `python -m experiments.copying contexts --max-tokens 10 --threads 2`. With no spares, 60 prompts of 6,000 tokens had first tokens after 14.8 s at the median and 28.5 s at most.
+Our limit of 125 s cut off the run with spares, so what copying costs them is still not measured.
