@@ -61,7 +61,7 @@ class ServingOptions:
     """The same on every node. A joiner learns them from the cluster, and fetches any file that one names."""
 
     speculation: Speculation = "adaptive"
-    # With its distilled drafter, the toy runs at 2.63 times speculation off on `steady`. Unset because one
+    # With its distilled drafter, the toy runs at 2.45 times speculation off on `steady`. Unset because one
     # that lies beside the model is found anyway. Set it if the file is elsewhere. See
     # journal/speed-history.md and journal/distilling.md.
     drafter: Drafter = None

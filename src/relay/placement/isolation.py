@@ -241,7 +241,9 @@ class Isolation:
 
 
 def _exposed_since_s(record: Record) -> float:
-    return max([record.advanced_s, *(placement.placed_s for placement in record.placements)])
+    """Tokens on trial are made again after each failure, so like a long prompt they are all one exposure."""
+    since_s = record.deadline.from_s if record.has_tokens_on_trial else record.advanced_s
+    return max([since_s, *(placement.placed_s for placement in record.placements)])
 
 
 def _continued(record: Record, now_s: float) -> Record:

@@ -96,6 +96,7 @@ class Placements:
         if not placement.has_answered:
             placement.has_answered, record.last = True, ring
             ring.owed_s[placement.lane].pop(placement, None)
+        record.has_tokens_on_trial = not commit.tokens
         if not commit.tokens:  # They are on trial. It is not stalled, but its reader has nothing new.
             record.advanced_s = now_s
             return []
