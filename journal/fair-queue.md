@@ -87,3 +87,15 @@ The core of retrials had to stay. No count of failures tells that sender from a 
 
 At first a tenant's tag outlived the queue. So on a ring that kept up, the largest tenant's prompts went last in every burst, and `steady`'s first tokens' p99 rose from 0.53 to 0.65 s in virtual time, and from 0.58 to 0.72 on real processes.
 Forgetting the tags whenever nobody waits gives 0.56. Also letting shorter prompts go first among newcomers gave 0.56 too, with a median of 0.29 s for 0.31, and was not kept.
+
+## The floods on too few cores
+
+[On twelve quiet cores](../docs/overload.md) every aim was met. This is one run, with the cluster and its clients on three cores of a shared machine. All 1,062 outputs were exact. Misses are in bold.
+
+| | aim | twice the capacity | four times |
+|---|---|---|---|
+| share of the ring's tokens a second, after the first 30 s | 0.9 | **0.62** | **0.82** |
+| errors after a 200 | 0 | 0 | 0 |
+| requests of quiet and new tenants that were not served | 0 | 0 of 22 | **1** of 18 |
+| longest gap, s | 3.5 | **7.1** | **5.3** |
+| first token's p99, and the longest, s | 15; 27 | **21**; **32** | 12.3; 21 |

@@ -65,4 +65,4 @@ It caught 44 of 47 lies. P109's three had no place, since `trials` did not run. 
 
 With seed 202 and eight quiet cores each, twelve scenarios ran on one commit: `trials`, `stages-300`, `conversations`, `disks`, `old-etcd`, `key-files`, `preempt`, `unequal`, `large-request`, `twins`, `fronts` and `from-03`.
 One of the code's authors ran them, with the judge unchanged. No token was wrong, and no key was lost. Eleven broke nothing, and `stages-300`'s gaps were 1.83 and 1.75 s.
-In `trials` one harmless request ended as `harmful`, which broke P4, P26 and P98 ([H85](../bugs/h85-tokens-on-trial-taken-for-harm.md)).
+In `trials` one harmless request ended as `harmful`, which broke P4, P26 and P98 ([H85](../bugs/h85-tokens-on-trial-taken-for-harm.md)). After the fix, at `82b73e8`, one run with that seed broke nothing.
