@@ -57,7 +57,25 @@ NoWorker = Annotated[
 
 
 @dataclass(frozen=True, kw_only=True)
-class ServingOptions:
+class LiveOptions:
+    """For the whole cluster. Running nodes take up a change: see `relay.control.orders`."""
+
+    stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
+    max_queue_s: Annotated[
+        float, Option(min=0, help="Refuse or end a request that waits longer than this behind others.")
+    ] = 300
+    # Keeps streams readable in a flood, where they otherwise slow to about 2 tokens a second. 0 because only
+    # the operator knows the number, and one that the ring cannot reach leaves it nearly idle. Set it to the
+    # speed that users need. See journal/fair-queue.md.
+    min_stream_speed: Annotated[
+        float,
+        Option(min=0, max=1e6, help="Start no request while the median stream has fewer tokens a second."),
+    ] = 0
+    suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
+
+
+@dataclass(frozen=True, kw_only=True)
+class ServingOptions(LiveOptions):
     """The same on every node. A joiner learns them from the cluster, and fetches any file that one names."""
 
     speculation: Speculation = "adaptive"
@@ -77,10 +95,6 @@ class ServingOptions:
     # slow under loss: 3.6 tokens a second at 1%, against 13.9. Turn it on where UDP is forbidden. See
     # journal/lossy-links.md.
     tcp_only: TcpOnly = False
-    stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
-    max_queue_s: Annotated[
-        float, Option(min=0, help="Refuse or end a request that waits longer than this behind others.")
-    ] = 300
     # Leaves memory to other programs, and gains no speed. Unset because every page more may spare a prefill.
     # Set it if workers share a machine. See journal/prefix-cache.md.
     kv_cache_tokens: Annotated[
@@ -91,13 +105,6 @@ class ServingOptions:
             show_default="what fits; less under `relay up`",
         ),
     ] = None
-    # Keeps streams readable in a flood, where they otherwise slow to about 2 tokens a second. 0 because only
-    # the operator knows the number, and one that the ring cannot reach leaves it nearly idle. Set it to the
-    # speed that users need. See journal/fair-queue.md.
-    min_stream_speed: Annotated[
-        float,
-        Option(min=0, max=1e6, help="Start no request while the median stream has fewer tokens a second."),
-    ] = 0
     kv_disk_gb: Annotated[
         float, Option(min=0, max=1e6, help="Disk for stored KV cache pages, on each machine. 0 stores none.")
     ] = 20
@@ -110,7 +117,6 @@ class ServingOptions:
     # journal/kernels-at-the-limit.md.
     quantize: Quantize = None
     override_generation_config: SamplingOverride = None
-    suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
     served_model_name: Annotated[
         str | None,
         Option(help="What clients call the model. Separate several with commas.", show_default="its file's"),

@@ -100,4 +100,5 @@ class Machine:
     def _common(self, replica: Replica) -> list[str]:
         spec = replica.spec
         files = {option: replica.path(name) for option, name in spec.file_options.items()}
-        return flags(site=self.identity.site, replica=self.folder.replica, **spec.options, **files)
+        own = flags(site=self.identity.site, replica=self.folder.replica, orders=self.folder.orders.path)
+        return [*own, *flags(**spec.options, **files)]

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard
 from relay.control.joining.roster import Roster, site_of
+from relay.control.orders import OrdersFile
 from relay.disk import FETCHED, LOCK, FolderInUseError, claimed, state_home, write_whole
 from relay.errors import UserError
 from relay.transport.tls import Credentials
@@ -34,6 +35,7 @@ class StateFolder:
         self.path = path
         self.worker = Credentials(path / "tls" / "worker")  # The machine's own, even if it is a front.
         self.replica = path / "replica.json"
+        self.orders = OrdersFile(path / "orders.json")
         self.files = path / FETCHED
         self.kv_cache = path / "kv-cache"
         self.logs = path / "logs"
@@ -70,7 +72,7 @@ class StateFolder:
     def forget_cluster(self) -> None:
         """Whatever the machine has computed stays, and so do the API keys that it holds as a gateway."""
         ours = (
-            *("identity.json", "roster.json", "roster.sealed", "replica.json", "port-from-*"),
+            *("identity.json", "roster.json", "roster.sealed", "replica.json", "orders.json", "port-from-*"),
             *("api-keys", "keys-taken-*.json", f"keys.sealed/{SHARD_GLOB}", "secrets/*/ca*.pem"),
         )
         for file in (file for pattern in ours for file in self.path.glob(pattern)):

@@ -20,6 +20,7 @@ def front(
     name: node.Name,
     site: node.Site,
     tls_dir: node.TlsDir,
+    orders: node.Orders,
     port: node.ApiPort,
     advertise: node.ApiUrl,
     replica: Annotated[Path, Option(help="The agent's record of the model's files.")],

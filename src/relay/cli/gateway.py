@@ -17,6 +17,7 @@ def gateway(
     name: node.Name,
     site: node.Site,
     tls_dir: node.TlsDir,
+    orders: node.Orders,
     port: node.ApiPort,
     advertise: node.ApiUrl,
     listen: Annotated[str, Option(help="HOST:PORT, for fronts.")],

@@ -24,6 +24,7 @@ def worker(
     proxy: node.Proxy = None,
     model: options.Model = None,
     replica: node.Replica = None,
+    orders: Annotated[Path | None, Option(help="The file in which its agent gives the settings.")] = None,
 ) -> None:
     """Hold one stage of a ring, or wait as a spare."""
     import uvloop

@@ -1,0 +1,55 @@
+"""What an agent tells the nodes that it runs, in a file that they watch. No change of it restarts them.
+
+It is always whole, so a node that misses one change has lost nothing.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from relay.disk import LOOK_EVERY_S, Watched, write_whole
+from relay.options import LiveOptions
+
+
+class PoolOrder(Struct, frozen=True):
+    id: str
+    replica: str  # The path of the agent's record of its spec and files.
+    names: tuple[str, ...] = ()  # The models that new requests get from it. None as it comes up or retires.
+    cores: tuple[str, ...] = ()  # For a front, their addresses, the nearest first.
+
+
+class Orders(Struct, frozen=True):
+    settings: LiveOptions = LiveOptions()
+    pools: tuple[PoolOrder, ...] = ()
+
+
+class OrdersFile(Watched[Orders]):
+    """Call it for the latest."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(path, _parse)
+        self.path = path
+
+    def write(self, orders: Orders) -> None:
+        """Raises OSError, and the nodes then go on with the last."""
+        write_whole(self.path, msgspec.json.format(msgspec.json.encode(orders)))
+        self.look_again()
+
+    async def changes(self) -> AsyncIterator[Orders]:
+        """The present orders, and then each new one. Any number of tasks may follow them."""
+        last = None
+        while True:
+            if (orders := self()) is not last:
+                yield (last := orders)
+            await asyncio.sleep(LOOK_EVERY_S)
+
+
+def _parse(text: str) -> Orders:
+    """A damaged file counts as empty, until the agent has written it again."""
+    try:
+        return msgspec.json.decode(text, type=Orders)
+    except msgspec.DecodeError:
+        return Orders()
