@@ -200,8 +200,7 @@ class Worker:
         callers = self._dispatcher.callers
         server = await self._host.listen(callers.on_frame, callers.on_close)
         await self.membership.join()
-        stopping, me = asyncio.Event(), self.membership.member.peer
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.set)
+        stopping, me = self._told_to_stop(), self.membership.member.peer
         log.info("joined", site=me.site, address=me.address)
         surveying = partial(survey, self.membership, self._dispatcher.on_workers, self._survey_is_outdated)
         chores: tuple[Chore, ...] = (self.engine.run, self.membership.run, self._heartbeat, surveying)
@@ -213,6 +212,10 @@ class Worker:
                 task.cancel()
         server.close()
         await self.membership.leave()
+
+    def _told_to_stop(self) -> asyncio.Event:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, (told := asyncio.Event()).set)
+        return told
 
     async def _drain(self) -> None:
         """Keep working until the planner has given our stage to another, or no stream can need it."""
