@@ -11,9 +11,9 @@ from relay.agent.admin import new_token
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler
 from relay.agent.state_folder import StateFolder
-from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.roster import Roster
+from relay.control.protocols import SPOKEN
 from relay.errors import UserError
 from relay.transport import certificates
 
@@ -32,7 +32,7 @@ def test_a_token_that_is_revoked_during_the_call_back_admits_nobody(
     monkeypatch.setattr(join_handler, "_call_back", revoke)
     monkeypatch.setattr(certificates, "key_in_request", Mock())
     monkeypatch.setattr(certificates, "key_digest", lambda _: "a thief's")
-    request = Mock(protocol=PROTOCOL_VERSION, token=str(token), role="worker", site="there")
+    request = Mock(protocols=SPOKEN, token=str(token), role="worker", site="there")
 
     with pytest.raises(UserError, match="revoked"):
         asyncio.run(JoinHandler(folder, gossiper).admit(request, []))

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from relay.control.plan import Plan
+from relay.placement.timing import Timing
 from relay.worker.departure import DRY_S, Departure, Outlook
 from tools.simulator import Simulation
 
@@ -34,7 +35,7 @@ def plan() -> Plan:
     ],
 )
 def test_a_stage_stays_while_a_stream_may_need_it(plan, changes, is_marked, is_moving, leaves_s):
-    plan, departure = msgspec.structs.replace(plan, draining=is_marked), Departure(STALL_S)
+    plan, departure = msgspec.structs.replace(plan, draining=is_marked), Departure(Timing(stall_s=STALL_S))
     seen = replace(Outlook(plan, is_idle=False, has_gateway=True, has_etcd=True, windows=0), **changes)
 
     due = (at_s for at_s in range(600) if departure.is_due(replace(seen, windows=at_s * is_moving), at_s))

@@ -48,13 +48,6 @@ def test_gateways_and_workers_of_one_model_agree():
     assert differences(gateway, [worker]) == differences(worker, [gateway]) == []
 
 
-def test_a_new_protocol_parts_nodes_but_lets_a_client_resume():
-    ours = fingerprint(TOY)
-    later = ours.replace("protocol=", "protocol=1")
-    assert differences(ours, [later])[0].startswith("protocol")
-    assert system_fingerprint(ours) == system_fingerprint(later)
-
-
 def test_the_code_for_bias_and_penalties_is_probed(monkeypatch):
     right = probe.probe_arithmetic(open_checkpoint())
     monkeypatch.setattr(sampler, "adjust", lambda *_: None)  # The planted bug.

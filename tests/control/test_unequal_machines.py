@@ -10,6 +10,7 @@ from relay.control.plan import View
 from relay.control.planner.footprint import End, Footprint
 from relay.control.planner.sizing import can_hold
 from relay.gateway.diagnosis import diagnose
+from relay.placement.timing import Timing
 from relay.worker.assignment import Assignments
 from tests.control.planning import FIRST, SITES, Cluster
 
@@ -153,7 +154,7 @@ def test_a_stage_goes_home_only_once_the_spare_there_has_loaded_its_layers(spare
     cluster = away_from_perth(**spare)
     assert cluster.workers()[2] == "mel1"
 
-    assignments = Assignments(cluster.members["per1"], lambda _: EVEN, 1)
+    assignments = Assignments(cluster.members["per1"], lambda _: EVEN, Timing())
     assignments.learn(cluster.plans[0], 0)
     assert assignments.shard_to_hold(None).layers == range(4, 6)
 

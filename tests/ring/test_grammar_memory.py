@@ -14,6 +14,7 @@ from relay.control.planner.sizing import affordable_pages, can_hold, lacks_gramm
 from relay.grammar.lark.grammars import GrammarError
 from relay.grammar.lark.memory import HELPERS, MAX_HELPER_BYTES, helpers_within, least_grammar_bytes
 from relay.grammar.lark.pool import GrammarPool, MustWait
+from relay.placement.timing import Timing
 from relay.processes import wait_until
 from relay.ring.messages import Cost
 from relay.worker.assignment import Assignments
@@ -47,7 +48,7 @@ def test_a_stage_sets_aside_all_that_its_grammars_may_take(spare_mb, layers, voc
     me = worker(footprint.fixed_bytes(layers) + LEAST_PAGES * page_bytes + spare_mb * MB)
     settings = Settings(layers=8, stages=2, fingerprint="", footprint=footprint, capacity_pages=2**30)
     stages = tuple(spec_for(me if each == layers else worker(0, "b"), each) for each in (FIRST, LAST))
-    assignments = Assignments(me, lambda _: footprint, 1)
+    assignments = Assignments(me, lambda _: footprint, Timing())
     assignments.learn(Plan(0, 1, 1, stages, affordable_pages(me, layers, settings)), 0)
 
     shard = assignments.shard_to_hold(None)

@@ -6,6 +6,7 @@ from relay.backend.interface import Sampling
 from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.footprint import Footprint
 from relay.model.checkpoint import open_checkpoint
+from relay.placement.timing import Timing
 from relay.ring.messages import Cost, Job
 from relay.speculation.config import SpeculationConfig
 from relay.worker.assignment import Assignments, Shard
@@ -68,7 +69,7 @@ def test_a_spare_loads_no_layers_that_pass_its_memory(memory_bytes, layers):
         StageSpec(Peer("b", 2, "there", "b"), 3, 4, Cost(0, 0), home="there"),
     )
     me = Member(Peer("spare", 3, "here", "spare"), "worker", 0, "", memory_bytes=memory_bytes)
-    assignments = Assignments(me, lambda _: footprint, suspect_after_s=1)
+    assignments = Assignments(me, lambda _: footprint, Timing())
     assignments.learn(Plan(0, 1, 1, stages, capacity_pages=100), now_s=0)
 
     shard = assignments.shard_to_hold(None)

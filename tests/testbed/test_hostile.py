@@ -16,6 +16,7 @@ from relay.control import keys, wire
 from relay.control.host import RealHost
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, StageSpec, View
+from relay.control.protocols import SPOKEN, Protocols
 from relay.model.checkpoint import open_checkpoint
 from relay.options import flags
 from relay.processes import RELAY
@@ -87,13 +88,14 @@ async def is_answered(
     early: Iterable[bytes] = (),
     caller: Peer = STRANGER,
     certificate: str | None = None,
+    protocols: Protocols = SPOKEN,
 ) -> bool:
     """Greet a worker, send the frames and a ping, and wait for the echo or for the door to shut."""
     host, _, port = victim.peer.address.rpartition(":")
     context = stolen(cluster, certificate or caller.name).client_context()
     reader, writer = await asyncio.open_connection(host, port, ssl=context)
     role = "gateway" if caller == STRANGER else "worker"
-    hello = wire.encode(wire.Hello(caller, role, fingerprint, to=victim.peer))
+    hello = wire.encode(wire.Hello(caller, role, fingerprint, victim.peer, protocols))
     writer.write(b"".join(header(frame) + frame for frame in (*early, hello, *frames, PING)))
     try:
         with suppress(OSError, asyncio.IncompleteReadError):
@@ -235,10 +237,11 @@ def test_a_caller_with_other_weights_gets_no_answer(cluster: LocalCluster) -> No
     assert not asyncio.run(is_answered(cluster, victim, [], "other"))
 
 
-def test_a_caller_of_another_protocol_version_gets_no_answer(cluster: LocalCluster) -> None:
+def test_a_caller_is_answered_only_if_it_shares_a_protocol(cluster: LocalCluster) -> None:
     victim = asyncio.run(read_view(cluster)).members[cluster.stage(1)]
-    later = victim.fingerprint.replace("protocol=", "protocol=1")
-    assert not asyncio.run(is_answered(cluster, victim, [], later))
+    greet, newest = partial(is_answered, cluster, victim, [], victim.fingerprint), SPOKEN.newest
+    assert asyncio.run(greet(protocols=Protocols(newest, newest + 1)))
+    assert not asyncio.run(greet(protocols=Protocols(newest + 1, newest + 2)))
 
 
 def test_a_node_cannot_call_under_anothers_name(cluster: LocalCluster) -> None:

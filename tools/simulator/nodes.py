@@ -81,7 +81,7 @@ class Worker(real.Worker):
             config,
             lambda _stages: footprint,
             runner,
-            suspect_after_s,
+            Timing(suspect_after_s),
             partial(disk.start, host.process),
             make_engine,
         )

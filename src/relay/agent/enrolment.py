@@ -13,11 +13,11 @@ from relay.agent.etcd_tunnel import inner_host
 from relay.agent.join_handler import certificate_life, name_for
 from relay.agent.network import own_site
 from relay.agent.state_folder import Identity, StateFolder
-from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, Roster
 from relay.control.joining.token import Token, pin_of
+from relay.control.protocols import SPOKEN
 from relay.disk import inside, write_whole
 from relay.errors import UserError
 from relay.terminal import Terminal
@@ -52,7 +52,7 @@ def enrol(
     key = _own_key(folder)
     authority, reached = _retrying(lambda: _find_cluster(token), terminal)
     join_request = JoinRequest(
-        certificates.signing_request(key), str(token), role, site, own_site(), address, PROTOCOL_VERSION
+        certificates.signing_request(key), str(token), role, site, own_site(), address, SPOKEN
     )
     with closing(Registrars(trusting(authority), TIMEOUT_S)) as registrars:
         addresses = [reached, *token.addresses]
@@ -76,9 +76,7 @@ def enrol(
 def renew(credentials: Credentials) -> None:
     """Renew the certificate by proving that we hold its key, so this works even after it has expired."""
     request = certificates.signing_request(certificates.read_key(credentials.key))
-    join_request = JoinRequest(
-        request, protocol=PROTOCOL_VERSION, certificate=credentials.certificate.read_bytes()
-    )
+    join_request = JoinRequest(request, protocols=SPOKEN, certificate=credentials.certificate.read_bytes())
     with closing(Registrars(trusting(credentials.registrar_authority.read_bytes()))) as registrars:
         response = registrars.ask_any(credentials.gateways(), "enrol", JoinResponse, join_request)
     write_whole(credentials.certificate, response.certificate)

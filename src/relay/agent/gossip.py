@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from relay.agent.key_store import KeyStore
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
-from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.keyring import MAX_ROUND_TRIPS, Keyring
 from relay.control.joining.messages import EtcdState, Gossip
 from relay.control.joining.roster import Roster
+from relay.control.protocols import SPOKEN
 
 EVERY_S = 0.5
 SAVE_EVERY_S = 0.1
@@ -65,7 +65,7 @@ class Gossiper:
         is_saved = self._saved is self.roster
         is_gateway = theirs is not None and bool(theirs.standing.name)
         keys = self.keys.offer(theirs.keys.hashes if theirs and is_gateway else None)
-        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, is_saved, PROTOCOL_VERSION, keys)
+        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, is_saved, SPOKEN, keys)
 
     @property
     def keys(self) -> Keyring:
@@ -88,7 +88,7 @@ class Gossiper:
         """The gateways that are up, but whose word we cannot take."""
         since_s = time.monotonic() - FRESH_S
         fresh = {at: heard.gossip for at, heard in self._heard.items() if heard.at_s > since_s}
-        others = {at for at, gossip in fresh.items() if gossip.protocol != PROTOCOL_VERSION}
+        others = {at for at, gossip in fresh.items() if SPOKEN.differences(gossip.protocols)}
         return [name for name, each in self.roster.reachable_gateways.items() if each.address in others]
 
     @property

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import FRONT_SUFFIX, Roster, machine_of, rumour_of, site_of
 from relay.control.joining.token import parse_token
+from relay.control.protocols import SPOKEN
 from relay.errors import UserError
 from relay.transport import certificates, tcp
 from relay.transport.certificates import Authority
@@ -52,10 +52,10 @@ class JoinHandler:
 
     async def admit(self, join_request: JoinRequest, sites: Sequence[str]) -> JoinResponse:
         """Raises UserError, having changed nothing, and ValueError for a malformed application."""
-        if join_request.protocol != PROTOCOL_VERSION:
+        if found := join_request.protocols.differences(SPOKEN):
             raise UserError(
-                f"this machine differs from the cluster in its protocol ({join_request.protocol} here, "
-                f"{PROTOCOL_VERSION} there); install the same version of Relay on every machine"
+                f"this machine differs from the cluster in its {found[0]}; "
+                "install the same version of Relay on every machine"
             )
         key = certificates.key_in_request(join_request.request)
         digest = certificates.key_digest(key)

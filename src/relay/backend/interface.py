@@ -32,7 +32,7 @@ class NonFiniteError(ArithmeticError):
         self.rows = rows
 
 
-class Sampling(Struct, frozen=True, omit_defaults=True):
+class Sampling(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """How a request draws its tokens. With the tokens so far, this fixes the next one."""
 
     seed: int  # Unsigned, 64 bits.

@@ -58,6 +58,7 @@ def worker(
         threads=compute.threads or min(cores(), options.MAX_DEFAULT_THREADS),
         memory_bytes=usable_bytes(compute.memory_gb),
         kv_cache=kv_cache or tls_dir / "kv-cache",
+        orders=orders,
     )
     uvloop.run(serve(host, settings))
 

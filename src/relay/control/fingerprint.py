@@ -1,6 +1,6 @@
-"""What nodes must agree on before they work together, as named parts, so that a refusal can say what differs.
+"""What nodes must agree on to give the same tokens, as named parts, so that a refusal can say what differs.
 
-A fingerprint reads `protocol=3 weights=9f.. tokenizer=0c.. arithmetic=41..`. Drafters are left out on
+A fingerprint reads `weights=9f.. tokenizer=0c.. arithmetic=41..`. Drafters are left out on
 purpose: they decide no token, so nodes with different ones may serve together.
 """
 
@@ -13,7 +13,6 @@ import msgspec
 from relay.grammar.states import RECOGNIZER_VERSION
 from relay.model.checkpoint import Checkpoint
 
-PROTOCOL_VERSION = 10  # Raise it when a message, or what one means, changes.
 PROMPTING_VERSION = 3  # Raise it when the same request would become another job: other tokens or settings.
 
 # These decide only how a request becomes a job.
@@ -26,7 +25,7 @@ def worker_fingerprint(checkpoint: Checkpoint) -> str:
 
 def _model_fingerprint(checkpoint: Checkpoint) -> str:
     model = f"weights={checkpoint.loaded_digest()} tokenizer={_digest(checkpoint.tokenizer_json())}"
-    return f"protocol={PROTOCOL_VERSION} {model} {grammars_fingerprint()}"
+    return f"{model} {grammars_fingerprint()}"
 
 
 def with_arithmetic(fingerprint: str, checkpoint: Checkpoint) -> str:
@@ -55,8 +54,8 @@ def workers_share(fingerprint: str) -> str:
 
 
 def system_fingerprint(fingerprint: str) -> str:
-    """For clients: under the same one, the same request gives the same tokens. The protocol decides none."""
-    return "fp_" + _digest(sorted(item for item in _parts(fingerprint).items() if item[0] != "protocol"))
+    """For clients: under the same one, the same request gives the same tokens."""
+    return "fp_" + _digest(sorted(_parts(fingerprint).items()))
 
 
 def differences(ours: str, others: Collection[str]) -> list[str]:

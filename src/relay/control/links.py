@@ -147,7 +147,7 @@ class Links:
         is_cold = peer in self._warm and connection.stats is None  # Datagrams start with a wide window.
         link = _Open(connection, HeartbeatTimer(self._host.now_s()), WarmUp() if is_cold else None)
         self._open[peer] = link
-        hello = wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, to=peer)
+        hello = wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, peer, self._me.protocols)
         connection.send(wire.encode(hello), Priority.URGENT)
         if plan := self._plans[peer]:
             connection.send(wire.encode(plan), Priority.URGENT)

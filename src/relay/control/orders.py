@@ -4,7 +4,7 @@ It is always whole, so a node that misses one change has lost nothing.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import msgspec
@@ -45,6 +45,10 @@ class OrdersFile(Watched[Orders]):
             if (orders := self()) is not last:
                 yield (last := orders)
             await asyncio.sleep(LOOK_EVERY_S)
+
+    async def follow_settings(self, adopt: Callable[[LiveOptions], None]) -> None:
+        async for orders in self.changes():
+            adopt(orders.settings)
 
 
 def _parse(text: str) -> Orders:

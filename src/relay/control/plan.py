@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 from msgspec.structs import astuple
 
+from relay.control.protocols import SPOKEN, Protocols
 from relay.fields import MAX_STAGES, Count, Id, Name, Seconds, Text
 from relay.ring.messages import Cost
 
@@ -56,6 +57,7 @@ class Member(Struct, frozen=True):
     first_layer: Count | None = None  # The first layer that it has loaded, as a stage or as a spare.
     loading: bool = False  # It has no layers yet, or is fetching or loading others.
     version_seen: Id = 0  # A plan that gives it a stage must be numbered above this. A spare's is ignored.
+    protocols: Protocols = SPOKEN
 
     def __post_init__(self) -> None:
         if max(*astuple(self.layer_cost), self.rated_layer_s) > MAX_LAYER_S:

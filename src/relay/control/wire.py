@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from relay.control.plan import Peer, Plan
+from relay.control.protocols import SPOKEN, Protocols
 from relay.control.row_compression import pack, unpack
 from relay.fields import Seconds, Text
 from relay.ring.messages import (
@@ -33,6 +34,7 @@ class Hello(Struct, frozen=True, tag=True):
     role: Literal["worker", "gateway"]
     fingerprint: Text
     to: Peer  # So that a restarted process at the same address does not answer for this peer.
+    protocols: Protocols = SPOKEN
 
 
 class Heartbeat(Struct, frozen=True, tag=True, omit_defaults=True):

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 from relay.control.fingerprint import differences
 from relay.control.plan import Member, Plan, View
+from relay.control.planner.decision import eligible_workers
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import shortfall
 from relay.gateway.interface import Problem
@@ -20,7 +21,7 @@ NO_ETCD = Problem(
 def diagnose(view: View, settings: Settings) -> Problem:
     """For a gateway that has no working ring."""
     everyone = [member for _, member in sorted(view.members.items()) if member.role == "worker"]
-    workers = [each for each in everyone if each.fingerprint == settings.fingerprint and not each.draining]
+    workers = eligible_workers(view, settings)
     plans = [plan for _, plan in sorted(view.plans.items()) if plan.stages]
     if settings.stages == 1 and not everyone:
         return Problem("waiting for a worker to start, or after --no-worker to join")
@@ -47,7 +48,8 @@ def _too_few(everyone: Sequence[Member], workers: Sequence[Member], settings: Se
     if workers:
         notes.append(f"here: {', '.join(worker.peer.name for worker in workers)}")
     for worker in everyone:
-        if found := differences(settings.fingerprint, [worker.fingerprint]):
+        found = settings.protocols.differences(worker.protocols)
+        if found := found + differences(settings.fingerprint, [worker.fingerprint]):
             notes.append(f"{worker.peer.name} cannot be used, as it differs in its {', '.join(found)}")
     return Problem(f"{summary}; {advice}", "; ".join([*notes, advice]))
 

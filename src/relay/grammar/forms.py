@@ -25,20 +25,20 @@ MAX_FORM_BYTES = 512 * 2**10  # Schemas travel without their descriptions, so th
 CallsKind = Literal["forced", "optional", "for_answer"]
 
 
-class Answer(Struct, frozen=True, omit_defaults=True):
+class Answer(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     schema: bytes
     is_strict: bool = False  # Its keys come in the schema's order.
     header: str = ""  # In Harmony, that of the message which holds it.
 
 
-class Calls(Struct, frozen=True, omit_defaults=True):
+class Calls(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     kind: CallsKind
     tools: tuple[Tool, ...]
     barred: tuple[str, ...] = ()  # The model sees these tools too.
     is_single: bool = False
 
 
-class Form(Struct, frozen=True, omit_defaults=True):
+class Form(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     answer: Answer | None = None
     calls: Calls | None = None
     reasoning: Reasoning = "none"

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 
-class Grammar(Struct, frozen=True, omit_defaults=True):
+class Grammar(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """If it has both parts, the output may follow either."""
 
     form: bytes = b""  # For the recognizer: JSON under a schema, or tool calls.

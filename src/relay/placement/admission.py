@@ -52,7 +52,7 @@ class Queues:
         }
         self._patience_s = dict.fromkeys(self._queues, math.inf)  # The age at which a client last gave up.
         self._deferred: set[Record] = set()
-        self.speed_floor = SpeedFloor(timing.min_stream_speed)
+        self.speed_floor = SpeedFloor(timing)
         self._timing = timing
 
     def __len__(self) -> int:

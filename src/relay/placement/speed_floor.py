@@ -9,6 +9,7 @@ from statistics import median
 
 from relay.placement.record import Placement
 from relay.placement.ring import Ring
+from relay.placement.timing import Timing
 
 MEASURE_S = 1.0
 MEASUREMENTS = 3  # Speed is over this many. Prefill slows streams too, and a pause in it is not yet room.
@@ -16,17 +17,24 @@ FIRST_STREAMS = 16  # While none has been measured.
 
 
 class SpeedFloor:
-    def __init__(self, tokens_per_s: float) -> None:
-        """Zero is no floor."""
-        self._floor, self._measured_s = tokens_per_s, 0.0
+    def __init__(self, timing: Timing) -> None:
+        self._timing, self._measured_s = timing, 0.0
         self._most_streams: dict[Ring, float] = {}  # Of this gateway's.
         # At each measurement: every stream's count of tokens, and when its last came.
         self._marks: deque[dict[Placement, tuple[int, float]]] = deque(maxlen=MEASUREMENTS)
+
+    @property
+    def _floor(self) -> float:
+        """Zero is no floor."""
+        return self._timing.min_stream_speed
 
     def lets_start(self, ring: Ring) -> bool:
         return not self._floor or len(ring.placements) < self._most_streams.get(ring, FIRST_STREAMS)
 
     def tick(self, rings: list[Ring], now_s: float) -> None:
+        if not self._floor:
+            self._most_streams.clear()
+            self._marks.clear()
         if not self._floor or now_s - self._measured_s < MEASURE_S:
             return
         self._most_streams = {ring: self._room(ring, now_s) for ring in rings}

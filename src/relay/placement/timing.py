@@ -6,7 +6,7 @@ What depends on the model and the machines is measured instead: see `Ring.timeou
 import math
 from dataclasses import dataclass
 
-from relay.options import ServingOptions
+from relay.options import LiveOptions
 from relay.ring.kv_budget import TURN_S
 from relay.ring.page_waiters import DRAIN_S, OVERDUE_S
 
@@ -14,12 +14,14 @@ HEARTBEAT_S = 0.1
 LEAST_QUEUE_S = 2.0  # Even an idle ring takes a moment to say that it has begun a request.
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Timing:
-    suspect_s: float = ServingOptions.suspect_after_s  # A neighbour that is silent this long is reported.
-    stall_s: float = ServingOptions.stall_s  # A stream that no ring serves for this long ends with an error.
-    max_queue_s: float = ServingOptions.max_queue_s
-    min_stream_speed: float = ServingOptions.min_stream_speed  # Tokens a second.
+    """A node's parts share one, and read it each time, since `adopt` may change the first four fields."""
+
+    suspect_s: float = LiveOptions.suspect_after_s  # A neighbour that is silent this long is reported.
+    stall_s: float = LiveOptions.stall_s  # A stream that no ring serves for this long ends with an error.
+    max_queue_s: float = LiveOptions.max_queue_s
+    min_stream_speed: float = LiveOptions.min_stream_speed  # Tokens a second.
 
     ping_s: float = 0.23  # Out of step with heartbeats, and with anything that happens once a second.
     min_timeout_s: float = 0.35  # No token is overdue sooner.
@@ -45,6 +47,10 @@ class Timing:
         assert self.confirm_s < self.reply_s < self.headers_s  # By then a silent ring is known to be down.
         assert self.first_contact_s < self.sure_s < self.confirm_s
         assert self.distrust_s < min(self.trial_s, self.regrow_s, self.memory_s, self.drain_s)
+
+    def adopt(self, settings: LiveOptions) -> None:
+        self.suspect_s, self.stall_s = settings.suspect_after_s, settings.stall_s
+        self.max_queue_s, self.min_stream_speed = settings.max_queue_s, settings.min_stream_speed
 
     @property
     def unheard_s(self) -> float:
@@ -72,7 +78,7 @@ class Timing:
 
         By default eight at once are served however long they are. Whoever asks for shorter waits gets them.
         """
-        default_s = ServingOptions.max_queue_s
+        default_s = LiveOptions.max_queue_s
         return default_s / 8 if self.max_queue_s >= default_s else math.inf
 
     @property
@@ -83,7 +89,7 @@ class Timing:
     @property
     def gap_limit_s(self) -> float:
         """Likewise for a later token. Wanting short queues is no reason to give up on what has begun."""
-        return max(self.start_limit_s, ServingOptions.max_queue_s)
+        return max(self.start_limit_s, LiveOptions.max_queue_s)
 
     @property
     def twin_grace_s(self) -> float:

@@ -5,6 +5,7 @@ A `Batch` carries windows from stage to stage, and `Verdicts` close the ring. A 
 `relay.speculation.windows`, and the wire format is in `relay.control.wire`.
 
 Types and ranges are checked as a frame is decoded. The receiver checks the rest, in `checks`.
+Whatever decides a token forbids unknown fields: see `relay.control.protocols`.
 """
 
 from typing import Annotated, Literal
@@ -21,7 +22,7 @@ class ProtocolError(Exception):
     """A peer sent what no correct peer sends."""
 
 
-class Gap(Struct, frozen=True, array_like=True):
+class Gap(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """A stage has missed rows that a window builds on. It does hold the first `held` committed rows."""
 
     sequence: Id
@@ -38,7 +39,7 @@ class Fetch(Struct, frozen=True, array_like=True):
     keys: PageKeys
 
 
-class Ending(Struct, frozen=True, array_like=True):
+class Ending(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """A sequence has ended on accepted drafts, which no window will now put in place or give their keys."""
 
     sequence: Id
@@ -129,7 +130,7 @@ class Load(Struct, frozen=True, array_like=True):
     score_s: Seconds = 0  # What scoring a prompt row costs the last stage. Zero until it has scored one.
 
 
-class Batch(Struct, frozen=True, tag=True):
+class Batch(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """What one step sends to the next stage. One with no windows only checks that the ring is whole."""
 
     generation: Id
@@ -151,7 +152,7 @@ class Batch(Struct, frozen=True, tag=True):
     endings: tuple[Ending, ...] = ()  # Of some of `ended`.
 
 
-class Verdicts(Struct, frozen=True, tag=True):
+class Verdicts(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """What one step of the last stage sends straight to the first stage."""
 
     generation: Id
@@ -166,7 +167,7 @@ class Verdicts(Struct, frozen=True, tag=True):
     cleared: Id = 0  # As in `Batch`.
 
 
-class Job(Struct, frozen=True):
+class Job(Struct, frozen=True, forbid_unknown_fields=True):
     """What a client asked for. With the tokens committed so far, it fixes all the rest."""
 
     tenant: str
@@ -181,7 +182,7 @@ class Job(Struct, frozen=True):
     priority: Annotated[int, Meta(ge=-(2**31), lt=2**31)] = 0  # Among its tenant's, the lowest starts first.
 
 
-class Submit(Struct, frozen=True, tag=True):
+class Submit(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Start a request on a ring, or resume it after `committed`. The ticket names this one placement."""
 
     generation: Id
@@ -243,7 +244,7 @@ class TraceEvent(Struct, frozen=True):
     rows: Count
 
 
-class Commit(Struct, frozen=True, array_like=True, gc=False):
+class Commit(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """Newly committed tokens of one request, on their way to its gateway. None, while they are on trial."""
 
     ticket: Id
@@ -255,7 +256,7 @@ class Commit(Struct, frozen=True, array_like=True, gc=False):
     cached_tokens: Count = 0  # With the first token: how many it did find.
 
 
-class Commits(Struct, frozen=True, tag=True):
+class Commits(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     commits: tuple[Commit, ...]
 
 

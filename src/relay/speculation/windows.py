@@ -16,7 +16,7 @@ ParentOffset = Annotated[int, Meta(ge=1, lt=2**31)]
 MAX_LEAD_IN_ROWS = 256  # The most rows of earlier steps whose taps one step may ask for.
 
 
-class SequenceHeader(Struct, frozen=True, array_like=True):
+class SequenceHeader(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """What a stage must know to start on a sequence. It travels with the sequence's first window."""
 
     limit_slots: Count  # The most KV cache slots that the sequence can ever use.
@@ -27,7 +27,7 @@ class SequenceHeader(Struct, frozen=True, array_like=True):
     refused_at: Count | None = None  # The position at which a dropped trial began.
 
 
-class Window(Struct, frozen=True, array_like=True, gc=False):
+class Window(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """One sequence's rows in one step, for consecutive slots.
 
     Prefill chunks, decoded tokens, draft trees and recovery all travel as windows.
@@ -59,7 +59,7 @@ class Window(Struct, frozen=True, array_like=True, gc=False):
         )
 
 
-class Verdict(Struct, frozen=True, array_like=True, gc=False):
+class Verdict(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """The tokens that the last stage has sampled along the accepted path.
 
     All but the last matched a draft. The last is the bonus token, though a draft still in flight may match
@@ -74,7 +74,7 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False):
     on_trial: tuple[Count, ...] = ()  # Under a grammar, how many tokens are on trial after each of these.
 
 
-class Halt(Struct, frozen=True, array_like=True):
+class Halt(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The sequence's grammar gives no token at this position."""
 
     sequence: Id

@@ -48,7 +48,7 @@ class Receipt(Struct, frozen=True, array_like=True):
     will_store: bool = False
 
 
-class Pages(Struct, frozen=True, tag=True, omit_defaults=True):
+class Pages(Struct, frozen=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
     """What partners send each other."""
 
     first_layer: Count

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.footprint import Footprint
+from relay.placement.timing import Timing
 from relay.store.outlets import Prices
 from relay.worker.failure_detector import FailureDetector
 
@@ -50,10 +51,10 @@ class Assignment(NamedTuple):
 
 
 class Assignments:
-    def __init__(self, me: Member, footprints: Footprints, suspect_after_s: float) -> None:
+    def __init__(self, me: Member, footprints: Footprints, timing: Timing) -> None:
         self.assignment: Assignment | None = None
         self._covered: list[Assignment] = []  # As a spare, the stages whose pages it is sent.
-        self.detector = FailureDetector(suspect_after_s)
+        self.detector = FailureDetector(timing)
         self.workers: Sequence[Peer] = ()  # Who was registered when we last looked. Only a hint.
         self._me, self._memory_bytes, self._footprints = me.peer, me.memory_bytes, footprints
         self._plans: dict[int, Plan] = {}

@@ -88,7 +88,8 @@ class Callers:
             )
         if holder.name in self._host.removed():
             raise ProtocolError(f"{holder.name} has been removed from the cluster")
-        if found := differences(self._me.fingerprint, [hello.fingerprint]):
+        found = self._me.protocols.differences(hello.protocols)
+        if found := found + differences(self._me.fingerprint, [hello.fingerprint]):
             raise ProtocolError(f"{hello.peer.name} differs from this worker in its {', '.join(found)}")
         if hello.to != self._me.peer:
             connection.abort()  # Usual after a restart, until the plan changes.

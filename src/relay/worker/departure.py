@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from relay.control.plan import Plan
 from relay.control.stopwatch import Stopwatch
+from relay.placement.timing import Timing
 
 DRY_S = 2.0  # For every gateway to hear that a ring is draining, or to make a broken link again.
 QUIET_S = 1.5  # Longer than between a gateway's pings, and shorter than it takes to run dry.
@@ -24,16 +25,17 @@ class Outlook:
 
 
 class Departure:
-    def __init__(self, stall_s: float) -> None:
-        self._limits_s = {"dry": DRY_S, "deserted": DRY_S, "stalled": stall_s + DRY_S}
+    def __init__(self, timing: Timing) -> None:
+        self._timing = timing
         self._lasting, self._windows = Stopwatch[str](), 0
 
     def is_due(self, seen: Outlook, now_s: float) -> bool:
         """Call often."""
         if seen.plan is None:
             return True
+        limits_s = {"dry": DRY_S, "deserted": DRY_S, "stalled": self._timing.stall_s + DRY_S}
         # A gateway that is cut off still has its streams, though we have finished or dropped their sequences.
-        is_sure = not any(QUIET_S < each < self._limits_s["stalled"] for each in seen.gateways_silent_s)
+        is_sure = not any(QUIET_S < each < limits_s["stalled"] for each in seen.gateways_silent_s)
         conditions = {
             # Until its ring is marked, a successor may be loading. Without etcd, nobody can mark it.
             "dry": is_sure and seen.is_idle and (seen.plan.draining or not seen.has_etcd),
@@ -43,4 +45,4 @@ class Departure:
         }
         self._windows = seen.windows
         self._lasting.observe((name for name, holds in conditions.items() if holds), now_s)
-        return any(name in self._lasting.past(limit_s) for name, limit_s in self._limits_s.items())
+        return any(name in self._lasting.past(limit_s) for name, limit_s in limits_s.items())

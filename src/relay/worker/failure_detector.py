@@ -13,8 +13,8 @@ _STALLED_LINK = 3.0
 
 
 class FailureDetector:
-    def __init__(self, suspect_after_s: float) -> None:
-        self._timing = Timing(suspect_after_s)
+    def __init__(self, timing: Timing) -> None:
+        self._timing = timing
         self._generation = 0
         self._previous: Peer | None = None
         self._neighbours: dict[Peer, HeartbeatTimer] = {}  # On any link.

@@ -25,6 +25,7 @@ from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
 from relay.control.joining.replica import open_replica
 from relay.control.membership import Membership
+from relay.control.orders import OrdersFile
 from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import footprint_of
 from relay.grammar.constraint import Clocks, Constraints
@@ -34,7 +35,7 @@ from relay.model.checkpoint import Checkpoint, Config, open_checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
 from relay.placement.stragglers import TYPICAL_STEP_ROWS
-from relay.placement.timing import HEARTBEAT_S
+from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Cost
 from relay.ring.timer import Stopwatch, timeless
 from relay.speculation.config import SpeculationConfig
@@ -75,6 +76,7 @@ class WorkerSettings:
     threads: int
     memory_bytes: int
     kv_cache: Path  # The folder for stored pages.
+    orders: Path | None  # Under an agent.
 
 
 def stopwatch_for(floor: ModelledCost) -> Stopwatch:
@@ -122,20 +124,15 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Otherwise each full collection would stall a step to walk Numba's heap.
-    worker = Worker(
-        host,
-        member,
-        checkpoint.config,
-        footprints,
-        runner,
-        serving.suspect_after_s,
-        partial(start_disk, settings.kv_cache),
-        stall_s=serving.stall_s,
-    )
-    pulsing = partial(_keep_pulsing, worker.engine, max(MIN_HANG_S, serving.suspect_after_s))
+    timing, orders = Timing(), OrdersFile(settings.orders) if settings.orders else None
+    start_own_disk = partial(start_disk, settings.kv_cache)
+    worker = Worker(host, member, checkpoint.config, footprints, runner, timing, start_own_disk)
+    timing.adopt(orders().settings if orders else serving)
+    following = [partial(orders.follow_settings, timing.adopt)] if orders else []
+    pulsing = partial(_keep_pulsing, worker.engine, timing)
     watching = partial(watch.run, worker.engine.change_drafter)
     try:
-        await worker.run(watching, credentials.keep_fresh, pulsing, _keep_weights)
+        await worker.run(watching, credentials.keep_fresh, pulsing, _keep_weights, *following)
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
@@ -165,9 +162,10 @@ async def _keep_weights() -> None:
         await asyncio.to_thread(weight_cache.sweep)
 
 
-async def _keep_pulsing(engine: Engine, limit_s: float) -> None:
+async def _keep_pulsing(engine: Engine, timing: Timing) -> None:
     """Kernels release the interpreter's lock, so no step is silence, however long. Loading may hold it."""
     while True:
+        limit_s = max(MIN_HANG_S, timing.suspect_s)
         pulse(LOADING_LIMIT_S if (task := engine.task) and task.is_loading else limit_s)
         await asyncio.sleep(HEARTBEAT_S)
 
@@ -180,15 +178,14 @@ class Worker:
         config: Config,
         footprints: Footprints,
         runner: StageRunner,
-        suspect_after_s: float,
+        timing: Timing,
         start_disk: StartDisk,
         make_engine: Callable[..., Engine] = Engine,
-        stall_s: float = ServingOptions.stall_s,
     ) -> None:
-        self._host, self.runner, self._departure = host, runner, Departure(stall_s)
+        self._host, self.runner, self._departure = host, runner, Departure(timing)
         self._survey_is_outdated = asyncio.Event()
         self._shard: Shard | None = None  # What it should hold.
-        self._assignments = Assignments(me, footprints, suspect_after_s)
+        self._assignments = Assignments(me, footprints, timing)
         self._dispatcher = Dispatcher(
             host, me, config, self._assignments, runner, start_disk, make_engine, self._on_assigned
         )

@@ -9,11 +9,14 @@ from relay.control.joining.catching_up import Standing
 from relay.control.joining.keyring import SHARD_DIGITS, Offer
 from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
+from relay.control.protocols import Protocols
 from relay.disk import NAME_PATTERN
 from relay.options import SITE_PATTERN
 from relay.transport.tls import Role
 
 ACCESS_HELD_S = 1.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
+
+UNSTATED = Protocols(0, 0)  # Before 0.5, no release stated a range.
 
 ROSTER = "roster"  # The name of that part of a sealed copy. The others bear the names of shards.
 
@@ -30,7 +33,7 @@ class JoinRequest(Struct, frozen=True):
     site: Annotated[str, Meta(pattern=SITE_PATTERN)] | None = None
     hostname: Annotated[str, Meta(pattern=SITE_PATTERN)] = "site"  # The site, if there is no better.
     address: str = ""  # Where it is listening, to be called back.
-    protocol: int = 0  # The sender's `PROTOCOL_VERSION`.
+    protocols: Protocols = UNSTATED
     certificate: bytes = b""  # Its last, even if that has expired, for a gateway that has forgotten it.
 
 
@@ -107,7 +110,7 @@ class Gossip(Struct, frozen=True):
     standing: Standing = field(default=Standing(), name="synced")
     roster_digest: bytes = b""  # Of the sender's whole roster.
     is_saved: bool = True  # That roster is on the sender's disk, and so are the keys that a command sent.
-    protocol: int = 0  # The sender's `PROTOCOL_VERSION`.
+    protocols: Protocols = UNSTATED
     keys: Offer = Offer()
 
 

@@ -16,6 +16,14 @@ from relay.control.planner.settings import Settings
 MAX_CHANGED_RINGS = 96  # etcd takes 128 writes a transaction. The rest waits for the next decision.
 
 
+def eligible_workers(view: View, settings: Settings) -> list[Member]:
+    """Those that may be given a stage. They all speak one protocol, so any of them can be neighbours."""
+    members = [member for _, member in sorted(view.members.items())]
+    alike = [each for each in members if each.role == "worker" and each.fingerprint == settings.fingerprint]
+    protocol = settings.protocols.commonest([each.protocols for each in alike])
+    return [each for each in alike if protocol in each.protocols and not each.draining]
+
+
 class Decision:
     def __init__(self, view: View, liveness: Liveness, settings: Settings) -> None:
         self.view = view
@@ -23,11 +31,7 @@ class Decision:
         self.settings = settings
         self.plans = dict(sorted(view.plans.items()))
         self._changed: set[int] = set()
-        self._eligible = [
-            member
-            for _, member in sorted(view.members.items())
-            if member.role == "worker" and member.fingerprint == settings.fingerprint and not member.draining
-        ]
+        self._eligible = eligible_workers(view, settings)
         self._assigned = {spec.worker for plan in self.plans.values() for spec in plan.stages}
 
     @cached_property

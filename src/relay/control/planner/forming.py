@@ -9,9 +9,10 @@ from statistics import harmonic_mean
 from msgspec import structs
 
 from relay.control.plan import Member, Plan, View
-from relay.control.planner.decision import Decision
+from relay.control.planner.decision import Decision, eligible_workers
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import (
+    ABOUT_AS_LARGE,
     CLEARLY_SLOWER,
     affordable_pages,
     can_hold,
@@ -27,7 +28,6 @@ from relay.control.planner.tours import Tour, next_ring
 SETTLE_S = 2.0  # Round trips, a drafting machine, or nearer workers if no cities are named.
 AWAIT_SITES_S = 10.0  # Cities that the operator has named. A later one is given its stage when it comes.
 MAX_WAIT_S = 30.0  # Since there were enough workers, however often another arrives.
-CLEARLY_LARGER = 1.1  # Like machines differ a little in the memory that they offer.
 HEAVY_DRAFTING_SHARE = 0.4  # Of a stage's work. A sibling takes that, and a head does not.
 
 
@@ -142,7 +142,7 @@ def _places(workers: Iterable[Member], settings: Settings, kept: int) -> Counter
 def why_no_new_ring(view: View, settings: Settings) -> str | None:
     """For an operator who has added a ring's worth of machines, and sees them all idle."""
     assigned = {spec.worker for plan in view.plans.values() for spec in plan.stages}
-    free = [each for each in view.members.values() if each.role == "worker" and each.peer not in assigned]
+    free = [each for each in eligible_workers(view, settings) if each.peer not in assigned]
     lacking = (settings.stages - _places(free, settings, kept=1).total()) * (1 + settings.standby)
     if settings.rings is not None or not assigned or len(free) < max(settings.stages, 2) or lacking <= 0:
         return None
@@ -177,7 +177,7 @@ def _quickest(decision: Decision, available: Sequence[Member], rings: int) -> li
             available = [each for each in available if CLEARLY_SLOWER * each.rated_layer_s < slowest_s]
         else:
             least_bytes = min(map(offered_bytes, workers))
-            available = [each for each in available if offered_bytes(each) > CLEARLY_LARGER * least_bytes]
+            available = [each for each in available if ABOUT_AS_LARGE * offered_bytes(each) > least_bytes]
         if len(available) < settings.stages:
             return min(fitting, key=trip_s, default=nearest)
         workers = _nearest(decision, available, rings)

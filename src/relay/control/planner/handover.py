@@ -17,12 +17,10 @@ from msgspec.structs import replace
 from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.repair import is_broken, is_ready, replacement, with_worker
-from relay.control.planner.sizing import affordable_pages, lacks_grammars, spec_for
+from relay.control.planner.sizing import ABOUT_AS_LARGE, affordable_pages, lacks_grammars, spec_for
 from relay.placement.backups import is_filled
 from relay.placement.stragglers import SLOW_RATIO, TYPICAL_STEP_ROWS
 from relay.store.copies import Backup
-
-ABOUT_AS_LARGE = 0.9  # Of a KV cache. Like machines differ a little in the memory that they offer.
 
 
 def lacks_a_worker(decision: Decision, plan: Plan) -> bool:

@@ -5,6 +5,7 @@ from functools import cached_property
 
 from relay.control.plan import LEAST_HORIZON, Asked
 from relay.control.planner.footprint import LEAST_PAGES, Footprint
+from relay.control.protocols import SPOKEN, Protocols
 from relay.placement.timing import Timing
 
 # 67 million tokens, which only a tiny model fits. A larger table of pages would stall a step as it grew.
@@ -14,7 +15,8 @@ MOST_PAGES = 2**22
 @dataclass(frozen=True, kw_only=True)
 class Settings:
     layers: int
-    fingerprint: str  # Only workers that have it are assigned.
+    fingerprint: str  # Only workers that have it are assigned...
+    protocols: Protocols = SPOKEN  # ...and only those that speak the commonest of these.
     asked: Asked = field(default_factory=Asked)
     stages: int = 4
     rings: int | None = None  # None means as many as possible, while each city keeps a spare.
@@ -28,7 +30,7 @@ class Settings:
     least_pages: int = LEAST_PAGES
     context_pages: int = 2**31  # The longest sequence's.
     version_horizon: int = LEAST_HORIZON  # See `View.seen_by_stages`.
-    timing: Timing = field(default_factory=Timing)
+    timing: Timing = field(default_factory=Timing, compare=False)  # It is live, and decides no size.
 
     def __post_init__(self) -> None:
         if not 1 <= self.stages <= self.layers:
@@ -40,4 +42,4 @@ class Settings:
     @cached_property
     def _hash(self) -> int:
         """It is in the key of every size that the planner remembers."""
-        return hash(tuple(getattr(self, each.name) for each in fields(self)))
+        return hash(tuple(getattr(self, each.name) for each in fields(self) if each.compare))

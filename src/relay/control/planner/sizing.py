@@ -19,6 +19,7 @@ from relay.control.planner.footprint import ROOMY_CAPACITY_PAGES
 from relay.control.planner.settings import Settings
 from relay.ring.messages import Cost
 
+ABOUT_AS_LARGE = 0.9  # Like machines differ a little in the memory that they offer.
 REMEMBERED_SIZES = 2**14  # One for each machine and stage.
 MAX_TRIED_PLACES = 2**12  # In the search for an order. It is exhaustive for a ring of eight or so.
 CLEARLY_SLOWER = 1.3  # Ratings are rough, so workers that differ by less count as equal.

@@ -23,7 +23,7 @@ _PLAIN_FILLER, _NUMBERED_FILLER = re.compile(_FILLER), re.compile(rb"(:[0-9]*)?"
 _REST_OF_HEADER = re.compile(rb"[\s<][^{]*")
 
 
-class Tool(Struct, frozen=True, omit_defaults=True):
+class Tool(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     name: str
     schema: bytes = b""  # In JSON. Without one, its arguments are any object.
     is_strict: bool = False

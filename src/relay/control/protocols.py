@@ -1,0 +1,39 @@
+"""Whether two builds can talk. Whether they give the same tokens is `fingerprint`'s question.
+
+Each node states the range of protocols that it speaks, and two nodes talk if their ranges meet. A release
+speaks its own and the last release's, so a cluster is upgraded one machine at a time.
+
+A build ignores an unknown field of a report, and refuses one of any message that decides a token. So a
+newer build may send a new kind of message, or set such a field, only to a peer that speaks its protocol.
+"""
+
+from collections.abc import Collection
+
+from msgspec import Struct
+
+from relay.fields import Count
+
+
+class Protocols(Struct, frozen=True, array_like=True):
+    oldest: Count
+    newest: Count
+
+    def __contains__(self, protocol: int) -> bool:
+        return self.oldest <= protocol <= self.newest
+
+    def __str__(self) -> str:
+        return f"{self.oldest} to {self.newest}" if self.oldest < self.newest else str(self.newest)
+
+    def differences(self, theirs: "Protocols") -> list[str]:
+        """As `fingerprint.differences` words them. Empty if the two can talk."""
+        can_talk = max(self.oldest, theirs.oldest) <= min(self.newest, theirs.newest)
+        return [] if can_talk else [f"protocol ({self} here, {theirs} there)"]
+
+    def commonest(self, others: Collection["Protocols"]) -> int:
+        """The one of ours that most of them speak, and the newest in a tie."""
+        newest_first = range(self.newest, self.oldest - 1, -1)
+        return max(newest_first, key=lambda protocol: sum(protocol in each for each in others))
+
+
+# Raise the newest when a message, or what one means, changes. CONTRIBUTING.md has the steps.
+SPOKEN = Protocols(oldest=10, newest=10)
