@@ -66,7 +66,11 @@ def front(
         metrics = RequestMetrics(counts, model.name)
         state = Front(table, len(model.token_bytes), partial(counts.add, CARRIED))
         cores = Cores(
-            RealHost(credentials, [], proxy), RealHost(credentials, []), me, state, credentials.cores
+            RealHost(credentials, [], proxy, datagrams=False),
+            RealHost(credentials, [], datagrams=False),
+            me,
+            state,
+            credentials.cores,
         )
         uvloop.run(serve(listener, credentials, cores, model, metrics, api, drain_s))
 

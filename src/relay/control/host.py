@@ -12,6 +12,7 @@ from relay.control.etcd.client import Etcd
 from relay.control.etcd.endpoint import Endpoint
 from relay.errors import UserError
 from relay.transport.connection import Callbacks, Dialer, OnChange, OnFrame, Redialer, listen
+from relay.transport.datagrams import parity
 from relay.transport.tls import Credentials
 
 
@@ -51,6 +52,8 @@ class RealHost:
         self.credentials, self.removed = credentials, credentials.removed
         self._etcd_urls, self._proxy = etcd_urls, proxy
         self._datagrams, self._listen_at = datagrams, listen_at
+        if datagrams:
+            parity.load()
 
     def etcd(self) -> Etcd:
         connect = partial(Endpoint, ssl_context=self.credentials.registrar_context(), proxy=self._proxy)

@@ -9,14 +9,19 @@ its committed text, which changes no token. One that has had to claim its pages 
 What must always hold: the grants add up to no more than the capacity.
 """
 
+from __future__ import annotations
+
 import math
 from collections import Counter
 from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.ring.messages import Job
-from relay.ring.sequence import Sequence
 from relay.ring.stage_cache import pages_for
+
+if TYPE_CHECKING:  # It needs Numba, which a front does without.
+    from relay.ring.sequence import Sequence
 
 # Slots granted beyond the text, for drafts: ample while the cache is nearly empty, and otherwise lean.
 AMPLE_SLOTS, LEAN_SLOTS = 512, 96

@@ -14,13 +14,18 @@ and only if its tenant holds less than it needs. So a flood keeps out nobody but
 What must always hold: a waiter holds no page, and no later stage knows of it. Only a token renews its age.
 """
 
+from __future__ import annotations
+
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
 from relay.backend.footprint import MAX_SEQUENCES
 from relay.ring.kv_budget import KvBudget
-from relay.ring.sequence import Sequence
+
+if TYPE_CHECKING:  # It needs Numba, which a front does without.
+    from relay.ring.sequence import Sequence
 
 OVERDUE_S = 5.0
 DRAIN_S = 4.0  # The cache stands emptier and emptier meanwhile, and those in the way are cheap to recompute.
