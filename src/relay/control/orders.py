@@ -19,6 +19,7 @@ class PoolOrder(Struct, frozen=True):
     replica: str  # The path of the agent's record of its spec and files.
     names: tuple[str, ...] = ()  # The models that new requests get from it. None as it comes up or retires.
     cores: tuple[str, ...] = ()  # For a front, their addresses, the nearest first.
+    machines: int = 1  # Its workers in the roster. Cells get conversations in proportion.
 
 
 class Orders(Struct, frozen=True):

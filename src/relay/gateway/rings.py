@@ -166,6 +166,7 @@ class Rings:
             rings=len(self.view.plans),
             cache_slots=tuple(self.cache_slots),
             is_emulated=self.emulated is not None,
+            load=self._placer.load(self._now_s()),
         )
 
     @property

@@ -19,6 +19,7 @@ from relay.placement.inquiry import may_soon_serve
 from relay.placement.isolation import Isolation
 from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
+from relay.placement.pool_load import PoolLoad
 from relay.placement.queue_bound import QueueBound
 from relay.placement.record import Placement, Reason, Record
 from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, refuge
@@ -61,6 +62,10 @@ class Placer:
     @property
     def recoveries(self) -> int:
         return self.admissions["recover"] + self.admissions["hedge"]
+
+    def load(self, now_s: float) -> PoolLoad:
+        records = self._open_records() if self.admission or self.placements.lost else []
+        return PoolLoad.of(self._rings.values(), (each for each in records if not each.placements), now_s)
 
     def start(
         self, job: Job, committed: Sequence[int], now_s: float, asked_s: float = 0, route: Route | None = None

@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 from relay.backend.interface import Logprobs
 from relay.fields import Count, Id, Text, Tokens
 from relay.options import SITE_PATTERN
+from relay.placement.pool_load import PoolLoad
 from relay.placement.record import Reason
 from relay.ring.messages import Job, TraceEvent
 
@@ -36,6 +37,7 @@ class Hello(_Message, frozen=True):
     demands_keys: bool  # Even if the cluster has never had one.
     is_stopping: bool = False
     is_drained: bool = False  # It has no stream, and will take none.
+    pool: Text = ""  # That this link is for.
 
 
 class Standing(_Message, frozen=True):
@@ -51,6 +53,7 @@ class Standing(_Message, frozen=True):
     rings: Count = 0
     cache_slots: tuple[Id, ...] = ()  # Of each ring that sets the context.
     is_emulated: bool = False
+    load: PoolLoad = PoolLoad()
 
 
 class Start(_Message, frozen=True):
