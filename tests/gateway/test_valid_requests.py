@@ -37,7 +37,7 @@ def calling(name: str, arguments: dict) -> ScriptedGateway:
     ("route", "fields", "ignored"),
     [
         (CHAT, {"top_p": 0, "max_tokens": 2.0, "stop": [""], "verbosity": "medium", "store": False}, ""),
-        (CHAT, {"verbosity": "low", "store": True, "priority": 3}, "priority store verbosity"),
+        (CHAT, {"verbosity": "low", "store": True, "priority": 3}, "store verbosity"),
         (
             CHAT,
             {"reasoning": {"max_tokens": 9}, "thinking_budget": 9},

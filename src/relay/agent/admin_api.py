@@ -23,6 +23,7 @@ from relay.control.joining import key_commands
 from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
 from relay.control.joining.roster import Roster
+from relay.control.joining.tenants import SetTenant
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import MAX_ADMIN_BYTES
@@ -53,6 +54,8 @@ class AdminApi:
             ("POST", "keys/import", self._import_keys),
             ("POST", "keys/revoke", self._revoke_keys),
             ("DELETE", "keys/{id}", self._revoke_key),
+            ("GET", "tenants", self._list_tenants),
+            ("POST", "tenants", self._set_tenants),
             ("POST", "drain", self._drain),
             ("*", "{rest:.*}", _no_such_route),
         ]
@@ -131,6 +134,18 @@ class AdminApi:
             await self._record(Roster(), change := await asyncio.to_thread(Keyring.of, revoked=digests))
             keys = await asyncio.to_thread(keys.merge, change.shards)
         return await asyncio.to_thread(key_commands.describe, keys, digests)
+
+    async def _list_tenants(self, _: web.Request) -> object:
+        await self._sync()
+        return await asyncio.to_thread(key_commands.every_tenant, self._keys)
+
+    async def _set_tenants(self, request: web.Request) -> object:
+        body = await _body(request, list[SetTenant])
+        await self._sync()
+        change = await asyncio.to_thread(key_commands.set_tenants, self._keys, body, time.time())
+        await self._record(Roster(), change)
+        keys = await asyncio.to_thread(self._keys.merge, change.shards)
+        return [keys.tenant(each.name) for each in body]
 
     @property
     def _keys(self) -> Keyring:

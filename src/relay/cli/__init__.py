@@ -14,7 +14,8 @@ from relay.errors import UserError, first_of
 
 _FOR_OPERATORS = ("serve", "join", "token", "drain", "remove", "keys", "up", "status", "complete", "chat")
 _NODES = ("worker", "gateway", "front")  # Agents start these.
-COMMANDS = (*_FOR_OPERATORS, "reference", "distill", "bench", "fault", *_NODES)
+_FOR_TENANTS = ("tenants",)
+COMMANDS = (*_FOR_OPERATORS, *_FOR_TENANTS, "reference", "distill", "bench", "fault", *_NODES)
 _MODULES = {"token": "join", "remove": "join", "complete": "talk", "chat": "talk"}  # Others have their own.
 # Children get only flags, so these alone read the environment: `--state-dir` is RELAY_STATE_DIR.
 _READ_THE_ENVIRONMENT = ("serve", "join")

@@ -5,12 +5,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 from typer import Argument, Option
 
 from relay.cli.admin import Cluster
 from relay.cli.groups import with_groups
+from relay.cli.tables import AsJson, json_text, table
 from relay.control.joining.key_commands import (
     CreatedKey,
     CreateKey,
@@ -49,15 +49,10 @@ def create(
 
 @keys.command("list")
 @with_groups
-def list_keys(
-    cluster: Cluster,
-    # Output that a program can read. There is no gain to measure, and no journal entry. Off because people
-    # read tables more easily. Turn it on in scripts.
-    as_json: Annotated[bool, Option("--json", help="Print JSON instead of a table.")] = False,
-) -> None:
+def list_keys(cluster: Cluster, as_json: AsJson = False) -> None:
     """Show every key's id, tenant and state. Those in an --api-keys file are not the cluster's."""
     found = cluster.call("GET", "keys", list[KeyInfo])
-    typer.echo(msgspec.json.format(msgspec.json.encode(found)).decode() if as_json else _table(found))
+    typer.echo(json_text(found) if as_json else _table(found))
 
 
 @keys.command()
@@ -130,10 +125,7 @@ def _read_input(cluster: Cluster) -> tuple[list[str], list[str]]:
 
 
 def _table(found: Sequence[KeyInfo]) -> str:
-    """Plain columns, since there may be 200,000 rows, and scripts cut them."""
-    rows = [("id", "tenant", "state", "created", "note"), *map(_row, found)]
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
+    return table(("id", "tenant", "state", "created", "note"), map(_row, found))
 
 
 def _row(key: KeyInfo) -> tuple[str, str, str, str, str]:

@@ -80,7 +80,8 @@ class RealDesk:
     @contextmanager
     def admitted(self, front: Hello, start: Start) -> Iterator[Job]:
         job, tenant = start.job, self.tenant_of(front, start.keys, JOBS_PATH)
-        job = replace(job, tenant=job.tenant if tenant is None else tenant, weight=1)
+        terms = self._keys.of_cluster.tenant(job.tenant if tenant is None else tenant)
+        job = replace(job, tenant=terms.name, weight=terms.weight)
         if not is_valid(job, start.committed, self._limits):
             raise StreamError(Reason.INVALID_JOB)
         shares = FRONTS_SHARES * max(1, len(self._rings.view.plans))

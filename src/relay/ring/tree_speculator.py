@@ -174,6 +174,7 @@ class TreeSpeculator(Speculator):
             float(now_s),
             budget.step_s / budget.row_s,
             floor_share=charge / price,
+            mean_weight=self._forest.mean_weight,
         )
 
     def _ahead(self, queries: Queries) -> Candidates:
@@ -281,4 +282,5 @@ def _info(sequence: Sequence, history: History) -> SequenceInfo:
         sequence.limit_slots,
         job.prediction,
         history.of(job.tenant),
+        job.weight,
     )

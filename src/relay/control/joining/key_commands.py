@@ -19,6 +19,8 @@ from relay.control.joining.keyring import (
     id_of,
     is_tenant,
 )
+from relay.control.joining.roster import next_stamp
+from relay.control.joining.tenants import SetTenant, Settings, Tenant
 from relay.errors import UserError
 
 MAX_NOTE_CHARS = 200
@@ -44,7 +46,7 @@ class CreateKey(Struct, frozen=True, forbid_unknown_fields=True):
     note: str = ""
 
     def check(self) -> None:
-        _check_tenant(self.tenant)
+        check_tenant(self.tenant)
         if not self.note.isprintable() or len(self.note) > MAX_NOTE_CHARS:
             raise UserError(f"a note is one line of up to {MAX_NOTE_CHARS} characters")
 
@@ -94,7 +96,7 @@ def import_keys(keys: Keyring, listed: Sequence[ImportedKey], now_ms: int) -> tu
     revoked, moved, added = [], [], 0
     for each in listed:
         digest, tenant, shard = each.sha256, each.tenant or id_of(each.sha256), keys.shard(each.sha256)
-        _check_tenant(tenant)
+        check_tenant(tenant)
         known = issued.get(digest) or shard.known.get(digest)
         if digest in shard.refused:
             revoked.append(each)
@@ -121,6 +123,24 @@ def select(keys: Keyring, request: RevokeKeys) -> set[str]:
     if request.not_in is not None:
         digests |= {digest for digest, issue in keys.in_use() if not issue.is_admin} - set(request.not_in)
     return digests
+
+
+def set_tenants(keys: Keyring, requests: Sequence[SetTenant], now_s: float) -> Keyring:
+    changes: dict[str, Settings] = {}
+    for request in requests:
+        check_tenant(request.name)
+        request.check()
+        last = max((each.stamp for each in keys.settings_of(request.name).values()), default=0)
+        changes.setdefault(request.name, {}).update(request.settings(next_stamp(last, now_s)))
+    new = sum(not keys.settings_of(name) for name in changes)
+    if new and new + sum(len(shard.tenants) for shard in keys.shards.values()) > MAX_KEYS:
+        raise UserError(f"a cluster may have settings for {MAX_KEYS:,} tenants, and this would make more")
+    return Keyring.of_tenants(changes)
+
+
+def every_tenant(keys: Keyring) -> list[Tenant]:
+    with_settings = {name for shard in keys.shards.values() for name in shard.tenants}
+    return list(map(keys.tenant, sorted(with_settings | {issue.tenant for _, issue in keys.in_use()})))
 
 
 def every_key(keys: Keyring) -> list[KeyInfo]:
@@ -167,7 +187,7 @@ def _named(keys: Sequence[ImportedKey]) -> str:
     return some_of([f"line {each.line}" if each.line else f"id {id_of(each.sha256)}" for each in keys])
 
 
-def _check_tenant(name: str) -> None:
+def check_tenant(name: str) -> None:
     if not is_tenant(name):
         raise UserError(
             f"a tenant's name is one word of up to {MAX_TENANT_CHARS} characters, without # , ; or \""

@@ -3,6 +3,7 @@
 Issued keys and revocations both only grow, so copies may meet in any order and at any age, and a revocation
 is for ever. The keys are split into shards by their digests' first digits. Disks, gossip, workers and the
 gateway's process all compare shards by hash and move only those that differ, so a change costs one shard.
+A tenant's settings lie in the shard of its name's digest.
 """
 
 import hashlib
@@ -18,6 +19,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from relay.control.joining.old_keys import OldKeys
+from relay.control.joining.tenants import Settings, Tenant, merge_settings
 
 OPERATOR = "operator"  # The tenant that may read /status and /metrics.
 MAX_KEYS = 200_000  # In use at once. Revoked ones do not count, so there is always a way back under it.
@@ -46,11 +48,13 @@ class Shard(Struct, frozen=True, dict=True):
     issued: dict[str, Issue] = {}  # By digest.
     revoked: frozenset[str] = frozenset()
     old: OldKeys = OldKeys()
+    tenants: dict[str, Settings] = {}  # By name.
 
     def merge(self, other: "Shard") -> "Shard":
         """Itself, if the other adds nothing."""
         earlier = {key: min(new, self.issued.get(key, new)) for key, new in other.issued.items()}
-        merged = Shard(self.issued | earlier, self.revoked | other.revoked, self.old.merge(other.old))
+        old, tenants = self.old.merge(other.old), merge_settings(self.tenants, other.tenants)
+        merged = Shard(self.issued | earlier, self.revoked | other.revoked, old, tenants)
         return self if merged == self else merged
 
     @cached_property
@@ -97,6 +101,13 @@ class Keyring(Struct, frozen=True, dict=True):
         names = sorted({*issues, *revocations})
         return cls({name: Shard(issues[name], frozenset(revocations[name])) for name in names})
 
+    @classmethod
+    def of_tenants(cls, tenants: Mapping[str, Settings]) -> "Keyring":
+        by_shard = defaultdict[str, dict[str, Settings]](dict)
+        for name, settings in tenants.items():
+            by_shard[digest_of(name)[:SHARD_DIGITS]][name] = settings
+        return cls({name: Shard(tenants=own) for name, own in by_shard.items()})
+
     def merge(self, shards: Mapping[str, Shard]) -> "Keyring":
         """Itself, if they add nothing."""
         merged = {name: self.shard(name).merge(theirs) for name, theirs in shards.items()}
@@ -115,6 +126,12 @@ class Keyring(Struct, frozen=True, dict=True):
         if own_file is None:
             return shard.known.get(digest)
         return Issue(0, own_file[digest]) if digest in own_file else None
+
+    def settings_of(self, tenant: str) -> Settings:
+        return self.shard(digest_of(tenant)).tenants.get(tenant, {})
+
+    def tenant(self, name: str) -> Tenant:
+        return Tenant.of(name, self.settings_of(name))
 
     def in_use(self) -> Iterator[tuple[str, Issue]]:
         return (entry for shard in self.shards.values() for entry in shard.in_use.items())

@@ -13,6 +13,7 @@ from relay.gateway.api.content import Content, MessageContent, cannot_see, flatt
 from relay.gateway.api.fields import THINKING_BUDGETS, Body, LenientBody, PastBody
 from relay.ring.checks import MAX_LOGPROBS
 
+TIER_PRIORITIES = {"priority": -1, "flex": 1}  # Any other `service_tier` is 0.
 MAX_CHOICES = 64  # For one request, over all its prompts.
 MAX_STOPS = 16
 MAX_STOP_CHARS = 256
@@ -304,6 +305,14 @@ class SamplingBody(ModelBody):
     resume: Resume | None = None
     prediction: Prediction | None = None
     speculation: Literal["on", "off"] = "on"
+
+    priority: Annotated[int, Field(ge=-(2**63), lt=2**63)] = 0
+    service_tier: Name = "auto"
+
+    @property
+    def rank(self) -> int:
+        """Among its tenant's requests that wait, the lowest starts first, as in vLLM."""
+        return min(max(self.priority or TIER_PRIORITIES.get(self.service_tier, 0), -(2**31)), 2**31 - 1)
 
     def tenant(self, of_key: str | None) -> str:
         """Without API keys, the request names its own."""

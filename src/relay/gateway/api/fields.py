@@ -47,6 +47,7 @@ RULES: dict[str, Rule] = {
     **_harmless("storage_routing billing_policy fallback_credit_token access_programs background_options"),
     **_harmless("cache.mode cache.ttl thinking.block_binding"),
     **_harmless("parallel_tool_calls"),  # Of a route that has no tools.
+    **_harmless("priority service_tier"),  # Of a route that needs no ring.
     **_harmless("max_tool_calls"),  # It counts only calls of hosted tools.
     **_harmless("n_keep"),  # No prompt is ever shortened to make room.
     # What servers and SDKs note on a reply or its parts, and clients send back with it.
@@ -58,8 +59,7 @@ RULES: dict[str, Rule] = {
     **_harmless("past.signature past.encrypted_content"),  # Only their maker can read them.
     # Services that Relay lacks, and without which the answer is the same.
     **_ignored("store timings_per_token return_progress", False),
-    **_ignored("service_tier speed", "auto", "default", "standard", "standard_only"),
-    **_ignored("priority", 0),
+    **_ignored("speed", "auto", "default", "standard", "standard_only"),
     **_ignored("inference_geo", "global"),
     **_ignored("resumption", {"type": "disabled"}),
     **_ignored("diagnostics server_timeout_minutes keep_alive cache.comparison_response_id"),

@@ -63,6 +63,7 @@ def parse_generation(
             speculate=body.speculation == "on",
             trace=body.trace,
             opening=dialect.opening,
+            priority=body.rank,
         )
         prompts.append(Prompt(job, stop_criteria))
     scored = body.resume.scored_tokens if body.resume and body.prompt_logprobs is None else 0

@@ -66,6 +66,7 @@ class Forest:
         self._missed: dict[int, list[int]] | None = None  # The tokens since the trees were left alone.
         self._guides: dict[int, GrammarGuide] = {}
         self._samplings: dict[int, Sampling] = {}
+        self._weights: dict[int, float] = {}
         self._matches, self._layouts = MatchTable(), Layouts()
         self._trees: Any = None  # `Trees`, once Numba has learned their type from the first.
 
@@ -79,6 +80,10 @@ class Forest:
     def sequences(self) -> Container[int]:
         """A live view, which is quicker to ask than the forest is."""
         return self._samplings.keys()
+
+    @property
+    def mean_weight(self) -> float:
+        return sum(self._weights.values()) / len(self._weights)
 
     def newest_but(self, sequence: int | None) -> int:
         """The newest other sequence, or this one if it is alone."""
@@ -96,7 +101,7 @@ class Forest:
             self._trees = _make_trees(sequence, tree)
         _put(self._trees, sequence, tree)
         self._samplings[sequence], self._limits[sequence] = info.sampling, tree.state["limit_slots"]
-        self._savings[sequence] = tree.state["saved_s"]
+        self._savings[sequence], self._weights[sequence] = tree.state["saved_s"], info.weight
         if (grammar := info.sampling.grammar) is not None:
             assert self._constraints
             constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
@@ -109,7 +114,7 @@ class Forest:
         if self._samplings.pop(sequence, None):
             _remove(self._trees, sequence)
             self._guides.pop(sequence, None)
-            del self._limits[sequence], self._savings[sequence]
+            del self._limits[sequence], self._savings[sequence], self._weights[sequence]
             if self._missed:
                 self._missed.pop(sequence, None)
 

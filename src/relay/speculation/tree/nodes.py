@@ -73,6 +73,7 @@ _STATE = np.dtype(
         ("total", "i8"),  # The length of the finished text.
         ("limit_slots", "i8"),
         ("tenant", "i8"),
+        ("weight", "f8"),  # Its tenant's.
         ("is_catching_up", "u1"),  # Its drafts do not pay the floor's charge.
         ("has_root", "u1"),
         ("root", "i8"),
@@ -100,6 +101,7 @@ class SequenceInfo(NamedTuple):
     limit_slots: int
     prediction: Sequence[int] = ()  # Text that the output is expected to resemble.
     history: Sequence[int] = ()  # What its tenant's earlier requests wrote.
+    weight: float = 1  # Its tenant's.
 
 
 class Tree(NamedTuple):
@@ -120,7 +122,7 @@ def make_tree(info: SequenceInfo, acceptance: AcceptanceStats) -> Tree:
     ngrams = index_text([*preface, *info.text], len(preface) + info.total)
     state = np.zeros(1, _STATE)
     state["total"], state["limit_slots"], state["speed_at_s"] = info.total, info.limit_slots, math.inf
-    state["unseen"] = 1
+    state["unseen"], state["weight"] = 1, info.weight
     state["tenant"] = int.from_bytes(blake2b(info.tenant.encode(), digest_size=7).digest())
     return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, acceptance)
 

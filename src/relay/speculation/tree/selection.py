@@ -2,8 +2,8 @@
 
 A candidate's *expected gain*, in tokens, is the probability that it and all its ancestors are accepted. It is
 discounted if the candidate leaves long after its parent, because the parent's verdict will soon bring the
-same token for nothing. It is boosted for slow streams. When room is short, each draft that a tenant has
-placed lowers the priority of its next.
+same token for nothing. It is boosted for slow streams, and by its tenant's weight. When room is short, each
+draft that a tenant has placed lowers the priority of its next.
 """
 
 import heapq
@@ -59,6 +59,7 @@ class Terms(NamedTuple):
     has_drafter: bool = False  # The drafter will probably be run on this step's rows.
     rules: Rules = Rules()
     floor_share: float = 0.0  # The share of the price that is the floor's charge: see `relay.ring.floor`.
+    mean_weight: float = 1.0  # Of the streams' tenants, counting each stream.
 
 
 @kernel
@@ -129,16 +130,21 @@ def _best_unsent_probability(node: Node) -> float:
 
 @inline
 def _fairness_boost(tree: Tree, terms: Terms) -> float:
-    """The fairness boost, at least one, by which a stream slower than the mean has its gains multiplied.
+    """The fairness boost, by which a stream slower than the mean has its gains multiplied.
 
     It protects the slowest streams when rows are scarce, and keeps predictable streams from taking all
     drafts. It does not apply against the part of the price that is due to waiting prompts. A stream that is
     catching up is spared the floor's charge.
+
+    A stream that weighs more than the mean pays that much less for the load, and one that weighs less pays
+    more, unless it is catching up. Weight spares none the floor's charge, so it puts none under the floor.
     """
     relative = speed(tree, terms.mean_speed, terms.now_s) / terms.mean_speed if terms.mean_speed else 1.0
     relative = min(max(relative, 1 / terms.rules.max_boost), 1)
     waived_share = terms.floor_share if tree.state[0].is_catching_up else 0.0
-    return 1 / (terms.load_share * relative + 1 - terms.load_share - waived_share)
+    least_weight = 1.0 if tree.state[0].is_catching_up else 1 / terms.rules.max_boost
+    weight: float = min(max(tree.state[0].weight / terms.mean_weight, least_weight), terms.rules.max_boost)
+    return 1 / (terms.load_share * relative / weight + 1 - terms.load_share - waived_share)
 
 
 @kernel
