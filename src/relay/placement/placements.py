@@ -95,6 +95,7 @@ class Placements:
         record.extend(commit, now_s)
         if not placement.has_answered:
             placement.has_answered, record.last = True, ring
+            record.rings.append(ring.number)
             ring.owed_s[placement.lane].pop(placement, None)
         record.has_tokens_on_trial = not commit.tokens
         if not commit.tokens:  # They are on trial. It is not stalled, but its reader has nothing new.

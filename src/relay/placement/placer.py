@@ -265,7 +265,9 @@ class Placer:
     def _on_admission(self, placement: Placement, answer: Admission, now_s: float) -> list[Effect]:
         record, ring = placement.record, placement.ring
         if answer.outcome == "admitted":
-            self.admissions[placement.purpose if record.last else "start"] += not placement.is_counted
+            if not placement.is_counted:
+                self.admissions[purpose := placement.purpose if record.last else "start"] += 1
+                record.recoveries += purpose in ("recover", "hedge")
             placement.is_counted = True
             if not record.last:
                 record.cached_tokens = answer.cached_tokens

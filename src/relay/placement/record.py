@@ -83,6 +83,10 @@ class Record:
     blamed_s: float = -math.inf  # When it last met a ring's failure.
     hedged_at: int | None = None  # How many tokens it had at its last hedge, unless that was needless.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
+    # These three are only for `relay explain`.
+    rings: list[int] = field(default_factory=list)  # The number of each that has answered, in their order.
+    recoveries: int = 0
+    accepted_drafts: int = 0
 
     def __post_init__(self) -> None:
         self.deadline, self.route = Deadline(self.arrived_s), Route(self.job)
@@ -124,6 +128,7 @@ class Record:
         fresh = slice(len(self.tokens) - commit.offset, self.job.max_tokens - commit.offset)
         if tokens := commit.tokens[fresh]:
             self.tokens += tokens
+            self.accepted_drafts += commit.drafted
             self.prompt_logprobs = self.prompt_logprobs or commit.prompt_logprobs
             self.advanced_s, self.spoilings = now_s, 0
             self.crowded_s, self.deadline.from_s, self.deadline.reading_s = math.inf, now_s, None

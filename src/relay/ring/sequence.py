@@ -265,14 +265,17 @@ class Sequence:
     def commit(self, verdict: Verdict, fresh: slice, outcomes: Iterable[Outcome], now_s: float) -> Commit:
         """Append the verdict's `fresh` tokens. `outcomes` says whether each matched a draft in flight."""
         offset, tokens = len(self.text) - len(self.job.prompt), verdict.tokens[fresh]
+        accepted = self._tally.accepted
         for token, outcome in zip(tokens, outcomes, strict=True):
             self.text.append(token)
             if self._has_root:
                 self._move_root(outcome, now_s)
         self.root_serial = self.last_serial
         trace, self._trace, cached = tuple(self._trace), [], 0 if offset else self.cached_tokens
-        logprobs = verdict.logprobs[fresh]
-        commit = Commit(self.ticket, offset, tokens, logprobs, trace, verdict.prompt_logprobs, cached)
+        logprobs, drafted = verdict.logprobs[fresh], self._tally.accepted - accepted
+        commit = Commit(
+            self.ticket, offset, tokens, logprobs, trace, verdict.prompt_logprobs, cached, drafted
+        )
         if self.trial:
             commit = self.trial.release(commit, verdict.on_trial[fresh.stop - 1] if verdict.on_trial else 0)
         self._tally.committed += len(commit.tokens)

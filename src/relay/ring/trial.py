@@ -38,6 +38,7 @@ class Trial:
             verified.trace,
             first.prompt_logprobs if count else (),
             first.cached_tokens,
+            verified.drafted,
         )
         del self.tokens[:count], self.logprobs[:count]
         self.committed += count
