@@ -1,0 +1,79 @@
+"""The clients of `python -m tools scale` catch what a front gets wrong."""
+
+import asyncio
+import json
+from collections.abc import Callable
+
+import pytest
+
+from tools.scale.clients import Chat, Clients
+from tools.scale.options import Pace, Traffic
+from tools.scale.outcomes import Outcome, bystanders, summary
+from tools.scale.tokens import answer, first_token
+
+SEED, LENGTH = 7, 12
+RIGHT = answer(first_token([1, 2, 3]), SEED, LENGTH)
+FINISH, DONE = '{"choices":[{"finish_reason":"length"}]}', "[DONE]"
+
+Front = Callable[[list[int]], bytes]  # What it sends before it hangs up, given the tokens to resume from.
+
+
+def response(tokens: list[int], *ending: str, is_whole: bool = True) -> bytes:
+    events = [*(f'{{"choices":[{{"token_ids":[{token}]}}]}}' for token in tokens), *ending]
+    body = "".join(f"data: {event}\n\n" for event in events).encode()
+    pieces = (body[at : at + 16] for at in range(0, len(body), 16))  # So that chunks split events.
+    chunks = b"".join(b"%x\r\n%s\r\n" % (len(piece), piece) for piece in pieces)
+    return b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks + b"0\r\n\r\n" * is_whole
+
+
+def wrong_and_cut(*fronts: Front) -> tuple[object, object]:
+    turns = iter(fronts)
+
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        head = await reader.readuntil(b"\r\n\r\n")
+        body = json.loads(await reader.readexactly(int(head.split()[-1])))
+        writer.write(next(turns)(body.get("resume", {}).get("token_ids", [])))
+        writer.close()
+
+    async def ask() -> Outcome:
+        async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            clients = Clients([url], {"key": "tenant"}, Traffic(), Pace())
+            return await clients.complete(Chat(SEED, "Hello", LENGTH, "key", 1))
+
+    figures = summary([asyncio.run(ask())])
+    assert next(turns, None) is None
+    return figures["wrong"], figures["cut"]
+
+
+def broken_after_five(_: list[int]) -> bytes:
+    return response(RIGHT[:5], is_whole=False)
+
+
+def test_a_right_stream_passes_though_it_was_resumed():
+    assert wrong_and_cut(broken_after_five, lambda held: response(RIGHT[len(held) :], FINISH, DONE)) == (0, 0)
+
+
+@pytest.mark.parametrize("position", [0, 6, LENGTH - 1])
+def test_a_planted_wrong_token_is_caught(position):
+    planted = [token + (at == position) for at, token in enumerate(RIGHT)]
+    assert wrong_and_cut(lambda _: response(planted, FINISH, DONE)) == (1, 0)
+
+
+@pytest.mark.parametrize("rest", [RIGHT[4:], answer(first_token([1, 2]), SEED, LENGTH)[5:]])
+def test_a_resumption_that_repeats_a_token_or_changes_the_prompt_is_caught(rest):
+    assert wrong_and_cut(broken_after_five, lambda _: response(rest, FINISH, DONE)) == (1, 0)
+
+
+@pytest.mark.parametrize(
+    "cut",
+    [response(RIGHT[:-1], FINISH, DONE), response(RIGHT, FINISH), response(RIGHT, DONE)],
+    ids=["short", "no done", "no finish"],
+)
+def test_a_planted_cut_is_caught(cut):
+    assert wrong_and_cut(lambda _: cut) == (0, 1)
+
+
+def test_a_bystander_that_pauses_at_a_loss_shows_in_the_speed_that_is_kept():
+    paused = Outcome(SEED, 0, held={8: 10, 9: 20, 10: 30, 11: 30, 12: 40})
+    assert bystanders([paused], lost_s=10, span_s=2)["speed_kept"] == 0.5

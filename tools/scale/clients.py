@@ -1,0 +1,217 @@
+"""Chats from many tenants, on clients so lean that one process reads thousands of streams.
+
+Every token is checked. A stream that breaks is resumed on another front.
+"""
+
+import argparse
+import asyncio
+import gc
+import itertools
+import math
+import random
+import re
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, cast
+
+import httptools
+import msgspec
+
+from relay.transport.tcp import allow_many_connections, split_address
+from tools.scale.options import Pace, Traffic
+from tools.scale.outcomes import Outcome
+from tools.scale.tokens import answer
+
+CONNECT_S = 3.0
+QUIET_S = 6.5  # Once it has sent its headers, a live front sends something every 5 s...
+HEADERS_S = 30.0  # ...and it sends those within 25.
+SHUN_S = 30.0  # A front that did not answer is passed over for this long, as a load balancer would.
+RETRY_S = 0.5
+PATIENCE_S = 60.0  # With no token, after which a stream counts as cut.
+LATE_S = 0.1
+LARGEST_TENANTS_SHARE = 0.25  # The others' shares follow Zipf's law.
+
+_TEXT = re.sub(r"\s+", " ", Path(argparse.__file__).read_text())
+_TOKENS = re.compile(rb'"token_ids":(\[[\d,]+\])')
+_FINISHED = re.compile(rb'"finish_reason":"')
+_ERROR_CODE = re.compile(rb'"code":"(\w+)"')
+
+
+class Chat:
+    """One request, over however many exchanges."""
+
+    def __init__(self, seed: int, prompt: str, length: int, key: str, interval_s: float) -> None:
+        self.outcome = Outcome(seed, time.time())
+        self._prompt, self._length, self._key, self._late_s = prompt, length, key, interval_s + LATE_S
+        self._tokens: list[int] = []
+
+    def request(self, host: str) -> bytes:
+        fields = {
+            "messages": [{"role": "user", "content": self._prompt}],
+            "max_tokens": self._length,
+            "seed": self.outcome.seed,
+            **dict.fromkeys(["stream", "ignore_eos", "return_token_ids"], True),
+            **({"resume": {"token_ids": self._tokens}} if self._tokens else {}),
+        }
+        body = msgspec.json.encode(fields)
+        head = f"Host: {host}\r\nAuthorization: Bearer {self._key}\r\nContent-Length: {len(body)}"
+        return f"POST /v1/chat/completions HTTP/1.1\r\n{head}\r\n\r\n".encode() + body
+
+    def take(self, tokens: list[int], now_s: float) -> None:
+        outcome = self.outcome
+        if not self._tokens:
+            outcome.first_token_s = now_s
+        elif (gap_s := now_s - outcome.last_token_s) > outcome.longest_gap_s:
+            outcome.longest_gap_s = gap_s
+        outcome.late_events += 0 < outcome.last_token_s < now_s - self._late_s
+        self._tokens += tokens
+        outcome.last_token_s, outcome.tokens = now_s, len(self._tokens)
+        outcome.events += 1
+
+    def judge(self, *, has_ended: bool) -> Outcome:
+        outcome, tokens = self.outcome, self._tokens
+        outcome.is_wrong = (
+            bool(tokens) and tokens != answer(tokens[0], outcome.seed, self._length)[: len(tokens)]
+        )
+        outcome.is_complete = has_ended and len(tokens) >= self._length
+        return outcome
+
+
+class Exchange(asyncio.Protocol):
+    """One connection, for one response. `trouble` is None only after a finish_reason and [DONE]."""
+
+    def __init__(self, chat: Chat, host: str) -> None:
+        self.chat, self._host = chat, host
+        self.trouble: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
+        self.due_s = time.time() + HEADERS_S
+        self._parser: Any = httptools.HttpResponseParser(cast(Any, self))
+        self._unfinished, self._has_finished, self._now_s = b"", False, 0.0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        cast(asyncio.Transport, transport).write(self.chat.request(self._host))
+
+    def data_received(self, data: bytes) -> None:
+        self._now_s = time.time()
+        self.due_s = self._now_s + QUIET_S
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserError:
+            self.end("garbled")
+
+    def on_body(self, body: bytes) -> None:
+        *events, self._unfinished = (self._unfinished + body).split(b"\n\n")
+        for event in events:
+            if self.trouble.done():
+                return
+            if event.startswith(b'data: {"error"'):
+                self.end(f"error {_code_in(event)}")
+            elif event == b"data: [DONE]":
+                self.end(None if self._has_finished else "truncated")
+            else:
+                if found := _TOKENS.search(event):
+                    self.chat.take(msgspec.json.decode(found[1]), self._now_s)
+                self._has_finished |= _FINISHED.search(event) is not None
+
+    def on_message_complete(self) -> None:
+        status = self._parser.get_status_code()
+        self.end("truncated" if status == 200 else f"{status} {_code_in(self._unfinished)}")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._parser = None  # It refers to us.
+        self.end("disconnected")
+
+    def end(self, trouble: str | None) -> None:
+        if not self.trouble.done():
+            self.trouble.set_result(trouble)
+
+
+def _code_in(error: bytes) -> str:
+    return found[1].decode() if (found := _ERROR_CODE.search(error)) else "unknown"
+
+
+class Clients:
+    def __init__(self, urls: Sequence[str], tenants: Mapping[str, str], traffic: Traffic, pace: Pace) -> None:
+        """`tenants` is by key. The first is the largest."""
+        self._urls, self._keys, self._traffic, self._pace = urls, list(tenants), traffic, pace
+        shares = [1 / rank for rank in range(1, len(tenants))]
+        largest = sum(shares) * LARGEST_TENANTS_SHARE / (1 - LARGEST_TENANTS_SHARE)
+        self._shares = list(itertools.accumulate([largest or 1, *shares]))
+        self._shunned_until_s = dict.fromkeys(urls, 0.0)
+        self._chats: dict[Chat, Exchange | None] = {}
+
+    async def run(self, start_s: float) -> list[Outcome]:
+        """The ramp begins at `start_s`. Returns once the last stream has ended."""
+        allow_many_connections()
+        gc.set_threshold(100_000, 50, 1000)
+        traffic, watching = self._traffic, asyncio.create_task(self._watch())
+        begins_s = (start_s + traffic.ramp_s * random.random() for _ in range(traffic.streams))
+        end_s = start_s + traffic.ramp_s + traffic.seconds
+        outcomes = await asyncio.gather(*(self._keep_chatting(at_s, end_s) for at_s in begins_s))
+        watching.cancel()
+        return list(itertools.chain(*outcomes))
+
+    async def _keep_chatting(self, begin_s: float, end_s: float) -> list[Outcome]:
+        """The first answer is as if partly over, so that requests come at their usual rate from the start."""
+        await asyncio.sleep(begin_s - time.time())
+        outcomes, share = [], random.random()
+        while (left_s := end_s - time.time()) > 0:
+            usual = share * self._traffic.output_tokens * random.uniform(0.8, 1.2)
+            length = max(
+                math.ceil(min(usual, (left_s + 1 + 2 * random.random()) * self._pace.tokens_per_s)), 4
+            )
+            outcomes.append(await self.complete(self._draw(length)))
+            share = 1
+        return outcomes
+
+    def _draw(self, length: int) -> Chat:
+        seed, chars = random.getrandbits(63), self._traffic.prompt_chars
+        start, (key,) = (
+            random.randrange(len(_TEXT) - chars),
+            random.choices(self._keys, cum_weights=self._shares),
+        )
+        return Chat(seed, f"{seed:x} {_TEXT[start : start + chars]}", length, key, self._pace.interval_s)
+
+    async def complete(self, chat: Chat) -> Outcome:
+        outcome, self._chats[chat] = chat.outcome, None
+        while trouble := await self._exchange(chat):
+            outcome.troubles.append(trouble)
+            is_passing = trouble.startswith(("error", "429", "503", "unreachable", "disconnected", "silent"))
+            if not is_passing or _is_hopeless(outcome, time.time()):
+                break
+            if len(outcome.troubles) > 1:
+                await asyncio.sleep(RETRY_S * random.uniform(0.5, 1.5))
+        del self._chats[chat]
+        return chat.judge(has_ended=trouble is None)
+
+    async def _exchange(self, chat: Chat) -> str | None:
+        usable = [url for url, until_s in self._shunned_until_s.items() if until_s < time.time()]
+        chat.outcome.urls.append(url := random.choice(usable or self._urls))
+        exchange = self._chats[chat] = Exchange(chat, host := url.removeprefix("http://"))
+        try:
+            async with asyncio.timeout(CONNECT_S):
+                connect = asyncio.get_running_loop().create_connection
+                transport, _ = await connect(lambda: exchange, *split_address(host))
+        except OSError:
+            trouble: str | None = "unreachable"
+        else:
+            trouble = await exchange.trouble
+            transport.abort()
+        if trouble in ("unreachable", "silent"):
+            self._shunned_until_s[url] = time.time() + SHUN_S
+        return trouble
+
+    async def _watch(self) -> None:
+        """At each whole second, note how far every stream is, and give up on connections that are silent."""
+        while True:
+            await asyncio.sleep(1.01 - time.time() % 1)
+            now_s = time.time()
+            for chat, exchange in self._chats.items():
+                if chat.outcome.tokens:
+                    chat.outcome.held[int(now_s)] = chat.outcome.tokens
+                if exchange and (now_s > exchange.due_s or _is_hopeless(chat.outcome, now_s)):
+                    exchange.end("silent")
+
+
+def _is_hopeless(outcome: Outcome, now_s: float) -> bool:
+    return now_s - (outcome.last_token_s or outcome.sent_s) > PATIENCE_S

@@ -1,0 +1,152 @@
+"""Real gateways and hollow machines on loopback, and the ways to lose some of them."""
+
+import math
+import secrets
+import signal
+import sys
+from collections.abc import Callable, Collection, Sequence
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import msgspec
+import psutil
+
+from relay.errors import UserError
+from relay.gateway.monitoring.status import Node
+from relay.options import arguments, flags
+from relay.processes import NODE_ENVIRONMENT, Process, ProcessGroup, last_line
+from relay.testbed.cluster import probes
+from tools.machines import Machine, Machines
+from tools.scale.machines import SEEDS, TO_LOSE
+from tools.scale.options import SITES, Pace
+
+PART = (sys.executable, "-m", "tools", "scale")
+ENVIRONMENT = NODE_ENVIRONMENT | {"PYTHONPATH": str(Path(__file__).parents[2])}
+STAGES = 4
+MACHINES_A_PROCESS = 48
+RINGS_A_SPARE = 6
+
+Loss = Literal["stage", "gateway", "cell", "etcd"]
+
+
+class Layout(NamedTuple):
+    rings: int
+    gateways: int
+    workers: int
+    sites: tuple[str, ...]
+    stages: int = STAGES
+
+    @classmethod
+    def of(cls, rings: int, gateways: int | None) -> "Layout":
+        sites = SITES[: STAGES if rings <= 24 else None]
+        spares = max(math.ceil(rings / RINGS_A_SPARE), len(sites))
+        return cls(rings, gateways or 3 * math.ceil(rings / 24), rings * STAGES + spares, sites)
+
+
+class Lost(NamedTuple):
+    """Whose streams a loss concerns."""
+
+    workers: Collection[str] = ()
+    urls: Collection[str] = ()
+
+
+class HollowCluster:
+    def __init__(self, folder: Path, layout: Layout, stack: ExitStack) -> None:
+        self.folder, self.layout, self.api_keys = folder, layout, folder / "api-keys"
+        self.gateways: list[Machine] = []
+        self._machines = stack.enter_context(closing(Machines(folder)))
+        self._group = stack.enter_context(closing(ProcessGroup()))
+        self._hosts: dict[Path, Process] = {}  # Of hollow machines, by their folders.
+
+    def start_gateways(self, tenants: int, options: Sequence[str]) -> None:
+        """`options` are for every gateway."""
+        layout, sites = self.layout, self.layout.sites
+        self.api_keys.write_text("".join(f"sk-{secrets.token_hex(16)} t{n}\n" for n in range(tenants)))
+        ours = flags(stages=layout.stages, rings=layout.rings, site=sites[0])
+        options = [*options, *flags(api_keys=self.api_keys)]
+        self.gateways.append(first := self._machines.serve("toy", "--no-worker", *ours, *options))
+        token = first.token("--gateway")
+        for number in range(1, layout.gateways):
+            theirs = flags(gateway=True, no_worker=True, site=sites[number % len(sites)])
+            self.gateways.append(self._machines.join(f"gateway-{number}", token, *theirs, *options))
+        self.wait_until(lambda: all(each.has_said("This machine is") for each in self.gateways))
+
+    def start_workers(self, pace: Pace, first_port: int) -> None:
+        token, workers = self.gateways[0].token(), self.layout.workers
+        processes = math.ceil(workers / MACHINES_A_PROCESS)
+        for number in range(processes):
+            first, stop = workers * number // processes, workers * (number + 1) // processes
+            folder, turn = self.folder / f"hollow-{number}", first % len(self.layout.sites)
+            sites = ",".join(self.layout.sites[turn:] + self.layout.sites[:turn])
+            own = flags(count=stop - first, sites=sites, state_dir=folder, node_port=first_port + 2 * first)
+            self._hosts[folder] = self.spawn(folder.name, "machines", token, *own, *arguments(pace))
+
+    def spawn(self, label: str, *part: str) -> Process:
+        return self._group.spawn([*PART, *part], self.folder / f"{label}.log", ENVIRONMENT)
+
+    def wait_until(self, condition: Callable[[], object]) -> None:
+        """Raises UserError if the time runs out, or if a process that we started has ended."""
+        logs = {each.log: each.process for each in self.gateways}
+        logs |= {folder.with_suffix(".log"): process for folder, process in self._hosts.items()}
+
+        def holds() -> object:
+            for log, process in logs.items():
+                if process.poll() is not None:
+                    raise UserError(f"{log.stem} has ended: {last_line(log)}")
+            return condition()
+
+        self._machines.wait_until(holds)
+
+    def progress(self) -> tuple[int, int]:
+        """The rings that serve, and the workers that are registered."""
+        if not (status := probes.status(self.gateways[0].url)):
+            return 0, 0
+        serving = sum(ring.state == "serving" for ring in status.rings)
+        return serving, sum(node.role in ("stage", "spare") for node in status.nodes)
+
+    def prepare_loss(self, what: Loss) -> Callable[[], Lost]:
+        """Choosing takes a moment, so it is done beforehand."""
+        workers = [node for node in self.gateways[0].nodes().values() if node.role != "gateway"]
+        victim = next(node for node in reversed(workers) if node.stage == self.layout.stages // 2)
+        cell = [node.name for node in workers if _cell_of(node) == _cell_of(victim)]
+        if what == "cell" and len(cell) == len(workers):
+            raise UserError(
+                "this cluster has only one cell, so none could take its streams; give more --rings"
+            )
+        ring = [node.name for node in workers if node.name in cell and node.ring == victim.ring]
+        return {
+            "stage": lambda: self._lose_workers([victim.name], ring if len(cell) == len(workers) else cell),
+            "cell": lambda: self._lose_workers(cell, cell),
+            "gateway": self._lose_gateway,
+            "etcd": self._lose_etcd,
+        }[what]
+
+    def seeds_on(self, workers: Collection[str]) -> set[int]:
+        """Of the streams that these had, when workers were lost."""
+        files = (folder / SEEDS for folder in self._hosts if workers)
+        held = (msgspec.json.decode(file.read_bytes(), type=dict[str, list[int]]) for file in files)
+        return {seed for each in held for name in each.keys() & set(workers) for seed in each[name]}
+
+    def _lose_workers(self, names: Sequence[str], concerned: Sequence[str]) -> Lost:
+        for folder, process in self._hosts.items():
+            (folder / TO_LOSE).write_text("\n".join(names))
+            process.send_signal(signal.SIGUSR1)
+        return Lost(workers=concerned)
+
+    def _lose_gateway(self) -> Lost:
+        (gateway := self.gateways.pop(0)).power_off()  # The founder, which is the likeliest to lead etcd.
+        return Lost(urls=[gateway.url])
+
+    def _lose_etcd(self) -> Lost:
+        """Every member is stopped for good, since an agent would restart one that was killed."""
+        for gateway in self.gateways:
+            for process in psutil.Process(gateway.process.pid).children():
+                with suppress(psutil.Error):
+                    if process.name() == "etcd":
+                        process.suspend()
+        return Lost()
+
+
+def _cell_of(node: Node) -> object:
+    return getattr(node, "pool", None)

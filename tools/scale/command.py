@@ -1,0 +1,142 @@
+"""`python -m tools scale`, and its parts for machines of their own."""
+
+import json
+import re
+import time
+from collections.abc import Mapping
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+from typer import Argument, Option
+
+from relay.cli.groups import with_groups
+from relay.errors import UserError
+from relay.options import NodeOptions, check_site, listed
+from tools.scale.options import SITES, Pace, Traffic
+
+FIRST_PORT = 16000
+Json = Annotated[bool, Option("--json", help="Print the figures as one line of JSON.")]
+FirstPort = Annotated[int, Option(min=1, max=60_000, help="Hollow workers take free ports from here on.")]
+
+scale = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
+
+
+@scale.callback(invoke_without_command=True)
+@with_groups
+def whole_run(
+    context: typer.Context,
+    traffic: Traffic,
+    pace: Pace,
+    rings: Annotated[int, Option(min=1, max=1000, help="Of four hollow stages each.")] = 4,
+    gateways: Annotated[int | None, Option(min=1, max=100, show_default="three for 24 rings")] = None,
+    tenants: Annotated[int, Option(min=1, max=100_000, help="Each has an API key.")] = 10_000,
+    lose: Annotated[
+        Literal["stage", "gateway", "cell", "etcd"] | None, Option(help="After a third of --seconds.")
+    ] = None,
+    state_dir: Annotated[Path | None, Option(help="A new folder, in which the logs are kept.")] = None,
+    node_port: FirstPort = FIRST_PORT,
+    as_json: Json = False,
+) -> None:
+    """Load real fronts, gateways and etcd, whose workers are hollow. Exits 1 if a stream is wrong or cut."""
+    if context.invoked_subcommand:
+        return
+    from relay.processes import temporary_folder
+    from tools.scale.cluster import HollowCluster, Layout
+    from tools.scale.run import await_forming, measure
+
+    layout, began_s = Layout.of(rings, gateways), time.monotonic()
+    if lose == "gateway" and layout.gateways < 3:
+        raise UserError("a cluster outlives a gateway only if it has three; give more --gateways")
+    if state_dir and state_dir.exists():
+        raise UserError(f"{state_dir} exists; give --state-dir a new folder")
+
+    def tell(news: str) -> None:
+        typer.echo(f"{time.monotonic() - began_s:6.1f} s  {news}", err=True)
+
+    with ExitStack() as stack:
+        folder = state_dir or stack.enter_context(temporary_folder("-relay-scale"))
+        folder.mkdir(parents=True, exist_ok=True)
+        cluster = HollowCluster(folder.absolute(), layout, stack)
+        tell(f"Starting {layout.gateways} gateways")
+        cluster.start_gateways(tenants, ["--front-processes=1"])
+        cluster.start_workers(pace, node_port)
+        await_forming(cluster, tell)
+        formed_s = round(time.monotonic() - began_s, 1)
+        tell(f"Running {traffic.streams:,} streams")
+        figures = measure(cluster, traffic, pace, lose) | {"formed_s": formed_s}
+    _conclude(figures, as_json=as_json)
+
+
+@scale.command()
+@with_groups
+def machines(
+    token: Annotated[
+        str, Argument(envvar="RELAY_TOKEN", help="From `relay token`, of a cluster of the toy.")
+    ],
+    pace: Pace,
+    state_dir: Annotated[Path, Option(help="Each machine has a folder in it.")],
+    count: Annotated[int, Option(min=1, max=500, help="A core carries about 100.")] = 48,
+    sites: Annotated[str, Option(help="The machines take these in turn.")] = ",".join(SITES[:4]),
+    advertise: Annotated[str, Option(help="The address that others reach this host by.")] = "127.0.0.1",
+    node_port: FirstPort = FIRST_PORT,
+) -> None:
+    """Join hollow machines to a cluster, in this one process, until it is killed."""
+    import uvloop
+
+    from relay.control.joining.token import parse_token
+    from tools.scale.machines import run_machines
+
+    named = [check_site(site) for site in listed(sites)] or [None]
+    nodes = [
+        NodeOptions(
+            site=named[n % len(named)],
+            advertise=advertise,
+            node_port=node_port + n,
+            state_dir=state_dir / str(n),
+        )
+        for n in range(count)
+    ]
+    uvloop.run(run_machines(parse_token(token), nodes, pace, state_dir))
+
+
+@scale.command()
+@with_groups
+def clients(
+    urls: Annotated[list[str], Argument(help="Of fronts, as http://HOST:PORT.")],
+    traffic: Traffic,
+    pace: Pace,
+    api_keys: Annotated[Path, Option(help="KEY TENANT on each line. The first tenant is the largest.")],
+    out: Annotated[Path, Option(help="For each request's outcome.")],
+    start: Annotated[float | None, Option(help="Seconds since the epoch.", show_default="now")] = None,
+) -> None:
+    """Keep streams in flight, in this one process, which can read about 4,000."""
+    import uvloop
+
+    from relay.gateway.keys_file import read_keys
+    from tools.scale.clients import Clients
+    from tools.scale.outcomes import summary, write_outcomes
+
+    if not all(re.fullmatch(r"http://[^/]+:\d+", url) for url in urls):
+        raise UserError("give each front as http://HOST:PORT")
+    if not (tenants := read_keys(api_keys)):
+        raise UserError(f"{api_keys} lists no key")
+    outcomes = uvloop.run(Clients(urls, tenants, traffic, pace).run(start or time.time()))
+    write_outcomes(out, outcomes)
+    _conclude(summary(outcomes), as_json=True)
+
+
+@scale.command()
+def report(
+    files: Annotated[list[Path], Argument(exists=True, dir_okay=False)], as_json: Json = False
+) -> None:
+    """Add up the outcomes that `clients` wrote."""
+    from tools.scale.outcomes import read_outcomes, summary
+
+    _conclude(summary(read_outcomes(files)), as_json=as_json)
+
+
+def _conclude(figures: Mapping[str, object], *, as_json: bool) -> None:
+    typer.echo(json.dumps(figures, indent=None if as_json else 2))
+    raise typer.Exit(bool(figures["wrong"] or figures["cut"]))

@@ -1,0 +1,196 @@
+"""Many machines in one process. Each joins as `relay join` does, with its own folder, certificate and lease.
+
+Its agent and its worker are the real ones. Only the worker's engine is hollow, and its process is a task.
+"""
+
+import asyncio
+import gc
+import os
+import secrets
+import signal
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import ExitStack, suppress
+from functools import cache, partial
+from pathlib import Path
+from typing import Any, cast
+
+import msgspec
+import structlog
+
+from relay import logs
+from relay.agent import startup
+from relay.agent.agent import Agent
+from relay.agent.model_files import last_replica
+from relay.control.fingerprint import worker_fingerprint
+from relay.control.host import Closable, RealHost
+from relay.control.joining.replica import Replica
+from relay.control.joining.token import Token
+from relay.control.plan import Member, Peer
+from relay.control.planner.footprint import footprint_of
+from relay.model.checkpoint import open_checkpoint
+from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
+from relay.processes import ProcessGroup
+from relay.ring.interface import Effect
+from relay.ring.messages import Cost
+from relay.terminal import Terminal
+from relay.transport.connection import Connection, OnChange, OnFrame
+from relay.transport.tcp import allow_many_connections, split_address
+from relay.transport.tls import Credentials
+from relay.worker.process import Worker
+from tools.scale.engine import HollowEngine
+from tools.scale.options import Pace
+
+LAYER_COST, MEMORY_BYTES = Cost(0.0025, 20e-6), 2**35
+# At SIGUSR1, the seeds of every machine's streams are written down, and those that are listed lose power.
+SEEDS, TO_LOSE = "seeds.json", "to-lose"
+
+log = structlog.get_logger()
+
+
+class Toy:
+    """What a worker must know of the model, even to compute nothing."""
+
+    def __init__(self) -> None:
+        checkpoint = open_checkpoint()
+        self.config, self.fingerprint = checkpoint.config, worker_fingerprint(checkpoint)
+        self.footprints = cache(
+            partial(footprint_of, checkpoint, speculating=True, draft_model=None, is_distilled=True)
+        )
+
+
+class _Host(RealHost):
+    """Its sockets can be closed, as a process's are when it ends."""
+
+    def __init__(self, credentials: Credentials, listen: str) -> None:
+        # TCP between hollow stages saves this process a third of its time. Gateways still use datagrams.
+        super().__init__(credentials, [], datagrams=False, listen_at=split_address(listen))
+        self._servers, self._accepted = list[Closable](), set[Connection]()
+
+    async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
+        def heard(connection: Connection, frame: bytes) -> None:
+            self._accepted.add(connection)
+            on_frame(connection, frame)
+
+        def closed(connection: Connection) -> None:
+            self._accepted.discard(connection)
+            on_close(connection)
+
+        self._servers.append(await super().listen(heard, closed))
+        return self
+
+    def close(self) -> None:
+        while self._servers:
+            self._servers.pop().close()
+        for connection in list(self._accepted):
+            connection.abort()
+
+
+class HollowWorker(Worker):
+    """To its agent, it is the `Process` of `relay worker`."""
+
+    def __init__(self, command: Sequence[str], toy: Toy, pace: Pace) -> None:
+        flags = {name: value for name, _, value in (word.partition("=") for word in command)}
+        self.pid, self.hollow = os.getpid(), HollowEngine(pace)
+        self.returncode: int | None = None
+        self._sockets = _Host(Credentials(Path(flags["--tls-dir"])), flags["--listen"])
+        peer = Peer(flags["--name"], secrets.randbits(63), flags["--site"], flags["--advertise"])
+        me = Member(peer, "worker", self.pid, toy.fingerprint, LAYER_COST, LAYER_COST.of(128), MEMORY_BYTES)
+        super().__init__(
+            self._sockets,
+            me,
+            toy.config,
+            toy.footprints,
+            cast(Any, self.hollow),
+            ServingOptions.suspect_after_s,
+            start_disk=lambda _: lambda _: None,
+            make_engine=self._connect_engine,
+        )
+        self._stopping, self._task = asyncio.Event(), asyncio.create_task(self._live())
+
+    def _told_to_stop(self) -> asyncio.Event:
+        return self._stopping
+
+    def _connect_engine(self, _runner: object, perform: Callable[[list[Effect]], None], _: object) -> Any:
+        self.hollow.perform = perform
+        return self.hollow
+
+    async def _live(self) -> None:
+        try:
+            await self.run(self._sockets.credentials.keep_fresh)
+            self.returncode = 0
+        except Exception:
+            log.exception("a hollow worker failed")
+            self.returncode = 1
+        finally:
+            self._sockets.close()
+            self.links.keep({})
+            await self.membership.etcd.close()
+
+    def poll(self) -> int | None:
+        return self.returncode
+
+    wait = poll
+
+    def terminate(self) -> None:
+        self._stopping.set()
+
+    def kill(self) -> None:
+        if self.returncode is None:
+            self.returncode = -signal.SIGKILL
+            self._task.cancel()
+
+
+class HollowMachine:
+    """To its agent, it is the `ProcessGroup` and the `Terminal`."""
+
+    agent: Agent
+
+    def __init__(self, toy: Toy, pace: Pace) -> None:
+        self._toy, self._pace = toy, pace
+        self._worker: HollowWorker | None = None
+
+    def join(self, token: Token, node: NodeOptions, files: Replica | None, stack: ExitStack) -> None:
+        """Blocks. Raises UserError."""
+        options, us = (ApiOptions(), node, ComputeOptions()), (cast(Terminal, self), cast(ProcessGroup, self))
+        self.agent = stack.enter_context(startup.join(token, files, "worker", None, *options, *us))
+
+    @property
+    def seeds(self) -> list[int]:
+        return [stream.seed for stream in self._worker.hollow.streams.values()] if self._worker else []
+
+    def spawn(self, command: Sequence[str], _log: int, _environment: Mapping[str, str]) -> HollowWorker:
+        self._worker = HollowWorker(command, self._toy, self._pace)
+        return self._worker
+
+    def say(self, news: str) -> None:
+        log.info(news)
+
+    warn = say
+
+    def wait(self, *_: object) -> None:
+        """Nobody is watching."""
+
+
+async def run_machines(token: Token, nodes: Sequence[NodeOptions], pace: Pace, folder: Path) -> None:
+    """For ever. They share the first one's copy of the tokenizer. Raises UserError."""
+    logs.configure("hollow")
+    allow_many_connections()
+    gc.set_threshold(100_000, 50, 1000)  # A full collection would pause all these machines at once.
+    toy, machines, files = Toy(), dict[str, HollowMachine](), None
+
+    def lose_some() -> None:
+        seeds = {name: machine.seeds for name, machine in machines.items()}
+        (folder / SEEDS).write_bytes(msgspec.json.encode(seeds))
+        with suppress(FileNotFoundError):
+            for name in machines.keys() & (folder / TO_LOSE).read_text().split():
+                machines[name].agent.stop()
+
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, lose_some)
+    with ExitStack() as stack:
+        async with asyncio.TaskGroup() as group:
+            for node in nodes:
+                machine = HollowMachine(toy, pace)
+                await asyncio.to_thread(machine.join, token, node, files, stack)
+                machines[machine.agent.machine.identity.name] = machine
+                files = files or last_replica(machine.agent.machine.folder)
+                group.create_task(machine.agent.run())

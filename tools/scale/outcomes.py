@@ -1,0 +1,84 @@
+"""What became of each request, and the figures that follow. Times are seconds since the epoch."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+AFTER_LOSS_S = 10  # Streams' speed is compared over at most this long before a loss, and after it.
+
+
+class Outcome(Struct, gc=False):
+    seed: int
+    sent_s: float
+    urls: list[str] = []  # Each that it was sent to. All but the first were asked to resume it.
+    first_token_s: float = 0
+    last_token_s: float = 0
+    longest_gap_s: float = 0
+    tokens: int = 0
+    events: int = 0
+    late_events: int = 0
+    held: dict[int, int] = {}  # Its tokens so far, at each whole second.
+    is_wrong: bool = False
+    is_complete: bool = False
+    troubles: list[str] = []  # Why each exchange that did not complete it ended.
+
+
+def read_outcomes(paths: Iterable[Path]) -> list[Outcome]:
+    decoder = msgspec.json.Decoder(Outcome)
+    return [outcome for path in paths for outcome in decoder.decode_lines(path.read_bytes())]
+
+
+def write_outcomes(path: Path, outcomes: Iterable[Outcome]) -> None:
+    path.write_bytes(msgspec.json.Encoder().encode_lines(outcomes))
+
+
+def summary(outcomes: Sequence[Outcome]) -> dict[str, object]:
+    begun = [each for each in outcomes if each.tokens]
+    waits_s = [each.first_token_s - each.sent_s for each in begun]
+    lasting = (each for each in begun if each.last_token_s > each.first_token_s + 5)
+    speeds = [
+        each.tokens * (1 - 1 / each.events) / (each.last_token_s - each.first_token_s) for each in lasting
+    ]
+    return {
+        "requests": len(outcomes),
+        "most_at_once": max(Counter(second for each in begun for second in each.held).values(), default=0),
+        "tokens": sum(each.tokens for each in outcomes),
+        "wrong": sum(each.is_wrong for each in outcomes),
+        "cut": sum(not each.is_complete for each in outcomes),
+        "resumed": sum(len(each.urls) > 1 for each in outcomes),
+        "troubles": dict(Counter(trouble for each in outcomes for trouble in each.troubles).most_common(5)),
+        "first_token_p50_s": quantile(waits_s, 0.5),
+        "first_token_p99_s": quantile(waits_s, 0.99),
+        "longest_gap_s": quantile([each.longest_gap_s for each in begun], 1),
+        "median_tokens_per_s": quantile(speeds, 0.5),
+        "slowest_1_percent_tokens_per_s": quantile(speeds, 0.01),
+    }
+
+
+def bystanders(outcomes: Sequence[Outcome], lost_s: int, span_s: int) -> dict[str, object]:
+    """How these streams, which a loss at `lost_s` should not concern, fared through it."""
+    before, after = (speed(outcomes, range(at, at + span_s)) for at in (lost_s - span_s, lost_s))
+    return {
+        "streams": sum(lost_s in each.held for each in outcomes),
+        "speed_kept": round(after / before, 3) if before else None,
+        "longest_gap_s": quantile([each.longest_gap_s for each in outcomes], 1),
+    }
+
+
+def speed(outcomes: Iterable[Outcome], seconds: range) -> float:
+    """The mean tokens a second of a stream that ran through one of these."""
+    gains = [
+        each.held[second + 1] - each.held[second]
+        for each in outcomes
+        for second in seconds
+        if second in each.held and second + 1 in each.held
+    ]
+    return sum(gains) / max(len(gains), 1)
+
+
+def quantile(values: Sequence[float], share: float) -> float:
+    return round(sorted(values)[max(math.ceil(share * len(values)) - 1, 0)], 3) if values else 0

@@ -1,0 +1,95 @@
+"""One whole run: form the cluster, load it, perhaps lose a part of it, and add up."""
+
+import math
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from pathlib import Path
+
+from relay.errors import UserError
+from relay.options import arguments, flags
+from relay.processes import Process, last_line
+from tools.scale.cluster import HollowCluster, Loss, Lost
+from tools.scale.options import Pace, Traffic
+from tools.scale.outcomes import AFTER_LOSS_S, Outcome, bystanders, read_outcomes, summary
+from tools.scale.usage import Meter
+
+STREAMS_A_PROCESS = 2200
+CLIENTS_START_S = 3
+LOOK_EVERY_S = 1.0
+
+
+def await_forming(cluster: HollowCluster, tell: Callable[[str], None]) -> None:
+    layout, told = cluster.layout, set[tuple[int, int]]()
+
+    def has_formed() -> bool:
+        time.sleep(LOOK_EVERY_S)
+        rings, workers = progress = cluster.progress()
+        if progress not in told:
+            told.add(progress)
+            tell(f"{workers} of {layout.workers} hollow workers have joined, and {rings} rings serve")
+        is_whole = rings >= layout.rings and workers == layout.workers
+        return is_whole and all(each.is_serving() for each in cluster.gateways)
+
+    cluster.wait_until(has_formed)
+
+
+class Load:
+    """Client processes, which begin by themselves at a whole second."""
+
+    def __init__(self, cluster: HollowCluster, traffic: Traffic, pace: Pace, processes: int = 0) -> None:
+        start_s = math.ceil(time.time()) + CLIENTS_START_S
+        self.steady = range(start_s + traffic.ramp_s, start_s + traffic.ramp_s + traffic.seconds)
+        self._clients: dict[Path, Process] = {}
+        urls = [each.url for each in cluster.gateways]
+        processes = processes or math.ceil(traffic.streams / STREAMS_A_PROCESS)
+        for number in range(processes):
+            share = replace(traffic, streams=len(range(number, traffic.streams, processes)))
+            out = cluster.folder / f"clients-{number}.jsonl"
+            own = [*flags(api_keys=cluster.api_keys, start=start_s, out=out), *arguments(share)]
+            self._clients[out] = cluster.spawn(out.stem, "clients", *urls, *own, *arguments(pace))
+
+    def outcomes(self) -> list[Outcome]:
+        """Waits for the last stream to end."""
+        for out, process in self._clients.items():
+            process.wait()
+            if not out.exists():
+                raise UserError(f"{out.stem} has failed: {last_line(out.with_suffix('.log'))}")
+        return read_outcomes(self._clients)
+
+
+def sleep_until(at_s: float) -> None:
+    time.sleep(max(at_s - time.time(), 0))
+
+
+def measure(cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss | None) -> dict[str, object]:
+    """A loss comes after a third of the steady time."""
+    layout, (rings, workers) = cluster.layout, cluster.progress()
+    lose = cluster.prepare_loss(loss) if loss else None
+    load = Load(cluster, traffic, pace)
+    sleep_until(load.steady.start)
+    meter, lost_s = Meter(), load.steady.start + traffic.seconds // 3
+    sleep_until(lost_s)
+    lost = lose() if lose else None
+    sleep_until(load.steady.stop)
+    used, outcomes = meter.read(), load.outcomes()
+    figures = {
+        "rings": rings,
+        "machines": workers + layout.gateways,
+        "gateways": layout.gateways,
+        "streams": traffic.streams,
+        **summary(outcomes),
+        "busiest_process_cores": max(use.busiest_cores for use in used.values()),
+        "processes": {kind: use._asdict() for kind, use in used.items()},
+    }
+    if lost:
+        others = _unconcerned(outcomes, lost, cluster.seeds_on(lost.workers), lost_s)
+        span_s = min(AFTER_LOSS_S, traffic.seconds // 3)
+        figures |= {"lost": loss, "others": bystanders(others, lost_s, span_s)}
+    return figures
+
+
+def _unconcerned(outcomes: Sequence[Outcome], lost: Lost, seeds: set[int], lost_s: int) -> list[Outcome]:
+    """Those that had begun by then, and not on anything that was lost."""
+    begun = (each for each in outcomes if 0 < each.first_token_s < lost_s)
+    return [each for each in begun if each.seed not in seeds and each.urls[0] not in lost.urls]
