@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from relay.agent.cluster_spec import write_spec
-from relay.agent.model_files import ModelFiles, copy_files
+from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
@@ -48,7 +48,13 @@ def folder(tmp_path: Path) -> StateFolder:
 
 
 def join(folder: StateFolder, spec: ClusterSpec) -> ModelFiles:
-    return ModelFiles(folder, asyncio.run(copy_files(folder, spec, None, Terminal())), is_origin=False)
+    move(files := ModelFiles(folder), spec)
+    return files
+
+
+def move(files: ModelFiles, spec: ClusterSpec) -> None:
+    asyncio.run(files.adopt(spec, Terminal()))
+    files.keep_only({spec.id})
 
 
 def contents(folder: Path) -> dict[str, bytes]:

@@ -44,7 +44,12 @@ def test_a_machine_does_without_the_records_that_it_can_make_again(tmp_path: Pat
         first = machines.serve("toy")
         machines.wait_until(first.is_serving)
         power_off(machines, first)
-        for file in first.folder.replica, *first.folder.path.glob("port-from-*"):
+        for file in (
+            first.folder.served,
+            first.folder.orders.path,
+            *first.folder.specs.iterdir(),
+            *first.folder.path.glob("port-from-*"),
+        ):
             file.write_text("")
 
         machines.reboot(first)
@@ -58,7 +63,7 @@ def test_a_gateways_copy_of_the_model_is_not_taken_for_the_operators(tmp_path: P
     with closing(Machines(tmp_path)) as machines:
         token = machines.serve("toy", "--no-worker").token("--gateway")
         second = machines.join("second", token, "--gateway", "--no-worker")
-        machines.wait_until(second.folder.replica.exists)
+        machines.wait_until(second.folder.replicas)
         power_off(machines, second)
         [weights] = second.folder.files.glob("*/model/toy/model.safetensors")
 

@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from relay.agent import enrolment
 from relay.backend.interface import Sampling
-from relay.control.joining.replica import Replica
 from relay.gateway.channel import FROM_CORE
 from relay.gateway.protocol.messages import PART_BYTES, Accepted, Ask, Hello, Standing, Start
 from relay.grammar.spec import Grammar
@@ -223,8 +222,8 @@ def test_its_certificate_opens_nothing_of_workers_etcd_or_the_roster_even_once_r
 
 
 def test_it_has_no_secret_and_no_weights_and_can_fetch_none(fronted):
-    folder, whole = fronted.front.folder, Replica.load(fronted.far.folder.replica).spec
-    replica, credentials = Replica.load(folder.replica), folder.worker
+    folder, whole = fronted.front.folder, fronted.far.folder.replicas()[-1].spec
+    replica, credentials = folder.replicas()[-1], folder.worker
     name, file = next((name, file) for name, file in whole.files.items() if file.has_tensors)
     tensors = [piece for piece in file.pieces if piece.is_tensor]
     wanted = [(name, tensors[0]), (whole.drafter, whole.files[whole.drafter].pieces[0])]

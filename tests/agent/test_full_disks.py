@@ -65,9 +65,9 @@ def test_a_worker_restarts_with_no_room_for_a_new_drafter(tmp_path: Path) -> Non
         worker = machines.join("worker", first.token())
         machines.wait_until(first.is_serving)
         worker.power_off()
-        before = first.folder.replica.read_bytes()
+        before = first.folder.replicas()
         shutil.copy(TOY / "drafter.safetensors", model)
-        machines.wait_until(lambda: first.folder.replica.read_bytes() != before)
+        machines.wait_until(lambda: first.folder.replicas() != before)
 
         restart_with_no_room(machines, worker, first)
 

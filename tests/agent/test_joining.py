@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from relay.agent.model_files import copy_files
 from relay.control import keys
 from relay.control.etcd.bodies import put
-from relay.control.joining.replica import Replica
 from relay.control.joining.token import parse_token
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.terminal import Terminal
@@ -86,7 +85,7 @@ def test_two_commands_make_a_cluster_that_streams_the_references_tokens(joined: 
 
 
 def test_a_joiner_holds_its_own_layers_and_no_others(joined: Cluster) -> None:
-    replica = Replica.load(joined.second.folder.replica)
+    replica = joined.second.folder.replicas()[-1]
     original, copy = open_checkpoint(), open_checkpoint(replica.path(replica.spec.model))
     weights, held = (TOY / "model.safetensors").read_bytes(), (copy.path / "model.safetensors").read_bytes()
     layers = joined.first.nodes()[joined.second.name].layers
@@ -241,7 +240,7 @@ def test_a_running_node_comes_to_show_a_new_certificate(joined: Cluster) -> None
 
 
 def test_a_new_drafter_reaches_a_joiner(joined: Cluster) -> None:
-    replica = Replica.load(joined.second.folder.replica)
+    replica = joined.second.folder.replicas()[-1]
     copy = replica.path(replica.spec.drafter)
     drafter = joined.model / copy.name
     original = drafter.read_bytes()
@@ -274,7 +273,7 @@ def test_a_corrupted_transfer_is_refused_and_the_next_goes_on_from_the_good_piec
     assert copy.read_bytes()[-4:] == bytes(4)
     assert list(joined.first.folder.roster.current_gateways) == [joined.first.name]
     with rotten(weights, len(original) // 4):  # So it would fail if it fetched that part again.
-        spec = Replica.load(joined.first.folder.replica).spec
+        spec = joined.first.folder.replicas()[-1].spec
         asyncio.run(copy_files(machine.folder, spec, None, Terminal()))
     assert copy.read_bytes() == original
 

@@ -11,11 +11,11 @@ import pytest
 
 from relay.agent import following, model_files
 from relay.agent.following import Follower
-from relay.agent.model_files import ModelFiles, copy_latest
+from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
 from relay.control.joining.client import NoAnswerError
-from relay.control.joining.messages import ClusterSpec, News
+from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty, SpecSource
 from relay.processes import wait_until
 from relay.terminal import Terminal
 from tests.agent.machines import power_off
@@ -62,12 +62,14 @@ Until = Callable[[Callable[[], object]], Awaitable[None]]
 def follow(
     gateway: Gateway, folder: StateFolder, files: ModelFiles, story: Callable[[Until], Awaitable[None]]
 ) -> None:
-    terminal, is_gateway = Terminal(), folder.node_authority.exists()
-    follower = Follower(files, folder.worker, terminal, StatusPrinter(terminal, ""), is_gateway=is_gateway)
+    follower = Follower(folder, files, terminal := Terminal(), StatusPrinter(terminal, ""))
 
     async def until(condition: Callable[[], object]) -> None:
         while not condition():
-            follower.on_news(News([], [], gateway.replica.spec.stamp, "gateway:1", None))
+            spec = gateway.replica.spec
+            sources = {spec.id: SpecSource(spec.stamp, "gateway:1")}
+            duties = Duties(spec.stamp, True, spec.id, (PoolDuty(spec.id, spec.id),), sources)
+            follower.on_news(News([], [], None, duties))
             await asyncio.sleep(0.05)
 
     async def run() -> None:
@@ -77,6 +79,12 @@ def follow(
             running.cancel()
 
     asyncio.run(run())
+
+
+def holds_only(folder: StateFolder, spec: ClusterSpec) -> bool:
+    is_ordered = [each.id for each in folder.orders().pools] == [spec.id]
+    is_tidy = len(list(folder.files.glob("*"))) == 1
+    return is_ordered and is_tidy and [each.spec for each in folder.replicas()] == [spec]
 
 
 def test_a_fetch_gives_way_to_a_later_spec(
@@ -90,7 +98,7 @@ def test_a_fetch_gives_way_to_a_later_spec(
         await until(lambda: gateway.has_withheld)
         right = gateway.serve_next(tmp_path, "next")
         gateway.withholds = False
-        await until(lambda: files.replica.spec == right)
+        await until(lambda: holds_only(folder, right))
 
     follow(gateway, folder, files, story)
 
@@ -103,7 +111,7 @@ def test_so_does_that_of_a_machine_that_is_joining(
     wrong = gateway.serve_next(tmp_path, "mistake")
     right = gateway.serve_next(tmp_path, "next")
 
-    assert asyncio.run(copy_latest(folder, wrong, None, Terminal())).spec == right
+    assert asyncio.run(copy_to_start(folder, wrong, None, Terminal())).spec == right
 
 
 def test_a_fetch_that_is_given_up_does_not_go_on_among_the_next_files(
@@ -112,7 +120,7 @@ def test_a_fetch_that_is_given_up_does_not_go_on_among_the_next_files(
     spec, gateway.withholds = gateway.serve_next(tmp_path, "mistake"), True
 
     async def left_running() -> int:
-        copying = asyncio.create_task(copy_latest(folder, spec, None, Terminal()))
+        copying = asyncio.create_task(copy_to_start(folder, spec, None, Terminal()))
         await asyncio.to_thread(wait_until, lambda: gateway.has_withheld, LIMIT_S)
         copying.cancel()
         await asyncio.wait([copying])
@@ -124,17 +132,17 @@ def test_a_fetch_that_is_given_up_does_not_go_on_among_the_next_files(
 def test_and_that_of_a_gateway_that_has_returned_without_its_files(
     gateway: FickleGateway, folder: StateFolder, tmp_path: Path
 ) -> None:
-    last = join(folder, gateway.serve_next(tmp_path, "mistake")).replica
+    join(folder, gateway.serve_next(tmp_path, "mistake"))
     shutil.rmtree(folder.files)
-    files = ModelFiles(folder, last, is_origin=False, is_checked=False)
+    files = ModelFiles(folder)
     gateway.withholds = True
 
     async def story(until: Until) -> None:
         await until(lambda: gateway.has_withheld)
-        assert not files.checked.is_set()
+        assert not folder.orders().pools
         right = gateway.serve_next(tmp_path, "next")
         gateway.withholds = False
-        await until(lambda: files.replica.spec == right and files.checked.is_set())
+        await until(lambda: holds_only(folder, right))
 
     follow(gateway, folder, files, story)
 
@@ -160,8 +168,7 @@ def test_a_worker_goes_back_to_the_last_spec_once_no_gateway_has_the_next(
 
     gateway.replica = last_replica
 
-    follow(gateway, folder, files, lambda until: until(lambda: files.replica.spec == last))
-    assert files.changed.is_set()
+    follow(gateway, folder, files, lambda until: until(lambda: holds_only(folder, last)))
 
 
 @pytest.mark.long

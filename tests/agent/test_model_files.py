@@ -1,6 +1,5 @@
 """A joiner's copy of the model stays in its own folder, and is exactly the files of the latest spec."""
 
-import asyncio
 import json
 import shutil
 from collections.abc import Iterator
@@ -17,8 +16,7 @@ from relay.agent.state_folder import StateFolder
 from relay.control.joining.messages import FileName
 from relay.errors import UserError
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
-from relay.terminal import Terminal
-from tests.agent.model_files import Gateway, contents, join
+from tests.agent.model_files import Gateway, contents, join, move
 from tests.agent.model_files import folder as folder
 from tests.speculation.heads import CONVERTED, OWN_HEADS, write_pair
 from tools.random_model import write_random_checkpoint
@@ -87,7 +85,7 @@ def test_a_file_that_the_model_loses_goes_from_a_joiner_and_no_other_is_fetched_
     before = contents(folder.files)
 
     (model / name).unlink()
-    asyncio.run(files.adopt(gateway.serve(model), Terminal()))
+    move(files, gateway.serve(model))
 
     assert before.pop(name) and contents(folder.files) == before
     assert gateway.sent == []
@@ -97,16 +95,16 @@ def test_the_last_model_stays_whole_until_the_next_is(
     gateway: Gateway, folder: StateFolder, tmp_path: Path
 ) -> None:
     files = join(folder, gateway.serve(write_random_checkpoint(tmp_path / "first")))
-    first = files.replica.path(files.replica.spec.model)
+    [first] = (each.path(each.spec.model) for each in files.replicas.values())
     before, spec = contents(first), gateway.serve(write_random_checkpoint(tmp_path / "next", layers=3))
 
     gateway.is_sound = False
     with pytest.raises(UserError, match="corrupted"):
-        asyncio.run(files.adopt(spec, Terminal()))
+        move(files, spec)
     assert contents(first) == before
 
     gateway.is_sound = True
-    asyncio.run(files.adopt(spec, Terminal()))
+    move(files, spec)
     assert contents(folder.files) == contents(tmp_path / "next")
 
 
@@ -116,7 +114,7 @@ def test_a_joiner_whose_record_of_its_files_is_damaged_joins_and_keeps_them(
 ) -> None:
     spec = gateway.serve(write_random_checkpoint(tmp_path / "model"))
     join(folder, spec)
-    folder.replica.write_bytes(record)
+    folder.record_of(spec.id).write_bytes(record)
     gateway.sent = []
 
     join(folder, spec)
@@ -131,7 +129,7 @@ def test_files_in_a_folder_that_an_earlier_version_named_are_not_fetched_again(
     join(folder, spec)
     [root] = folder.files.iterdir()
     root.rename(root.with_name("0" * 16))
-    folder.replica.write_text(folder.replica.read_text().replace(root.name, "0" * 16))
+    folder.record_of(spec.id).write_text(folder.record_of(spec.id).read_text().replace(root.name, "0" * 16))
     gateway.sent = []
 
     join(folder, spec)
@@ -148,7 +146,7 @@ def test_a_front_is_offered_no_weights_of_a_head_and_still_opens_the_model(
     whole, original = gateway.serve(model), open_checkpoint(model)
     folder.node_authority.rmdir()
 
-    replica = join(folder, whole.for_a_front()).replica
+    replica = join(folder, whole.for_a_front()).replicas[whole.id]
 
     assert original.has_head
     assert open_checkpoint(replica.path(whole.model), whole.digests).config == original.config

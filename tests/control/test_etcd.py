@@ -10,7 +10,7 @@ import pytest
 
 from experiments.own_etcd import Etcd, running_etcd
 from relay.control import keys
-from relay.control.election import Candidacy, commit, run_planner
+from relay.control.election import Candidacy, commit, dissent, run_planner
 from relay.control.etcd.bodies import EtcdError
 from relay.control.host import RealHost
 from relay.control.membership import Membership
@@ -248,37 +248,33 @@ async def test_a_gateway_writes_back_the_plans_that_etcd_has_lost(etcd, credenti
 
 async def test_an_odd_gateway_that_registers_first_gives_way_to_two_that_agree(etcd, credentials):
     async with nodes(etcd, credentials) as start:
-        odd = await start("g0", "weights=theirs")
-        odd.crash()
-        staying = asyncio.create_task(odd.membership.run())
-        worker = await start("a0", "weights=theirs")
+        odd, worker = await start("g0", "weights=theirs"), await start("a0", "weights=theirs")
         ring = Plan(0, 1, 1, (StageSpec(worker.membership.member.peer, 0, 2, Cost(0, 0)),), 1)
         await commit(odd.membership, await odd.membership.etcd.read(keys.ROOT), [ring])
 
-        with pytest.raises(UserError, match="g1 is refused"):
-            await start("g1")
-        await start("g2")
-        await start("g1")
+        first = await start("g1")
+        assert dissenters(first.membership.view) == ["g1"]
+        second = await start("g2")
 
-        with pytest.raises(ExceptionGroup) as errors:
-            await staying
-        assert errors.group_contains(UserError, match="g0 is refused")
-        with pytest.raises(UserError, match="g0 is refused"):
-            await start("g0", "weights=theirs")
+        for each in odd, first, second:
+            await each.sees(lambda view: dissenters(view) == ["g0"])
 
 
-async def test_an_odd_gateway_with_no_ring_keeps_no_other_out(etcd, credentials):
+def dissenters(view):
+    return [each.peer.name for each in view.gateways if dissent(each, view)]
+
+
+async def test_an_odd_gateway_with_no_ring_keeps_no_other_out_though_it_holds_the_election(etcd, credentials):
     async with nodes(etcd, credentials) as start:
         odd = await start("g0", "weights=theirs")
+        await commit(odd.membership, odd.membership.snapshot, [])
 
         gateway = await start("g1", plans=True)
-        odd.crash()
         await start("a1")
         await start("b1")
 
-        assert assigned(await gateway.sees(assigned)) == ["a1", "b1"]
-        with pytest.raises(UserError, match="g0 is refused"):
-            await start("g0", "weights=theirs")
+        view = await gateway.sees(assigned)
+        assert (assigned(view), dissenters(view)) == (["a1", "b1"], ["g0"])
 
 
 async def test_a_commit_from_a_stale_view_changes_nothing(etcd, credentials):

@@ -6,11 +6,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relay.control.plan import Asked
 from relay.control.planner.footprint import End, Footprint
 from relay.control.planner.forming import SETTLE_S
-from relay.control.planner.planner import Planner
-from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation
 from relay.store.copies import Backup
 from tests.control.planning import FIRST, SITES, Cluster
@@ -453,18 +450,3 @@ def test_a_version_that_a_lying_stage_brought_about_is_believed_by_a_later_gatew
     later.join(*FIRST, version_seen=plan.version)
 
     assert [each.version for each in later.decide()] == [2**50 + 2]
-
-
-@pytest.mark.parametrize(
-    ("asked", "stages"), [(Asked(3, 9), 2), (Asked(3, 7), 4), (Asked(1, 9), 4), (Asked(), 4)]
-)
-def test_only_later_and_other_settings_form_a_ring_anew(asked, stages):
-    cluster = Cluster(each_city=1, asked=Asked(2, 7))
-    cluster.decide(SETTLE_S)
-    assert len(cluster.plans[0].stages) == 4
-
-    cluster.planner = Planner(Settings(layers=8, fingerprint="ours", rings=1, stages=2, asked=asked))
-    for _ in range(3):
-        cluster.decide(SETTLE_S)
-
-    assert len(cluster.plans[0].stages) == stages

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Container, Mapping
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, AsyncExitStack, nullcontext
 from functools import partial
 from typing import Unpack, cast
 
@@ -18,6 +18,7 @@ from relay.gateway.protocol import front as protocol
 from relay.gateway.protocol.core_table import CoreTable, FrontTiming
 from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Standing, Start
 from relay.gateway.rings import Rings
+from relay.gateway.switchboard import Switchboard
 from relay.model.config import Config
 from relay.placement.placements import Effect
 from relay.placement.placer import Placer
@@ -143,7 +144,11 @@ class Gateway(Rings):
         self.fronts = Fronts(self._host, self)
 
     async def run(self) -> None:
-        async with self.joined(), self.fronts.served(_OpenDesk(self)) if self.fronts else nullcontext():
+        async with self.joined(), AsyncExitStack() as stack:
+            if self.fronts:
+                await stack.enter_async_context((switchboard := Switchboard(self._host)).listening())
+                await stack.enter_async_context(self.fronts.served(_OpenDesk(self)))
+                stack.enter_context(switchboard.connecting("", self.fronts))
             await asyncio.sleep(math.inf)
 
     def end_streams(self) -> None:

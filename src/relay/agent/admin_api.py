@@ -86,7 +86,8 @@ class AdminApi:
             await self._gossiper.spread()
 
     async def _drain(self, request: web.Request) -> object:
-        await draining.drain(self._etcd, (body := await _body(request, _Drain)).node)
+        body = await _body(request, _Drain)
+        await draining.drain(self._etcd, lambda: self._gossiper.roster.catalog.live, body.node)
         return body
 
     async def _list_keys(self, _: web.Request) -> object:

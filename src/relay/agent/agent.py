@@ -9,18 +9,20 @@ from contextlib import AbstractContextManager, AsyncExitStack, closing, suppress
 
 import uvloop
 
-from relay.agent.child import Child
+from relay.agent.child import Child, Event
 from relay.agent.etcd_in_use import Chore
-from relay.agent.following import RETRY_S, Follower
+from relay.agent.following import EVERY_S, RETRY_S, Follower
 from relay.agent.gateway_services import GatewayServices
-from relay.agent.machine import Machine
+from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
 from relay.agent.polling import NewsPoller
 from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
+from relay.control.orders import CANNOT_OPEN
 from relay.errors import UserError, first_of
 from relay.logs import log_impatiently, report
+from relay.options import ComputeOptions
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
@@ -28,6 +30,7 @@ from relay.transport.tcp import is_loopback
 DRAIN_LIMIT_S = 600.0
 # For a core to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of that.
 GATEWAY_GRACE_S = 8.0
+MOVING = "This machine's model or settings have changed, so it hands over its stage"
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
 
@@ -74,9 +77,7 @@ class Agent:
         self.machine, self._model_files, self._terminal = machine, model_files, terminal
         self._printer = StatusPrinter(terminal, _announcement(machine))
         is_gateway = machine.identity.is_gateway
-        self._follower = Follower(
-            model_files, machine.folder.worker, terminal, self._printer, is_gateway=is_gateway
-        )
+        self._follower = Follower(machine.folder, model_files, terminal, self._printer)
         self._poller = NewsPoller(machine, self._follower, self._printer)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
@@ -112,6 +113,7 @@ class Agent:
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             if self.services:
                 chores = await self.services.begin(stack, self._persist)
+                self._follower.own_core = self.machine.listeners.from_here(self.services.ports.core)
             else:
                 chores = [] if self.machine.identity.is_front else [Witness(self.machine.folder).run]
             self._invite()
@@ -132,32 +134,54 @@ class Agent:
             await asyncio.sleep(RETRY_S)
 
     async def _keep_nodes(self) -> None:
-        machine, printer = self.machine, self._printer
-        await self._model_files.checked.wait()
-        while True:
-            self._model_files.changed.clear()
-            replica = self._model_files.replica
-            kept = []
+        machine = self.machine
+        await self._follower.has_ordered.wait()
+        async with asyncio.TaskGroup() as group:
             if machine.compute:
-                command = machine.worker_command(replica, machine.compute)
-                kept.append(self._worker.keep(command, printer.on_worker_event, self._follower.on_failure))
+                group.create_task(self._keep_worker(machine.compute))
             if machine.api and self.services:
-                command = machine.gateway_command(replica, machine.api, self.services.ports)
-                kept.append(self._keep_gateway(self.services, command))
+                group.create_task(self._keep_gateway(machine.api, self.services))
             if machine.api:
-                command = machine.front_command(
-                    replica, machine.api, self.services.ports if self.services else None
-                )
-                kept.append(self._front.keep(command, printer.on_front_event, self._follower.on_failure))
-            async with asyncio.TaskGroup() as group:
-                tasks = [group.create_task(each) for each in kept]
-                await self._model_files.changed.wait()
-                for task in tasks:
-                    task.cancel()
+                group.create_task(self._keep_front(machine.api))
 
-    async def _keep_gateway(self, services: GatewayServices, command: list[str]) -> None:
+    async def _keep_worker(self, compute: ComputeOptions) -> None:
+        """One that is posted to another pool hands its stage over, and starts again there."""
+        follower, worker = self._follower, self._worker
+        while not self._drain.is_set():
+            if posting := follower.posting:
+                pool, replica = posting
+                command, follower.workers_spec = (
+                    self.machine.worker_command(*posting, compute),
+                    replica.spec.id,
+                )
+                async with asyncio.TaskGroup() as group:
+                    kept = group.create_task(
+                        worker.keep(command, self._printer.on_worker_event, follower.on_failure)
+                    )
+                    while (now := follower.posting or posting)[0] == pool and now[1].paths == replica.paths:  # noqa: ASYNC110
+                        await asyncio.sleep(EVERY_S)
+                    self._terminal.say(MOVING)
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(worker.drain(), DRAIN_LIMIT_S)
+                    kept.cancel()
+                worker.is_wanted = not self._drain.is_set()
+            else:
+                await asyncio.sleep(EVERY_S)
+
+    async def _keep_gateway(self, api: HttpApi, services: GatewayServices) -> None:
         await services.catch_up_on_keys()
-        await self._gateway.keep(command, self._printer.on_gateway_event, self._follower.on_failure)
+        command = self.machine.gateway_command(api, services.ports)
+        await self._gateway.keep(command, self._on_gateway_event, self._follower.on_failure)
+
+    def _on_gateway_event(self, event: Event) -> None:
+        if event.get("event") == CANNOT_OPEN:
+            self._follower.on_failure()
+        self._printer.on_gateway_event(event)
+
+    async def _keep_front(self, api: HttpApi) -> None:
+        replica = next(iter(self._model_files.replicas.values()))
+        command = self.machine.front_command(replica, api, self.services.ports if self.services else None)
+        await self._front.keep(command, self._printer.on_front_event, self._follower.on_failure)
 
     async def _drain_when_asked(self) -> None:
         await self._drain.wait()

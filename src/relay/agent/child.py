@@ -42,7 +42,7 @@ class Child:
         self.arguments: list[str] = []
         self.is_held = False
         self._group, self._environment = group, {**environment, WATCHED: "1"}
-        self._is_wanted = True
+        self.is_wanted = True
 
     async def run(self, command: Sequence[str], on_event: Callable[[Event], None] = lambda _: None) -> None:
         """Run the command until it exits. Cancelling this ends it."""
@@ -93,11 +93,11 @@ class Child:
     ) -> None:
         """Start it again whenever it ends, until it is drained. Each start and end is an event too."""
         backoff = Backoff(FIRST_PAUSE_S, LONGEST_PAUSE_S)
-        while self._is_wanted:
+        while self.is_wanted:
             began_s = time.monotonic()
             on_event({"event": "starting"})
             await self.run(command, on_event)
-            if self._is_wanted:
+            if self.is_wanted:
                 on_event({"event": "ended", "reason": self.failure})
             was_told_to_end = self.process and self.process.returncode in (0, -signal.SIGKILL)
             if not was_told_to_end:
@@ -108,7 +108,7 @@ class Child:
 
     async def drain(self) -> None:
         """Ask it to hand over its work and end, for good. It alone knows whether it has any."""
-        self._is_wanted = False
+        self.is_wanted = False
         if process := self.process:
             process.terminate()
             while process.poll() is None:  # noqa: ASYNC110

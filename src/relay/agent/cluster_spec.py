@@ -1,4 +1,4 @@
-"""Writes the `ClusterSpec`, on the machine of `relay serve`: the model's files, checksums and settings."""
+"""Writes the `ClusterSpec`, on the gateway that is given a model: its files, checksums and settings."""
 
 import re
 import time
@@ -56,7 +56,8 @@ def write_spec(
         layout=layout,
     )
     paths |= {named(root, path): path for root, path in roots.items()}
-    return Replica(spec, {name: str(path) for name, path in paths.items()}, is_whole=True)
+    places = {name: str(path) for name, path in paths.items()}
+    return Replica(spec.identified(), places, is_whole=True, is_original=True)
 
 
 def with_new_drafter(replica: Replica) -> Replica:

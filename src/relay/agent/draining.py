@@ -2,12 +2,11 @@
 
 import asyncio
 import time
-
-import msgspec
+from collections.abc import Callable, Collection
 
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.control import keys
-from relay.control.etcd.bodies import EtcdError, Range, parse, snapshot_of, under
+from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.roster import FRONT_SUFFIX
 from relay.control.plan import Member, View
 from relay.gateway.errors import ApiError
@@ -17,19 +16,23 @@ LOOK_EVERY_S = 0.25
 REQUEST_LEASE_S = 30  # A node goes on draining once it has seen the request, so that need not last.
 
 
-async def drain(etcd: EtcdInUse, name: str) -> None:
-    """Returns once the node holds no stage and no stream. Raises ApiError."""
+async def drain(etcd: EtcdInUse, pools: Callable[[], Collection[str]], name: str) -> None:
+    """Returns once the node holds no stage and no stream, in any of the live `pools`. Raises ApiError."""
     try:
-        member = drainable(await _view(etcd), name)
-        deadline_s, asked_until_s = time.monotonic() + LIMIT_S, 0.0
-        while not is_drained(await _view(etcd), member):
-            if (now_s := time.monotonic()) > deadline_s:
-                why = f"{name} is still draining after {LIMIT_S:g} s; `relay status` shows what it holds"
-                raise ApiError(503, "not_confirmed", why)
-            if now_s > asked_until_s:
-                await _ask(etcd, member)
-                asked_until_s = now_s + REQUEST_LEASE_S / 2
-            await asyncio.sleep(LOOK_EVERY_S)
+        views = {pool: await etcd.opened.connection.view(pool) for pool in pools()}
+        its_views = {pool: view for pool, view in views.items() if name in view.members} or {"": View()}
+        members = {pool: drainable(view, name) for pool, view in its_views.items()}
+        deadline_s = time.monotonic() + LIMIT_S
+        for pool, member in members.items():
+            asked_until_s = 0.0
+            while pool in pools() and not is_drained(await etcd.opened.connection.view(pool), member):
+                if (now_s := time.monotonic()) > deadline_s:
+                    why = f"{name} is still draining after {LIMIT_S:g} s; `relay status` shows what it holds"
+                    raise ApiError(503, "not_confirmed", why)
+                if now_s > asked_until_s:
+                    await _ask(etcd, pool, member)
+                    asked_until_s = now_s + REQUEST_LEASE_S / 2
+                await asyncio.sleep(LOOK_EVERY_S)
     except EtcdError as error:
         raise ApiError(503, "not_confirmed", f"{error}, so {name} may not have drained; try again") from None
 
@@ -58,11 +61,6 @@ def is_drained(view: View, member: Member) -> bool:
     return now is not None and now.draining and not now.has_streams and not view.generation_of(member.peer)
 
 
-async def _view(etcd: EtcdInUse) -> View:
-    reply = await etcd.opened.connection.call("kv/range", msgspec.json.encode(under(keys.ROOT)))
-    return keys.view_of(snapshot_of(parse(reply.decode(), Range)))
-
-
-async def _ask(etcd: EtcdInUse, member: Member) -> None:
+async def _ask(etcd: EtcdInUse, pool: str, member: Member) -> None:
     lease = await etcd.opened.connection.ask("lease/grant", TTL=REQUEST_LEASE_S)
-    await etcd.opened.connection.ask("kv/put", key=keys.drain_key(member.peer), lease=lease["ID"])
+    await etcd.opened.connection.ask("kv/put", pool, key=keys.drain_key(member.peer), lease=lease["ID"])

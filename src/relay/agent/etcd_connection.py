@@ -12,8 +12,9 @@ from weakref import WeakSet
 import aiohttp
 import msgspec
 
-from relay.control.etcd.bodies import EtcdError
-from relay.control.keys import ROOT
+from relay.control.etcd.bodies import EtcdError, Range, parse, snapshot_of, under
+from relay.control.keys import ROOT, view_of
+from relay.control.plan import View
 
 CALL_TIMEOUT_S = 3.0
 CONNECT_TIMEOUT_S = 1.0
@@ -27,6 +28,12 @@ def prefix_of(pin: bytes) -> bytes:
     return ROOT + pin.hex()[:14].encode() + b"/"
 
 
+def pool_prefix(pool: str) -> bytes:
+    """What stands before a pool's keys. Its length is a multiple of 3, so that it can be joined in base64."""
+    prefix = f"pools/{pool}/".encode() if pool else b""
+    return prefix + b"/" * (-len(prefix) % 3)
+
+
 class _MemberError(Exception):
     """It is not the request's fault."""
 
@@ -35,7 +42,7 @@ class EtcdConnection:
     """After any failure the next call goes to the next URL, since a member with no leader still answers."""
 
     def __init__(self, urls: Sequence[str], context: ssl.SSLContext, prefix: bytes = b"") -> None:
-        """Callers see nothing of the prefix."""
+        """Callers see nothing of the prefix, nor of a pool's."""
         assert len(prefix) % 3 == 0, "so that it can be joined to a key in base64"
         self._urls, self._prefix = list(dict.fromkeys(url.rstrip("/") for url in urls)), b64encode(prefix)
         self._watches = WeakSet[aiohttp.ClientResponse]()
@@ -44,20 +51,22 @@ class EtcdConnection:
             headers={"Grpc-Metadata-hasleader": "true"},  # Without a leader, refuse rather than wait.
         )
 
-    async def call(self, path: str, body: bytes) -> bytes:
+    async def call(self, path: str, body: bytes, pool: str = "") -> bytes:
         """Raises EtcdError."""
-        async with self._posted(path, body, CALL_TIMEOUT_S) as response:
-            return self._taken(await response.read())
+        prefix = self._prefix + b64encode(pool_prefix(pool))
+        async with self._posted(path, _prefixed(body, prefix), CALL_TIMEOUT_S) as response:
+            return _taken(await response.read(), prefix)
 
-    async def watch(self, body: bytes) -> AsyncGenerator[bytes, None]:
+    async def watch(self, body: bytes, pool: str = "") -> AsyncGenerator[bytes, None]:
         """Whole lines. Raises EtcdError."""
-        async with self._posted("watch", body, timeout_s=None) as response:
+        prefix = self._prefix + b64encode(pool_prefix(pool))
+        async with self._posted("watch", _prefixed(body, prefix), timeout_s=None) as response:
             self._watches.add(response)
             unfinished = b""
             async for chunk in response.content.iter_any():
                 lines, end, unfinished = (unfinished + chunk).rpartition(b"\n")
                 if end:
-                    yield self._taken(lines + end)
+                    yield _taken(lines + end, prefix)
 
     @asynccontextmanager
     async def _posted(
@@ -66,7 +75,6 @@ class EtcdConnection:
         if self._session.closed:
             raise EtcdError("the cluster has moved to another etcd")
         url, timeout = self._urls[0], aiohttp.ClientTimeout(timeout_s, sock_connect=CONNECT_TIMEOUT_S)
-        body = _BEFORE_A_KEY.sub(lambda found: found[0] + self._prefix, body)
         try:
             async with asyncio.timeout(CALL_TIMEOUT_S):
                 response = await self._session.post(f"{url}/v3/{path}", data=body, timeout=timeout)
@@ -88,13 +96,13 @@ class EtcdConnection:
             for response in list(self._watches):
                 response.close()
 
-    def _taken(self, reply: bytes) -> bytes:
-        if _LATE_ERROR.search(reply):
-            raise _MemberError(reply.decode(errors="replace"))
-        return reply.replace(b'"' + self._prefix, b'"')
+    async def ask(self, path: str, pool: str = "", **request: object) -> Any:
+        return msgspec.json.decode(await self.call(path, msgspec.json.encode(request), pool))
 
-    async def ask(self, path: str, **request: object) -> Any:
-        return msgspec.json.decode(await self.call(path, msgspec.json.encode(request)))
+    async def view(self, pool: str) -> View:
+        """Raises EtcdError."""
+        reply = await self.call("kv/range", msgspec.json.encode(under(ROOT)), pool)
+        return view_of(snapshot_of(parse(reply.decode(), Range)))
 
     async def has_quorum(self) -> bool:
         """A read is linearizable, so it succeeds only with a majority of the voters."""
@@ -106,3 +114,13 @@ class EtcdConnection:
 
     async def close(self) -> None:
         await self._session.close()
+
+
+def _prefixed(body: bytes, prefix: bytes) -> bytes:
+    return _BEFORE_A_KEY.sub(lambda found: found[0] + prefix, body)
+
+
+def _taken(reply: bytes, prefix: bytes) -> bytes:
+    if _LATE_ERROR.search(reply):
+        raise _MemberError(reply.decode(errors="replace"))
+    return reply.replace(b'"' + prefix, b'"')

@@ -4,7 +4,7 @@ No node's certificate opens etcd itself. A registrar forwards a node's call only
 it. It forwards what was parsed, never the bytes that came, so etcd cannot read the call differently.
 
 A worker may read Relay's records, hold leases of its own, and write one key: its own, as a worker. A gateway
-may also write plans, the election and its ballot. Nobody may touch etcd's members, users or history.
+may also write plans and the election. Nobody may touch etcd's members, users or history.
 """
 
 import hmac
@@ -118,7 +118,7 @@ def _check_transaction(transaction: _Transaction, holder: Holder, owner: int) ->
         _check_read(read)
     for write in (each.request_put for each in operations if each.request_put):
         is_planning = write.key.startswith(keys.PLANS) or write.key == keys.PLANNER
-        if holder.role == "gateway" and (is_planning or write.key == keys.ballot_key(holder.name)):
+        if holder.role == "gateway" and is_planning:
             continue
         _require(write.key == keys.member_key(holder.name), "write that key")
         _require(write.lease >> LEASE_BITS == owner, "write without a lease of its own")

@@ -1,97 +1,156 @@
-"""Keeps this machine's files those of the cluster spec that the gateways now serve.
+"""Keeps this machine's files those of its pools, and gives its core and its front their orders.
 
-A fetch may take hours, so it holds up no other news, and is given up as soon as its spec is no longer wanted.
+A fetch may take hours, so it holds up nothing else, and is given up as soon as its spec is no longer wanted.
+A pool is in the orders only once its files are here.
 """
 
 import asyncio
 import math
 import time
-from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
+from dataclasses import fields
 
 from relay.agent.model_files import ModelFiles
+from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
 from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
-from relay.control.joining.messages import ClusterSpec, News
+from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty
+from relay.control.joining.replica import Replica
+from relay.control.orders import Orders, PoolOrder
 from relay.errors import UserError
+from relay.options import LiveOptions
 from relay.terminal import Terminal
-from relay.transport.tls import Credentials
 
 EVERY_S = 0.25
 RETRY_S = 5.0  # After something could not be done.
-# The only gateway that has a spec may just be restarting. After this long, an earlier spec is the cluster's.
+# A gateway that is behind may be answering for a moment. After this long, its older duties are the cluster's.
 PATIENCE_S = 10.0
 
 
 class Follower:
     def __init__(
-        self,
-        model_files: ModelFiles,
-        credentials: Credentials,
-        terminal: Terminal,
-        printer: StatusPrinter,
-        *,
-        is_gateway: bool,
+        self, folder: StateFolder, model_files: ModelFiles, terminal: Terminal, printer: StatusPrinter
     ) -> None:
-        self._files, self._credentials, self._terminal = model_files, credentials, terminal
-        self._printer, self._is_gateway = printer, is_gateway
-        self._wanted, self._source = model_files.replica.spec.stamp, ""
-        self._unheard_since_s = math.inf  # Since when no news has named the wanted spec.
-        self._doubts_files = not model_files.checked.is_set()
+        self._folder, self._files, self._terminal, self._printer = folder, model_files, terminal, printer
+        self.own_core: str | None = None  # Where this machine's front finds it.
+        self.workers_spec = ""  # That of the worker which is running, and may be leaving.
+        self.orders, self.has_ordered = Orders(), asyncio.Event()
+        self._duties = Duties()
+        self._behind_since_s = math.inf  # Since when all news has been older than our duties.
+        self._doubted: set[str] = set()
+        self._kept: set[str] = set()  # The specs that were wanted when the rest were last deleted.
+
+    @property
+    def posting(self) -> tuple[str, Replica] | None:
+        """The pool that the worker should be in, once its files are here."""
+        own = next((each for each in self._duties.pools if each.id == self._duties.own_pool), None)
+        replica = self._files.replicas.get(own.spec) if own else None
+        return (own.id, replica) if own and replica else None
 
     def on_news(self, news: News) -> None:
         now_s = time.monotonic()
-        self._unheard_since_s = min(self._unheard_since_s, now_s)
-        if news.spec_stamp >= self._wanted or now_s - self._unheard_since_s >= PATIENCE_S:
-            self._wanted, self._source, self._unheard_since_s = news.spec_stamp, news.spec_at, math.inf
+        self._behind_since_s = min(self._behind_since_s, now_s)
+        if news.duties.version >= self._duties.version or now_s - self._behind_since_s >= PATIENCE_S:
+            self._duties, self._behind_since_s = news.duties, math.inf
 
     def on_failure(self) -> None:
-        """A node has given up, perhaps because a fetched file has been deleted or damaged."""
-        self._doubts_files = True
+        """A node has given up, perhaps because a file has been deleted or damaged."""
+        self._doubted |= {id for id, each in self._files.replicas.items() if not each.is_original}
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""
-        with closing(Registrars(self._credentials)) as registrars:
-            while True:
-                try:
-                    with suppress(NoAnswerError):
-                        await self._follow(registrars)
-                except RefusedError:
-                    raise
-                except UserError as error:
-                    self._terminal.say(f"This machine goes on as it was, and will try again: {error}")
-                    await asyncio.sleep(RETRY_S)
-                await asyncio.sleep(EVERY_S)
+        keepers: dict[str, asyncio.Task[None]] = {}
+        with closing(Registrars(self._folder.worker)) as registrars:
+            async with asyncio.TaskGroup() as group:
+                while True:
+                    wanted = {each.spec for each in self._duties.pools}
+                    for id in keepers.keys() - wanted:
+                        keepers.pop(id).cancel()
+                    for id in wanted - keepers.keys():
+                        keepers[id] = group.create_task(self._keep(id, registrars))
+                    with suppress(OSError):  # On a full disk, the nodes go on as they were.
+                        self._delete_unwanted(wanted)
+                        self._give_orders()
+                        await self._files.look_for_new_drafters()
+                    await asyncio.sleep(EVERY_S)
 
-    async def _follow(self, registrars: Registrars) -> None:
-        wanted, spec = self._wanted, self._files.replica.spec
-        if self._would_replace(wanted):
-            spec = await asyncio.to_thread(registrars.ask, self._source, "spec", ClusterSpec)
-        if self._would_replace(spec.stamp):
-            await _unless(lambda: self._wanted not in (wanted, spec.stamp), self._adopt(spec))
-        elif self._doubts_files and self._files.are_fetched:
-            await _unless(lambda: self._wanted != wanted, self._adopt(self._files.replica.spec))
-        else:
-            await self._files.look_for_new_drafter()
+    async def _keep(self, id: str, registrars: Registrars) -> None:
+        while True:
+            try:
+                with suppress(NoAnswerError):
+                    if spec := await self._spec_to_adopt(id, registrars):
+                        await self._adopt(spec)
+            except RefusedError:
+                raise
+            except (UserError, OSError) as error:
+                self._terminal.say(f"This machine goes on as it was, and will try again: {error}")
+                await self._fall_back(id)
+                await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(EVERY_S)
 
-    def _would_replace(self, stamp: int) -> bool:
-        """A gateway can hand out its own spec, so that stays the cluster's until there is a later one."""
-        ours = self._files.replica.spec.stamp
-        return stamp > ours if self._is_gateway else stamp != ours
+    async def _spec_to_adopt(self, id: str, registrars: Registrars) -> ClusterSpec | None:
+        """A later revision of a spec has another drafter."""
+        held, source = self._files.replicas.get(id), self._duties.sources.get(id)
+        last = held or self._folder.replica_of(id)
+        if source and (last is None or last.spec.stamp < source.stamp):
+            return await asyncio.to_thread(registrars.ask, source.address, f"spec?id={id}", ClusterSpec)
+        return last.spec if last and (held is None or id in self._doubted) else None
 
     async def _adopt(self, spec: ClusterSpec) -> None:
+        """It gives way to a later revision, since no gateway need have the drafter of this one."""
         with self._printer.aside():
-            await self._files.adopt(spec, self._terminal)
-        self._doubts_files = False
+            task = asyncio.create_task(self._files.adopt(spec, self._terminal))
+            try:
+                while not task.done() and not self._is_outdated(spec):
+                    await asyncio.wait([task], timeout=EVERY_S)
+            finally:
+                task.cancel()
+                await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
+            self._doubted.discard(spec.id)
 
+    def _is_outdated(self, spec: ClusterSpec) -> bool:
+        return (source := self._duties.sources.get(spec.id)) is not None and source.stamp > spec.stamp
 
-async def _unless(is_unwanted: Callable[[], bool], work: Coroutine[None, None, None]) -> None:
-    task = asyncio.create_task(work)
-    try:
-        while not (task.done() or is_unwanted()):
-            await asyncio.wait([task], timeout=EVERY_S)
-    finally:
-        task.cancel()
-        await asyncio.wait([task])
-    if not task.cancelled():
-        task.result()
+    async def _fall_back(self, id: str) -> None:
+        """A new drafter decides no token, so it can wait until there is room for it."""
+        if id not in self._files.replicas and (last := self._folder.replica_of(id)):
+            with suppress(UserError, OSError), self._printer.aside():
+                await self._files.adopt(last.spec, self._terminal)
+
+    def _delete_unwanted(self, wanted: set[str]) -> None:
+        self._files.unannounced -= wanted
+        kept = {*wanted, self.workers_spec}
+        is_settled = self._duties.is_synced and wanted <= self._files.replicas.keys()
+        if is_settled and kept != self._kept and self._files.keep_only(kept):
+            self._kept = kept
+
+    def _give_orders(self) -> None:
+        held = [each for each in self._duties.pools if each.spec in self._files.replicas]
+        # Until the files of a pool that has taken over a name are here, the last pool keeps that name.
+        awaited = {name for each in self._duties.pools if each not in held for name in each.names}
+        kept_names = {each.id: each.names for each in self.orders.pools if awaited.intersection(each.names)}
+        pools = tuple(self._order(each, each.names or kept_names.get(each.id, ())) for each in held)
+        if pools:
+            latest = max(self._files.replicas.values(), key=lambda each: each.spec.stamp).serving
+            settings = LiveOptions(**{each.name: getattr(latest, each.name) for each in fields(LiveOptions)})
+            self.orders = Orders(settings, pools)
+            try:
+                if self.orders != self._folder.orders():
+                    self._folder.orders.write(self.orders)
+            finally:
+                if self._folder.orders().pools:  # On a full disk, last time's will do.
+                    self.has_ordered.set()
+
+    def _order(self, duty: PoolDuty, names: tuple[str, ...]) -> PoolOrder:
+        own_core = [self.own_core] if self.own_core and duty.is_held else []
+        return PoolOrder(
+            duty.id,
+            str(self._folder.record_of(duty.spec)),
+            names,
+            cores=(*own_core, *duty.cores),
+            machines=duty.machines,
+            is_held=duty.is_held,
+            departed=duty.departed,
+        )

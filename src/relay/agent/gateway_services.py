@@ -3,7 +3,7 @@
 import asyncio
 import hmac
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 
@@ -24,7 +24,8 @@ from relay.agent.registrar import Registrar
 from relay.control.etcd.server import ENVIRONMENT
 from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.client import Registrars
-from relay.control.joining.messages import Access, News
+from relay.control.joining.duties import DutyTable
+from relay.control.joining.messages import Access, News, SpecSource
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Gateway, Roster, next_stamp
 from relay.processes import LOOPBACK, Ports, ProcessGroup
@@ -68,7 +69,8 @@ class GatewayServices:
         self._proxy_port, self.etcd_url = self._ports.reserve(), f"https://{LOOPBACK}:{self._ports.reserve()}"
         proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
         self.etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
-        outside_etcd = model_files.replica.spec.layout.etcd
+        self._duties = DutyTable(self.gossiper.roster)
+        outside_etcd = next((each.spec.layout.etcd for each in reversed(self._folder.replicas())), ())
         self._etcd_in_use = EtcdInUse(
             self._folder, self.gossiper, machine.identity.pin, outside_etcd, self.etcd_url
         )
@@ -77,8 +79,8 @@ class GatewayServices:
         )
 
     @property
-    def replica(self) -> Replica:
-        return self._model_files.replica
+    def replicas(self) -> Mapping[str, Replica]:
+        return self._model_files.replicas
 
     @property
     def _demands_keys(self) -> bool:
@@ -86,11 +88,21 @@ class GatewayServices:
 
     def news(self, machine: str) -> News:
         roster = self.gossiper.roster
-        stamps = [(each.spec_stamp, address) for address, each in self.gossiper.answering.items()]
-        stamp, address = max([(self.replica.spec.stamp, roster.gateways[self._name].address), *stamps])
+        if self._duties.roster is not roster:
+            self._duties = DutyTable(roster)
+        duties = self._duties.of(machine, self._sources(), is_synced=self.gossiper.is_level)
         problem = self.gossiper.problem or self._readiness.problem
-        cores = roster.cores_for(machine) if machine in roster.gateways or machine in roster.fronts else []
-        return News(roster.addresses_for(machine), roster.removed_nodes, stamp, address, problem, cores)
+        return News(roster.addresses_for(machine), roster.removed_nodes, problem, duties)
+
+    def _sources(self) -> dict[str, SpecSource]:
+        """This gateway, unless another has a later revision."""
+        own = self.gossiper.roster.gateways[self._name].address
+        sources = {id: SpecSource(each.spec.stamp, own) for id, each in self.replicas.items()}
+        for address, theirs in self.gossiper.answering.items():
+            for id, stamp in theirs.specs.items():
+                if id not in sources or sources[id].stamp < stamp:
+                    sources[id] = SpecSource(stamp, address)
+        return sources
 
     def access(self) -> Access:
         gossiper, path = self.gossiper, self._folder.old_api_keys
@@ -161,7 +173,12 @@ class GatewayServices:
     def _claim(self) -> None:
         registrar, peer, core = map(self._machine.address, self.ports)
         announcement = self.gossiper.roster.announcement(
-            self._name, registrar, f"https://{peer}", time.time(), core
+            self._name,
+            registrar,
+            f"https://{peer}",
+            time.time(),
+            core,
+            has_worker=bool(self._machine.compute),
         )
         self._announced = announcement.gateways[self._name]
         try:

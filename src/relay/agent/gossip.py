@@ -60,12 +60,12 @@ class Gossiper:
     def gossip_for(self, theirs: Gossip | None) -> Gossip:
         """What to tell a gateway that last said this. A large roster is too long to repeat twice a second."""
         roster = Roster() if theirs and theirs.roster_digest == self._digest else self.roster
-        spec_stamp = self._model_files.replica.spec.stamp
+        specs = {id: each.spec.stamp for id, each in self._model_files.replicas.items()}
         standing = self._catching_up.standing(self.roster)
         is_saved = self._saved is self.roster
         is_gateway = theirs is not None and bool(theirs.standing.name)
         keys = self.keys.offer(theirs.keys.hashes if theirs and is_gateway else None)
-        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, is_saved, SPOKEN, keys)
+        return Gossip(roster, self.etcd, specs, standing, self._digest, is_saved, SPOKEN, keys)
 
     @property
     def keys(self) -> Keyring:

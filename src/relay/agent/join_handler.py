@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
+from relay.control.joining.catalog import Catalog
+from relay.control.joining.cells import pool_for_joiner
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import FRONT_SUFFIX, Roster, machine_of, rumour_of, site_of
 from relay.control.joining.token import parse_token
@@ -134,7 +136,10 @@ class JoinHandler:
         name, roster = name_for(site, digest, self._authority.secret), self._gossiper.roster
         if name in roster.machines or name in roster.fronts:
             raise UserError(f"by rare chance the name {name} is taken; run the same command again")
-        self._gossiper.record(Roster(fronts={name: digest}) if role == "front" else Roster({name: digest}))
+        pool, catalog = pool_for_joiner(roster, name), roster.catalog
+        posting = catalog.post([name], pool) if pool and pool != catalog.pool_of(name) else Catalog()
+        entry = Roster(fronts={name: digest}) if role == "front" else Roster({name: digest}, catalog=posting)
+        self._gossiper.record(entry)
         return name
 
     def _with_secrets(self, response: JoinResponse) -> JoinResponse:

@@ -55,18 +55,18 @@ class Machine:
     def address(self, port: int) -> str:
         return join_address(self.listeners.advertise, port)
 
-    def worker_command(self, replica: Replica, compute: ComputeOptions) -> list[str]:
+    def worker_command(self, pool: str, replica: Replica, compute: ComputeOptions) -> list[str]:
         own = flags(
             name=self.identity.name,
             tls_dir=self.folder.worker.directory,
+            pool=pool,
             kv_cache=self.folder.kv_cache,
             listen=join_address(self.listeners.bind, self.worker_port),
             advertise=self.address(self.worker_port),
         )
-        return [*RELAY, "worker", *own, *arguments(compute), *self._common(replica)]
+        return [*RELAY, "worker", *own, *arguments(compute), *self._common, *self._serving(replica)]
 
-    def gateway_command(self, replica: Replica, api: HttpApi, ports: GatewayPorts) -> list[str]:
-        layout = replica.spec.layout
+    def gateway_command(self, api: HttpApi, ports: GatewayPorts) -> list[str]:
         own = flags(
             name=self.identity.name + GATEWAY_SUFFIX,
             tls_dir=self.folder.gateway.directory,
@@ -74,11 +74,8 @@ class Machine:
             listen=join_address(self.listeners.bind, ports.core),
             port=api.port,
             advertise=api.url(self.listeners.advertise),
-            stages=layout.stages,
-            rings=layout.rings,
-            sites=",".join(layout.sites),
         )
-        return [*RELAY, "gateway", *own, *arguments(api.options), *self._common(replica)]
+        return [*RELAY, "gateway", *own, *arguments(api.options), *self._common]
 
     def front_command(self, replica: Replica, api: HttpApi, ports: GatewayPorts | None) -> list[str]:
         own = flags(
@@ -89,7 +86,7 @@ class Machine:
             core=self.listeners.from_here(ports.core) if ports else None,
         )
         options = replace(api.options, front_processes=self._front_processes(api.options.front_processes))
-        return [*RELAY, "front", *own, *arguments(options), *self._common(replica)]
+        return [*RELAY, "front", *own, *arguments(options), *self._common, *self._serving(replica)]
 
     def _front_processes(self, asked: int | None) -> int:
         if sys.platform != "linux":  # No other kernel deals a port's connections out.
@@ -97,8 +94,9 @@ class Machine:
         free_cores = 1 if self.compute else cores() - self.identity.is_gateway
         return asked or min(max(free_cores, 1), MAX_DEFAULT_FRONTS)
 
-    def _common(self, replica: Replica) -> list[str]:
-        spec = replica.spec
-        files = {option: replica.path(name) for option, name in spec.file_options.items()}
-        own = flags(site=self.identity.site, replica=self.folder.replica, orders=self.folder.orders.path)
-        return [*own, *flags(**spec.options, **files)]
+    @property
+    def _common(self) -> list[str]:
+        return flags(site=self.identity.site, orders=self.folder.orders.path)
+
+    def _serving(self, replica: Replica) -> list[str]:
+        return [*flags(replica=self.folder.record_of(replica.spec.id)), *arguments(replica.serving)]

@@ -1,18 +1,18 @@
-"""This machine's copy of the model's files, kept in step with the latest cluster spec.
+"""This machine's copies of its pools' files, with a record of each spec.
 
-Each set of files has a folder of its own, so none is ever left over from an earlier spec, and none that is
-in use is changed. An earlier folder goes only once the next is laid out and recorded.
+Each set of files has a folder of its own, so none is ever left over from another spec, and none that is in
+use is changed. A folder goes only once no record names it.
 """
 
 import asyncio
 import hashlib
+from collections.abc import Container
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import get_args, get_type_hints
 
 import msgspec
-from msgspec.structs import replace
 
 from relay.agent.cluster_spec import with_new_drafter
 from relay.agent.state_folder import StateFolder
@@ -20,7 +20,7 @@ from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.manifest import File
 from relay.control.joining.messages import ClusterSpec
 from relay.control.joining.replica import Fetcher, Replica
-from relay.disk import inside, remove_digests, write_whole
+from relay.disk import inside, remove_digests
 from relay.errors import UserError
 from relay.options import ServingOptions
 from relay.terminal import Terminal
@@ -29,75 +29,75 @@ ASK_AGAIN_S = 2.0
 
 
 class ModelFiles:
-    def __init__(
-        self,
-        folder: StateFolder,
-        replica: Replica,
-        *,
-        is_origin: bool,
-        own_copy: Path | Replica | None = None,
-        is_checked: bool = True,
-    ) -> None:
-        """The origin is the machine of `relay serve`, whose replica is the operator's own files.
+    def __init__(self, folder: StateFolder, own_copy: Path | Replica | None = None) -> None:
+        self._folder, self._own_copy = folder, own_copy
+        self.replicas: dict[str, Replica] = {}  # By spec. These have been checked since the agent started.
+        self.unannounced: set[str] = set()  # Specs that were written here, and have yet to be in any news.
+        self._drafters_written_ns: dict[str, int | None] = {}
+        self._laying_out = 0
 
-        Unless it `is_checked`, the replica is only the last record, and nodes must wait for an `adopt`.
-        """
-        self._folder, self._is_origin, self._own_copy = folder, is_origin, own_copy
-        self._drafter_written_ns: int | None = 0
-        self.changed = asyncio.Event()  # Set when the worker and the gateway must be restarted.
-        self.replica, self.checked = replica, asyncio.Event()
-        if is_checked:
-            self._use(replica)
+    def use(self, replica: Replica) -> None:
+        """Raises OSError."""
+        self._folder.save_replica(replica)
+        self.replicas = self.replicas | {replica.spec.id: replica}
 
-    @property
-    def are_fetched(self) -> bool:
-        return not self._is_origin and not isinstance(self._own_copy, Replica)
+    def announce(self, replica: Replica) -> None:
+        """For a spec that has just been written. Raises OSError."""
+        self.unannounced.add(replica.spec.id)
+        self.use(replica)
 
     async def adopt(self, spec: ClusterSpec, terminal: Terminal) -> None:
-        """Raises UserError, and then the last cluster spec still holds."""
-        before = self.replica
-        copy = copy_files if self.checked.is_set() else copy_to_start
-        self._use(await copy(self._folder, spec, self._own_copy, terminal))
-        self._is_origin = False
-        if before.spec.needs_restart_for(spec) or before.paths != self.replica.paths:
-            terminal.say("The cluster's model or settings have changed")
-            self.changed.set()
+        """Check a spec's files, and fetch what they lack. Raises UserError, and then nothing has changed."""
+        last = self._folder.replica_of(spec.id)
+        if last and last.is_original and last.spec == spec and await asyncio.to_thread(last.is_intact):
+            return self.use(last)
+        self._laying_out += 1
+        try:
+            if self._own_copy:
+                with suppress(UserError):  # It is a copy of another model.
+                    return self.use(await copy_files(self._folder, spec, self._own_copy, terminal))
+            return self.use(await copy_files(self._folder, spec, None, terminal))
+        finally:
+            self._laying_out -= 1
 
-    async def look_for_new_drafter(self) -> None:
-        path = self.replica.path(self.replica.spec.drafter)
-        written_ns = path.stat().st_mtime_ns if path.exists() else None
-        if self._is_origin and written_ns != self._drafter_written_ns:
-            self._use(await asyncio.to_thread(with_new_drafter, self.replica))
-            self._drafter_written_ns = written_ns
+    async def look_for_new_drafters(self) -> None:
+        for id, replica in self.replicas.items():
+            path = replica.path(replica.spec.drafter)
+            written_ns = path.stat().st_mtime_ns if replica.is_original and path.exists() else None
+            if replica.is_original and written_ns != self._drafters_written_ns.get(id, 0):
+                revised = await asyncio.to_thread(with_new_drafter, replica)
+                if self.replicas.get(id) is replica:
+                    self.use(revised)
+                    self._drafters_written_ns[id] = written_ns
 
-    def _use(self, replica: Replica) -> None:
-        _record(self._folder, replica)
-        self.replica = replica
-        self.checked.set()
-        remove_digests(self._folder.files, but_holding=map(Path, replica.paths.values()))
-
-
-def _record(folder: StateFolder, replica: Replica) -> None:
-    try:
-        write_whole(folder.replica, msgspec.json.encode(replica))
-    except OSError:  # Each start of `serve` makes a new stamp, of which the nodes have no need.
-        saved = last_replica(folder)
-        if not saved or replace(saved, spec=replace(saved.spec, stamp=replica.spec.stamp)) != replica:
-            raise
+    def keep_only(self, specs: Container[str]) -> bool:
+        """Returns whether the rest are gone. While a folder is being laid out, no record names it yet."""
+        kept = {id for id in self._folder.recorded_specs() if id in specs or id in self.unannounced}
+        self.replicas = {id: each for id, each in self.replicas.items() if id in kept}
+        for id in self._folder.recorded_specs() - kept:
+            self._folder.record_of(id).unlink(missing_ok=True)
+        if not self._laying_out:
+            paths = [Path(path) for each in self._folder.replicas() for path in each.paths.values()]
+            own = [self._own_copy] if isinstance(self._own_copy, Path) else []
+            remove_digests(self._folder.files, but_holding=[*paths, *own])
+        return not self._laying_out
 
 
 async def copy_to_start(
     folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
 ) -> Replica:
-    """A new drafter decides no token, so it can wait until there is room for it."""
-    try:
-        _record(folder, replica := await copy_latest(folder, spec, own_copy, terminal))
-    except (OSError, UserError):
-        last = last_replica(folder)
-        if not last or last.spec.files == spec.files or last.spec.needs_restart_for(spec):
-            raise
-        return await copy_files(folder, last.spec, own_copy, terminal)
-    return replica
+    """As a machine joins. If the spec is replaced meanwhile, no gateway may have the rest of its files."""
+    with closing(Registrars(folder.worker)) as registrars:
+        while True:
+            copying = asyncio.create_task(copy_files(folder, spec, own_copy, terminal))
+            try:
+                later = await _later_spec(registrars, folder, spec, while_running=copying)
+            finally:
+                copying.cancel()
+                await asyncio.gather(copying, return_exceptions=True)
+            if later is None:
+                return copying.result()
+            spec = later
 
 
 async def copy_files(
@@ -106,7 +106,9 @@ async def copy_files(
     """Fetch a spec's files. A worker's tensors wait until it has a stage. Raises UserError."""
     _check_options(spec)
     if isinstance(own_copy, Replica):  # Another agent's, on this host.
-        return Replica(spec, own_copy.paths, is_whole=True)
+        if own_copy.spec.id == spec.id:
+            return Replica(spec, own_copy.paths, is_whole=True)
+        own_copy = None
     replica = _place(folder, spec, own_copy)
     what = (
         f"Checking {own_copy}"
@@ -126,23 +128,6 @@ async def copy_files(
     return replica
 
 
-async def copy_latest(
-    folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
-) -> Replica:
-    """As a machine starts. If the spec is replaced meanwhile, no gateway may have the rest of its files."""
-    with closing(Registrars(folder.worker)) as registrars:
-        while True:
-            copying = asyncio.create_task(copy_files(folder, spec, own_copy, terminal))
-            try:
-                later = await _later_spec(registrars, folder, spec, while_running=copying)
-            finally:
-                copying.cancel()
-                await asyncio.gather(copying, return_exceptions=True)
-            if later is None:
-                return copying.result()
-            spec = later
-
-
 async def _later_spec(
     registrars: Registrars, folder: StateFolder, spec: ClusterSpec, while_running: asyncio.Task[Replica]
 ) -> ClusterSpec | None:
@@ -151,7 +136,7 @@ async def _later_spec(
             latest = await asyncio.to_thread(
                 registrars.ask_any, folder.worker.gateways(), "spec", ClusterSpec
             )
-            if latest.stamp > spec.stamp and latest.files != spec.files:
+            if latest.files != spec.files and (latest.id != spec.id or latest.stamp > spec.stamp):
                 return latest
     return None
 
@@ -177,7 +162,6 @@ def _place(folder: StateFolder, spec: ClusterSpec, own_copy: Path | None) -> Rep
     names = (*spec.files, spec.model, spec.drafter, *spec.file_options.values())
     paths = {name: inside(root, name) for name in names}
     held = _held_files(folder)
-    remove_digests(folder.files, but_holding=[root, *held.values(), *filter(None, [own_copy])])
     for name, file in spec.files.items():
         if file.has_tensors:
             _link(paths[name], own_copy and _counterpart(own_copy.absolute(), spec, name))
@@ -188,16 +172,8 @@ def _place(folder: StateFolder, spec: ClusterSpec, own_copy: Path | None) -> Rep
     return Replica(spec, {name: str(path) for name, path in paths.items()}, is_gateway or bool(own_copy))
 
 
-def last_replica(folder: StateFolder) -> Replica | None:
-    try:
-        return Replica.load(folder.replica)
-    except (OSError, ValueError, msgspec.DecodeError):  # The record only saves fetching the files again.
-        return None
-
-
 def _held_files(folder: StateFolder) -> dict[File, Path]:
-    last = last_replica(folder)
-    return {file: last.path(name) for name, file in last.spec.files.items()} if last else {}
+    return {file: each.path(name) for each in folder.replicas() for name, file in each.spec.files.items()}
 
 
 def _carry_over(held: Path, path: Path, folder: StateFolder) -> None:

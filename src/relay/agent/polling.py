@@ -65,6 +65,6 @@ class NewsPoller:
             credentials.removed.add(news.removed)  # So a gateway that is behind cannot let a node back in.
         if not self._is_gateway:
             enrolment.note_gateways(self._credentials, news.gateways)
-        if self._machine.api and news.cores:
+        if self._machine.api and (cores := news.duties.pools and news.duties.pools[0].cores):
             with suppress(OSError):  # On a full disk, the front goes on with those that it knows.
-                write_whole(self._machine.fronts_credentials.cores_file, "\n".join(news.cores).encode())
+                write_whole(self._machine.fronts_credentials.cores_file, "\n".join(cores).encode())

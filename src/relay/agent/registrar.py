@@ -8,9 +8,10 @@ Until the gateway is level with its cluster, it answers only the routes by which
 import asyncio
 import ssl
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, asynccontextmanager, closing, suppress
 from functools import partial
+from operator import attrgetter
 from typing import Protocol, cast
 
 import aiohttp
@@ -25,6 +26,7 @@ from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
 from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
+from relay.control.joining.catalog import POOL_PATTERN
 from relay.control.joining.client import REFUSED
 from relay.control.joining.messages import (
     ACCESS_HELD_S,
@@ -35,7 +37,7 @@ from relay.control.joining.messages import (
     News,
     Testimony,
 )
-from relay.control.joining.replica import Replica
+from relay.control.joining.replica import SPEC_HEADER, Replica
 from relay.control.joining.roster import Roster, machine_of
 from relay.control.joining.sealing import SealedCopy, unseal
 from relay.errors import UserError
@@ -62,7 +64,7 @@ class RegistrarOwner(Protocol):
     """The agent whose registrar this is."""
 
     @property
-    def replica(self) -> Replica: ...
+    def replicas(self) -> Mapping[str, Replica]: ...
     def news(self, machine: str) -> News: ...
     def access(self) -> Access: ...
     def on_refusal(self, caller: str, reason: str) -> None: ...
@@ -96,6 +98,7 @@ class Registrar:
         app.router.add_get("/spec", self._spec)
         app.router.add_get("/files/{name:.+}", self._file)
         app.router.add_post("/v3/{call:.+}", self._etcd)
+        app.router.add_post(f"/pools/{{pool:{POOL_PATTERN}}}/v3/{{call:.+}}", self._etcd)
         app.router.add_post("/gossip", self._gossip)
         app.router.add_post("/witness", self._witness)
         app.router.add_post("/access", self._access)
@@ -138,8 +141,11 @@ class Registrar:
     async def _enrol(self, request: web.Request) -> web.Response:
         body = await request.clone(client_max_size=MAX_JOIN_REQUEST_BYTES).read()
         join_request = msgspec.json.decode(body, type=JoinRequest)
+        latest = max(
+            (each.spec for each in self._host.replicas.values()), key=attrgetter("stamp"), default=None
+        )
         try:
-            return _json(await self._joins.admit(join_request, self._host.replica.spec.layout.sites))
+            return _json(await self._joins.admit(join_request, latest.layout.sites if latest else ()))
         except UserError as error:
             self._host.on_refusal(request.remote or "?", str(error))
             raise
@@ -201,12 +207,27 @@ class Registrar:
         return self._sealed
 
     async def _spec(self, request: web.Request) -> web.Response:
-        is_front, spec = self._caller(request, FRONTS_TOO).role == "front", self._host.replica.spec
-        return _json(spec.for_a_front() if is_front else spec)
+        holder = self._caller(request, FRONTS_TOO)
+        spec = self._replica(request.query.get("id"), holder).spec
+        return _json(spec.for_a_front() if holder.role == "front" else spec)
+
+    def _replica(self, spec: str | None, caller: Holder) -> Replica:
+        spec = spec or self._gossiper.roster.catalog.pools[self._pool(None, caller)].spec
+        if spec not in self._host.replicas:
+            raise NotYetError("this gateway does not have that model's files")
+        return self._host.replicas[spec]
+
+    def _pool(self, named: str | None, caller: Holder) -> str:
+        """A caller that names none means its machine's own."""
+        catalog = self._gossiper.roster.catalog
+        pool = named or catalog.pool_of(machine_of(caller.name))
+        if pool is None or pool not in catalog.live:
+            raise NotYetError("that pool has ended, or this gateway has yet to hear of it")
+        return pool
 
     async def _file(self, request: web.Request) -> web.StreamResponse:
         holder = self._caller(request, FRONTS_TOO)
-        replica, name = self._host.replica, request.match_info["name"]
+        replica, name = self._replica(request.headers.get(SPEC_HEADER), holder), request.match_info["name"]
         if name not in replica.spec.files:
             raise web.HTTPNotFound(text=f"the cluster has no file {name}")
         if holder.role != "front":
@@ -225,12 +246,13 @@ class Registrar:
                 raise NotYetError("this node is calling etcd too often")
         body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
         _, connection, member = self._in_use.opened
+        pool = self._pool(request.match_info.get("pool"), holder)
         if member:
             member.check_open()
         if call != "watch":
-            return web.Response(body=await connection.call(call, body))
+            return web.Response(body=await connection.call(call, body, pool))
         response = web.StreamResponse()
-        async with aclosing(connection.watch(body)) as events:
+        async with aclosing(connection.watch(body, pool)) as events:
             with suppress(aiohttp.ClientError, OSError, EtcdError, UserError, NotYetError):
                 await response.prepare(request)
                 async for lines in events:

@@ -16,12 +16,12 @@ from msgspec.structs import replace
 from relay.agent import enrolment, polling
 from relay.agent.admin import new_token
 from relay.agent.agent import Agent
-from relay.agent.cluster_spec import write_spec
 from relay.agent.etcd_in_use import choice_of
 from relay.agent.first_keys import make_first_keys, migrate
 from relay.agent.machine import HttpApi, Machine
-from relay.agent.model_files import ModelFiles, copy_to_start, last_replica
+from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
+from relay.agent.served import ask_for, migrate_record, spec_to_serve
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder, first_folder
 from relay.agent.witness import Witness
 from relay.control.joining.client import NoAnswerError, Registrars
@@ -42,7 +42,7 @@ from relay.transport.tls import Credentials, Role
 
 def last_served(layout: Layout, node: NodeOptions) -> list[str]:
     """The paths of the files that this `serve` had at its last start."""
-    last = last_replica(first_folder(node.state_dir, _kind_of_serve(layout)))
+    last = Replica.found_at(first_folder(node.state_dir, _kind_of_serve(layout)).served)
     return [*last.paths.values()] if last else []
 
 
@@ -83,15 +83,13 @@ def serve(
         if (wanted or _is_known_to_others(folder)) and not node.advertise:
             is_needed = wanted > 0 or len(folder.roster.current_gateways) > 1
             _await_network(folder, listeners, own_host, terminal, is_needed=is_needed)
-        last = record.spec if (record := last_replica(folder)) else None
-        replica = write_spec(checkpoint, serving, layout, last.stamp if last else 0, terminal)
-        if last.needs_restart_for(replica.spec) if last else identity:  # etcd could only mislead them.
-            roster = folder.roster
-            folder.save_roster(roster.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time()))))
+        migrate_record(folder, is_serve=True)
+        replica = spec_to_serve(folder, checkpoint, serving, layout, terminal)
         is_new = identity is None
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
         _renew_as_gateway(folder, identity.name, listeners.advertise)
         _choose_etcd(folder, replica.spec, etcd_credentials)
+        ask_for(replica, replica.names(checkpoint), folder, files := ModelFiles(folder), terminal)
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)
@@ -102,7 +100,7 @@ def serve(
         expects_others = wanted > 0 or len(folder.worker.gateways()) > 1
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, expects_others)
         invite = partial(_invite, folder, wanted if invites else 0, terminal)
-        yield Agent(machine, ModelFiles(folder, replica, is_origin=True), terminal, group, invite)
+        yield Agent(machine, files, terminal, group, invite)
 
 
 @contextmanager
@@ -129,6 +127,7 @@ def join(
         kind = "-".join(filter(None, [role, token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
         migrate(folder, api.api_keys, terminal.say)
+        migrate_record(folder, is_serve=False)
         if not node.advertise:
             _await_network(folder, listeners, find_host, terminal)
         last_port = folder.last_port(node.node_port)
@@ -179,15 +178,19 @@ def _await_network(
 def _files_to_start_with(
     folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
 ) -> ModelFiles:
-    """A gateway that has run before fetches later: the others give it no file until they have its word."""
-    if (
-        folder.node_authority.exists()
-        and not isinstance(own_copy, Replica)
-        and (last := last_replica(folder))
-    ):
-        return ModelFiles(folder, last, is_origin=False, own_copy=own_copy, is_checked=False)
-    replica = asyncio.run(copy_to_start(folder, spec, own_copy, terminal))
-    return ModelFiles(folder, replica, is_origin=False, own_copy=own_copy)
+    """A machine that has run before fetches later: a gateway is given no file until it has synced.
+
+    Only a copy that is named for the first time must be of this spec. The cluster may since have moved on.
+    """
+    files, held = ModelFiles(folder, own_copy), folder.replicas()
+    is_copy_new = isinstance(own_copy, Path) and not (
+        folder.node_authority.exists() or folder.has_checked(own_copy)
+    )
+    if not held or is_copy_new:
+        files.use(asyncio.run(copy_to_start(folder, spec, own_copy, terminal)))
+    if isinstance(own_copy, Path):
+        folder.note_checked(own_copy)
+    return files
 
 
 def _own_api(api: ApiOptions, port: int, folder: StateFolder, terminal: Terminal) -> HttpApi:
@@ -232,7 +235,8 @@ def _get_admitted(
 
 def _choose_etcd(folder: StateFolder, spec: ClusterSpec, credentials: Credentials | None) -> None:
     """On a full disk the last choice will do, if it is the same."""
-    roster, choice = folder.roster, choice_of(spec.stamp, spec.layout.etcd, credentials)
+    roster = folder.roster
+    choice = choice_of(next_stamp(roster.etcd_choice.stamp, time.time()), spec.layout.etcd, credentials)
     try:
         folder.save_roster(roster.merge(Roster(etcd_choice=choice)))
     except OSError:
@@ -321,8 +325,8 @@ def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal) ->
             with closing(Registrars(folder.worker, polling.TIMEOUT_S)) as registrars:
                 return registrars.ask_any(folder.worker.gateways(), "spec", ClusterSpec)
         except NoAnswerError as error:
-            if identity.is_gateway and (last := last_replica(folder)):
-                return last.spec
+            if identity.is_gateway and (held := folder.replicas()):
+                return held[-1].spec
             terminal.wait(f"Waiting for a gateway to answer ({error})")
             Witness(folder).tell_all()  # One that has just started may be waiting for us in turn.
             time.sleep(polling.EVERY_S)

@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard
+from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, site_of
 from relay.control.orders import OrdersFile
 from relay.disk import FETCHED, LOCK, FolderInUseError, claimed, state_home, write_whole
@@ -17,6 +18,7 @@ from relay.transport.tls import Credentials
 
 TOPOLOGY = "topology.json"  # It marks the folder of `relay up`, in which each machine has its own.
 SHARD_GLOB = "[0-9a-f]" * SHARD_DIGITS
+SPEC_GLOB = "[0-9a-f]" * 16
 
 
 class Identity(Struct, frozen=True):
@@ -34,7 +36,7 @@ class StateFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.worker = Credentials(path / "tls" / "worker")  # The machine's own, even if it is a front.
-        self.replica = path / "replica.json"
+        self.specs = path / "specs"  # A record of each that this machine holds.
         self.orders = OrdersFile(path / "orders.json")
         self.files = path / FETCHED
         self.kv_cache = path / "kv-cache"
@@ -50,6 +52,7 @@ class StateFolder:
         self.registrar_authority = self.secrets / "registrars"  # Signs nothing that a worker holds.
         self.outside_etcd = Credentials(self.secrets / "etcd")
         self.etcd = path / "etcd"
+        self.served = path / "replica.json"  # What `relay serve` was last given here.
         self.roster_file = path / "roster.json"
         self.keys_folder = path / "keys"  # A file for each shard.
         self.old_api_keys = path / "api-keys"  # Where Relay 0.3 and 0.4 read their keys.
@@ -74,9 +77,37 @@ class StateFolder:
         ours = (
             *("identity.json", "roster.json", "roster.sealed", "replica.json", "orders.json", "port-from-*"),
             *("api-keys", "keys-taken-*.json", f"keys.sealed/{SHARD_GLOB}", "secrets/*/ca*.pem"),
+            f"specs/{SPEC_GLOB}.json",
         )
         for file in (file for pattern in ours for file in self.path.glob(pattern)):
             file.unlink()
+
+    def record_of(self, spec: str) -> Path:
+        return self.specs / f"{spec}.json"
+
+    def recorded_specs(self) -> set[str]:
+        return {path.stem for path in self.specs.glob(f"{SPEC_GLOB}.json")}
+
+    def replica_of(self, spec: str) -> Replica | None:
+        return Replica.found_at(self.record_of(spec))
+
+    def replicas(self) -> list[Replica]:
+        """The latest is last."""
+        found = filter(None, map(self.replica_of, self.recorded_specs()))
+        return sorted(found, key=lambda each: each.spec.stamp)
+
+    def save_replica(self, replica: Replica) -> None:
+        write_whole(self.record_of(replica.spec.id), msgspec.json.encode(replica))
+
+    def has_checked(self, own_copy: Path) -> bool:
+        """Whether that is what --model named last time."""
+        with suppress(FileNotFoundError):
+            return (self.path / "own-copy").read_bytes() == bytes(own_copy.absolute())
+        return False
+
+    def note_checked(self, own_copy: Path) -> None:
+        with suppress(OSError):
+            write_whole(self.path / "own-copy", bytes(own_copy.absolute()))
 
     def last_port(self, node_port: int) -> int | None:
         """The port that the worker had last time. Reusing it avoids taking that of a restarting neighbour."""

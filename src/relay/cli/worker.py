@@ -22,6 +22,7 @@ def worker(
     listen: Annotated[str, Option(help="HOST:PORT for other nodes' links.")] = "127.0.0.1:7000",
     advertise: node.Advertise = None,
     proxy: node.Proxy = None,
+    pool: Annotated[str | None, Option(help="The pool to join.", show_default="its machine's")] = None,
     model: options.Model = None,
     replica: node.Replica = None,
     orders: Annotated[Path | None, Option(help="The file in which its agent gives the settings.")] = None,
@@ -46,6 +47,7 @@ def worker(
         proxy,
         datagrams=not serving.tcp_only,
         listen_at=listen_at,
+        pool=pool,
     )
     settings = WorkerSettings(
         name=name,

@@ -7,6 +7,7 @@ planner saw them, so two planners that commit at once can do no harm.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from typing import Literal
@@ -15,8 +16,9 @@ import structlog
 
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Snapshot, last_changed_at, put, unchanged_since
+from relay.control.fingerprint import differences, workers_share
 from relay.control.membership import Membership
-from relay.control.plan import Plan, View
+from relay.control.plan import Member, Plan, View
 from relay.control.plan_memory import PlanMemory
 from relay.control.planner.planner import Planner
 from relay.control.stopwatch import Stopwatch
@@ -66,12 +68,36 @@ class Candidacy:
         return bool(self._unrepaired.past(DEPOSE_AFTER_S))
 
 
-async def run_planner(membership: Membership, candidacy: Candidacy) -> None:
-    """Plan on every tick and every new view. Never returns. `membership` must be running."""
+def dissent(me: Member, view: View) -> list[str]:
+    """How a gateway differs from most of its pool's. Such a one neither plans nor serves, but is counted."""
+    gateways = [me, *(each for each in view.gateways if each.peer.name != me.peer.name)]
+    if len(votes := Counter(each.fingerprint for each in gateways)) == 1:
+        return []
+    workers = [member for member in view.members.values() if member.role == "worker"]
+
+    def support(fingerprint: str) -> tuple[int, bool, int, str]:
+        """In a tie of gateways, the side that has a ring, and then that with more workers."""
+        agreeing = sum(count for other, count in votes.items() if not differences(fingerprint, [other]))
+        own = [each for each in workers if not differences(workers_share(fingerprint), [each.fingerprint])]
+        return agreeing, any(view.generation_of(each.peer) for each in own), len(own), fingerprint
+
+    return differences(me.fingerprint, [max(votes, key=support)])
+
+
+async def run_planner(
+    membership: Membership, candidacy: Candidacy, gone: Callable[[], Container[str]] | None = None
+) -> None:
+    """Plan on every tick and every new view. Never returns. `membership` must be running.
+
+    No ring waits for the nodes that are `gone`: by default, those that an operator has removed.
+    """
+    gone, view, dissents = gone or membership.host.removed, None, False
     while True:
         membership.changed.clear()
-        seen, host = membership.snapshot, membership.host
-        plans = candidacy.proposal(membership.view, _holder(membership, seen), host.now_s(), host.removed())
+        if view is not membership.view:
+            dissents = bool(dissent(membership.member, membership.view))
+        seen, view, now_s = membership.snapshot, membership.view, membership.host.now_s()
+        plans = None if dissents else candidacy.proposal(view, _holder(membership, seen), now_s, gone())
         if plans is not None:
             with suppress(EtcdError):
                 await commit(membership, seen, plans)
@@ -83,7 +109,11 @@ async def run_planner(membership: Membership, candidacy: Candidacy) -> None:
 def _holder(membership: Membership, seen: Snapshot) -> Holder:
     if (election := seen.entries.get(keys.PLANNER)) is None:
         return "nobody"
-    return "us" if election.lease == membership.lease else "another"
+    if election.lease == membership.lease:
+        return "us"
+    holder = membership.view.members.get(election.value.decode(errors="replace"))
+    is_odd = holder and differences(membership.member.fingerprint, [holder.fingerprint])
+    return "nobody" if is_odd else "another"
 
 
 async def commit(membership: Membership, seen: Snapshot, plans: Sequence[Plan]) -> None:

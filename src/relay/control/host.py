@@ -48,16 +48,24 @@ class RealHost:
         *,
         datagrams: bool = True,
         listen_at: tuple[str, int] | None = None,
+        pool: str | None = None,
     ) -> None:
         self.credentials, self.removed = credentials, credentials.removed
         self._etcd_urls, self._proxy = etcd_urls, proxy
         self._datagrams, self._listen_at = datagrams, listen_at
         if datagrams:
             parity.load()
+        self._route = f"/pools/{pool}" if pool else ""  # Without one, a registrar takes our machine's pool.
+
+    def in_pool(self, pool: str, *, datagrams: bool) -> "RealHost":
+        return RealHost(self.credentials, self._etcd_urls, self._proxy, datagrams=datagrams, pool=pool)
+
+    def _registrar_urls(self) -> list[str]:
+        return [url + self._route for url in self.credentials.registrar_urls()]
 
     def etcd(self) -> Etcd:
         connect = partial(Endpoint, ssl_context=self.credentials.registrar_context(), proxy=self._proxy)
-        return Etcd(self._etcd_urls or self.credentials.registrar_urls, connect)
+        return Etcd(self._etcd_urls or self._registrar_urls, connect)
 
     def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
         datagrams &= self._datagrams

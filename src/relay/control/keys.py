@@ -1,4 +1,7 @@
-"""Where Relay's records live in etcd, and how they are written: as JSON, for `etcdctl get` to show."""
+"""Where Relay's records live in etcd, and how they are written: as JSON, for `etcdctl get` to show.
+
+These are the keys of one pool. A registrar puts the pool's own prefix before them.
+"""
 
 from collections.abc import Iterator
 from functools import lru_cache
@@ -13,7 +16,6 @@ from relay.control.plan import Member, Peer, Plan, View
 ROOT = b"relay/"
 MEMBERS = ROOT + b"members/"
 PLANS = ROOT + b"plans/"
-BALLOTS = ROOT + b"ballots/"
 PLANNER = ROOT + b"planner"
 
 MAX_DECODED = 4096  # One change to a large cluster must not cost decoding all of it.
@@ -29,10 +31,6 @@ Record = TypeVar("Record", Registration, Plan)
 
 def member_key(name: str) -> bytes:
     return MEMBERS + name.encode()
-
-
-def ballot_key(name: str) -> bytes:
-    return BALLOTS + name.encode()
 
 
 def plan_key(ring: int) -> bytes:
@@ -75,15 +73,6 @@ def _key_of(record: Registration | Plan) -> bytes:
 
 def registrations(snapshot: Snapshot) -> Iterator[Registration]:
     return _records(snapshot, MEMBERS, Registration)
-
-
-def ballots(snapshot: Snapshot) -> dict[str, str]:
-    """Fingerprints, by their gateways' names."""
-    return {
-        key.removeprefix(BALLOTS).decode(errors="replace"): entry.value.decode(errors="replace")
-        for key, entry in snapshot.entries.items()
-        if key.startswith(BALLOTS)
-    }
 
 
 def view_of(snapshot: Snapshot) -> View:

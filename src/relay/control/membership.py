@@ -1,7 +1,7 @@
 """A node's place in etcd: one leased key that holds its `Member`, and its view of everyone else's.
 
 etcd hears from a node only to renew its lease, when its record changes, and once when it is assigned in
-a new generation. While etcd is down the last view stays. Only a gateway that is outvoted stops.
+a new generation. While etcd is down the last view stays.
 """
 
 import asyncio
@@ -12,13 +12,13 @@ from typing import Any
 import structlog
 from msgspec.structs import replace
 
-from relay.control import ballots, keys
+from relay.control import keys
 from relay.control.etcd.bodies import Entry, EtcdError, Snapshot, last_changed_at, put
 from relay.control.etcd.client import RETRY_S
+from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.control.keys import Registration
-from relay.control.plan import Member, Peer, View
-from relay.control.stopwatch import Stopwatch
+from relay.control.plan import Member, View
 from relay.errors import UserError
 from relay.placement.timing import Timing
 from relay.transport.backoff import Backoff
@@ -76,8 +76,6 @@ class Membership:
     async def run(self) -> None:
         """For ever. Raises UserError, in a group."""
         async with asyncio.TaskGroup() as group:
-            if self.member.role == "gateway":
-                group.create_task(self._leave_if_outvoted())
             group.create_task(self._keep_lease())
             group.create_task(self._keep_record())
             group.create_task(self.etcd.mirror(self._prefix, self.snapshot.revision, self._show))
@@ -111,9 +109,7 @@ class Membership:
     async def _join(self) -> None:
         before = await self.etcd.read(keys.ROOT)
         self._joined, self._entry = before.revision, before.entries.get(self._key)
-        if self.member.role == "gateway":
-            await self._cast_ballot(before)
-        if refusal := self._refusal(before):
+        if self.member.role == "worker" and (refusal := self._refusal(keys.view_of(before))):
             await self.etcd.close()
             raise refusal
         self._version_seen = keys.view_of(before).written_version
@@ -121,34 +117,14 @@ class Membership:
         await self._write()
         self._show(await self.etcd.read(self._prefix))
 
-    async def _cast_ballot(self, snapshot: Snapshot) -> None:
-        """Only once there is, or has been, a difference to settle."""
-        key, value = keys.ballot_key(self.member.peer.name), self.member.fingerprint.encode()
-        cast = snapshot.entries.get(key)
-        if cast.value != value if cast else ballots.rivals(Registration(self.member, self._joined), snapshot):
-            condition = last_changed_at(key, cast.mod_revision if cast else 0)
-            await self.etcd.transact([condition], [put(key, value)], key, urgent=False)
-
-    def _refusal(self, snapshot: Snapshot) -> UserError | None:
-        found = ballots.objections(Registration(self.member, self._joined), snapshot, self.host.removed())
+    def _refusal(self, view: View) -> UserError | None:
+        found = differences(self.member.fingerprint, [each.fingerprint for each in view.gateways])
         if not found:
             return None
         return UserError(
             f"{self.member.peer.name} is refused: it differs from the cluster in its {', '.join(found)}; "
             "give every node the same model, chat template and version of Relay"
         )
-
-    async def _leave_if_outvoted(self) -> None:
-        """Not at once: after etcd's troubles, those who agree with us may be about to register again."""
-        outvoted = Stopwatch[Peer]()
-        while True:
-            await asyncio.sleep(RENEW_EVERY_S)
-            refusal = self._refusal(self.snapshot) if self.is_in_touch else None
-            outvoted.observe([self.member.peer] if refusal else [], self.host.now_s())
-            if refusal and outvoted.past(LEASE_S):
-                with suppress(EtcdError):
-                    await self._cast_ballot(self.snapshot)
-                raise refusal
 
     def _show(self, snapshot: Snapshot) -> None:
         last_revision, last_written = self.snapshot.revision, self.view.written_version

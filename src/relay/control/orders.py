@@ -13,6 +13,8 @@ from msgspec import Struct
 from relay.disk import LOOK_EVERY_S, Watched, write_whole
 from relay.options import LiveOptions
 
+CANNOT_OPEN = "cannot open a pool"  # When a node logs this, its agent checks the files again.
+
 
 class PoolOrder(Struct, frozen=True):
     id: str
@@ -20,6 +22,8 @@ class PoolOrder(Struct, frozen=True):
     names: tuple[str, ...] = ()  # The models that new requests get from it. None as it comes up or retires.
     cores: tuple[str, ...] = ()  # For a front, their addresses, the nearest first.
     machines: int = 1  # Its workers in the roster. Cells get conversations in proportion.
+    is_held: bool = True  # By this machine's core.
+    departed: tuple[str, ...] = ()  # Machines that have moved to other pools.
 
 
 class Orders(Struct, frozen=True):

@@ -53,10 +53,12 @@ class Member(Struct, frozen=True):
     suspicions: Annotated[tuple[Suspicion, ...], Meta(max_length=MAX_STAGES)] = ()
     draining: bool = False
     can_stay: bool = False  # It is draining at `relay drain`'s request, and has not been told to stop.
-    has_streams: bool = False  # A gateway says so only while it is draining.
+    has_streams: bool = False  # A gateway says so only while it is draining, or the pool is unnamed.
     first_layer: Count | None = None  # The first layer that it has loaded, as a stage or as a spare.
     loading: bool = False  # It has no layers yet, or is fetching or loading others.
     version_seen: Id = 0  # A plan that gives it a stage must be numbered above this. A spare's is ignored.
+    is_unnamed: bool = False  # This gateway, or one of its fronts, gives the pool no new requests...
+    is_ready: bool = False  # ...and only then does it say whether it could serve one.
     protocols: Protocols = SPOKEN
 
     def __post_init__(self) -> None:
@@ -97,16 +99,6 @@ class StageSpec(Struct, frozen=True):
         return range(self.first_layer, self.stop_layer)
 
 
-class Asked(Struct, frozen=True, order=True):
-    """Stands for the operator's settings. A ring that was formed for earlier ones is formed anew."""
-
-    stamp: Id = 0  # The cluster spec's. Relay 0.3 gave none, and nor does a gateway that is started by hand.
-    digest: Id = 0
-
-    def replaces(self, other: "Asked") -> bool:
-        return 0 < other.stamp < self.stamp and other.digest != self.digest
-
-
 class Plan(Struct, frozen=True, tag=True):
     """One ring. With no stages, it has been dissolved."""
 
@@ -117,7 +109,6 @@ class Plan(Struct, frozen=True, tag=True):
     capacity_pages: Count  # Every stage's KV cache has this many.
     draining: bool = False  # It takes no new streams, and those that it has move to other rings.
     earlier_pages: Count = 0  # The largest capacity of its earlier generations.
-    asked: Asked = Asked()
     may_part: bool = False  # Nobody asked for its twin, so either may go back to being the other's spares.
 
     @property
@@ -147,13 +138,16 @@ class View(Struct, frozen=True):
     plans: dict[int, Plan] = field(default_factory=dict)  # By ring.
 
     @property
+    def gateways(self) -> list[Member]:
+        return [member for member in self.members.values() if member.role == "gateway"]
+
+    @property
     def written_version(self) -> int:
         return max((plan.version for plan in self.plans.values() if plan.version <= MAX_VERSION), default=0)
 
     def latest_version(self, plans: Iterable[Plan], horizon: int) -> int:
         """What `plans` must be numbered above, for the gateways and for their own stages to take them."""
-        gateways = (member for member in self.members.values() if member.role == "gateway")
-        seen = (member.version_seen for member in gateways if member.version_seen <= MAX_VERSION)
+        seen = (member.version_seen for member in self.gateways if member.version_seen <= MAX_VERSION)
         return max([self.written_version, *seen, *(self.seen_by_stages(plan, horizon) for plan in plans)])
 
     def seen_by_stages(self, plan: Plan, horizon: int) -> int:

@@ -5,7 +5,7 @@ Every node does so, wherever the plan came from.
 
 from msgspec.structs import replace
 
-from relay.control.plan import MAX_VERSION, Asked, Plan, View
+from relay.control.plan import MAX_VERSION, Plan, View
 
 
 def flaw(plan: Plan, layers: int | None = None) -> str | None:
@@ -25,10 +25,10 @@ def flaw(plan: Plan, layers: int | None = None) -> str | None:
 
 
 class PlanAudit:
-    """Shows a planner each plan that is flawed, or for earlier settings, as a dissolved ring."""
+    """Shows a planner each plan that is flawed as a dissolved ring."""
 
-    def __init__(self, layers: int, asked: Asked) -> None:
-        self._layers, self._asked = layers, asked
+    def __init__(self, layers: int) -> None:
+        self._layers = layers
         self._latest_version = 0  # Nodes may hold the plan that the flawed one replaced.
 
     def vet(self, view: View) -> View:
@@ -38,8 +38,7 @@ class PlanAudit:
         flawed = {}
         for ring, plan in sorted(view.plans.items()):
             workers = {spec.worker for spec in plan.stages}
-            is_outdated = bool(workers) and self._asked.replaces(plan.asked)
-            if flaw(plan, self._layers) or workers & placed or is_outdated:
+            if flaw(plan, self._layers) or workers & placed:
                 flawed[ring] = Plan(ring, latest, latest, stages=(), capacity_pages=0)
             else:
                 placed |= workers

@@ -21,6 +21,14 @@ FROM_CORE = msgspec.msgpack.Decoder(list[ToFront])
 _encode = msgspec.msgpack.Encoder().encode
 
 
+def decode(decoder: "msgspec.msgpack.Decoder[list[Heard]]", frame: bytes) -> list[Heard]:
+    """Raises ProtocolError."""
+    try:
+        return decoder.decode(frame)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ProtocolError(f"frame does not decode: {error}") from None
+
+
 class Channel(Generic[Heard]):
     def __init__(
         self,
@@ -35,11 +43,7 @@ class Channel(Generic[Heard]):
         self._waiting_bytes, self._is_flushing = 0, False
 
     def decode(self, frame: bytes) -> list[Heard]:
-        """Raises ProtocolError."""
-        try:
-            return self._decoder.decode(frame)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise ProtocolError(f"frame does not decode: {error}") from None
+        return decode(self._decoder, frame)
 
     def send(self, message: ToCore | ToFront) -> None:
         if not self._is_flushing:

@@ -16,61 +16,59 @@ from relay.gateway.access import AgentsWord
 from relay.gateway.core_routes import CoreRoutes
 from relay.gateway.desk import ModelLimits, RealDesk, open_form_checker
 from relay.gateway.event_loop import LAG_SECONDS, prepare_loop, settle_memory, watch_lag
-from relay.gateway.fronts import Fronts
 from relay.gateway.key_notices import KeyNotices
 from relay.gateway.keys import ApiKeys
-from relay.gateway.monitoring.ring_metrics import RingMetrics
-from relay.gateway.monitoring.status import Status, describe
-from relay.gateway.rings import Rings
+from relay.gateway.monitoring.status import Status
+from relay.gateway.pool_reports import PoolMetrics, describe_all
+from relay.gateway.pools import OpenPool, Pools
+from relay.gateway.switchboard import Switchboard
 
 DRAIN_POLL_S = 0.1
 
 log = structlog.get_logger()
 
 
-async def run_core(
-    host: RealHost,
-    rings: Rings,
-    model_name: str,
-    limits: ModelLimits,
-    keys: ApiKeys,
-    word: AgentsWord,
-    drain_s: float,
-) -> None:
+async def run_core(host: RealHost, pools: Pools, keys: ApiKeys, word: AgentsWord, drain_s: float) -> None:
     """Returns after SIGTERM once its streams have ended or moved to other cores, or after SIGINT at once."""
     prepare_loop()
-    fronts, registry = Fronts(host, rings), CollectorRegistry()
-    registry.register(ring_metrics := RingMetrics(rings, model_name))
+    switchboard, registry, form_checker = Switchboard(host), CollectorRegistry(), open_form_checker()
+    registry.register(PoolMetrics(pools))
     ProcessCollector(registry=registry)
     key_notices = KeyNotices(keys, registry)
     meaning = "How late a timer ran in the core."
     lag = Histogram("relay:core_loop_lag_seconds", meaning, registry=registry, buckets=LAG_SECONDS)
 
     def status() -> Status:
-        return replace(describe(rings, model_name, fronts.present), notices=key_notices.lines())
+        return replace(describe_all(pools.open), notices=key_notices.lines())
 
-    routes = CoreRoutes(rings, word, limits.context, status, registry)
-    desk = RealDesk(rings, keys, limits, open_form_checker(), routes.answer)
-    log.info("joining the cluster", model=model_name)
-    async with rings.joined(), asyncio.TaskGroup() as group:
-        chores = [host.credentials.keep_fresh(), word.follow(rings.on_earlier_cache)]
+    def desk_for(pool: OpenPool) -> RealDesk:
+        limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)
+        routes = CoreRoutes(pool.rings, word, limits.context, status, registry)
+        return RealDesk(pool.rings, keys, limits, form_checker, routes.answer)
+
+    async with asyncio.TaskGroup() as group:
+        chores = [
+            host.credentials.keep_fresh(),
+            word.follow(pools.on_earlier_cache),
+            pools.run(switchboard, desk_for),
+        ]
         tasks = [group.create_task(chore) for chore in chores]
         await word.has_opened.wait()
-        chores = [ring_metrics.follow(), watch_lag(lag.observe), key_notices.follow()]
+        chores = [watch_lag(lag.observe), key_notices.follow()]
         if keys.file:
             keys.file.look()  # It may have been edited while we waited for the cluster.
             chores.append(keys.file.follow())
         tasks += [group.create_task(chore) for chore in chores]
         settle_memory()
-        async with fronts.served(desk):
+        async with switchboard.listening():
             log.info("listening for fronts")
-            await _until_stopped(rings, fronts, drain_s)
+            await _until_stopped(pools, drain_s)
         for task in tasks:
             task.cancel()
     log.info("stopped")
 
 
-async def _until_stopped(rings: Rings, fronts: Fronts, drain_s: float) -> None:
+async def _until_stopped(pools: Pools, drain_s: float) -> None:
     told, deadlines_s = asyncio.Event(), list[float]()
 
     def stop(limit_s: float) -> None:
@@ -81,6 +79,6 @@ async def _until_stopped(rings: Rings, fronts: Fronts, drain_s: float) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop, drain_s)
     asyncio.get_running_loop().add_signal_handler(signal.SIGINT, stop, 0)
     await told.wait()
-    rings.drain()
-    while not fronts.are_idle and time.monotonic() < min(deadlines_s):  # noqa: ASYNC110
+    pools.drain()
+    while not pools.are_idle and time.monotonic() < min(deadlines_s):  # noqa: ASYNC110
         await asyncio.sleep(DRAIN_POLL_S)

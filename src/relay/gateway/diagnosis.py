@@ -18,6 +18,12 @@ NO_ETCD = Problem(
 )
 
 
+def outvoted(found: Sequence[str]) -> Problem:
+    advice = "install the same version of Relay on every machine"
+    summary = "this gateway differs from most of the others"
+    return Problem(f"{summary}; {advice}", f"{summary} in its {', '.join(found)}; {advice}")
+
+
 def diagnose(view: View, settings: Settings) -> Problem:
     """For a gateway that has no working ring."""
     everyone = [member for _, member in sorted(view.members.items()) if member.role == "worker"]

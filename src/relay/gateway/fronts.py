@@ -1,4 +1,4 @@
-"""A core's shell towards its fronts: takes their streams and questions, and sends back tokens and answers.
+"""One pool's shell towards the fronts: takes their streams and questions, and sends tokens and answers.
 
 What must always hold: nothing is done for a front until the `Desk` has checked it, and when its link ends,
 so does all that it began.
@@ -6,7 +6,7 @@ so does all that it began.
 
 import asyncio
 from collections.abc import AsyncIterator, Coroutine
-from contextlib import AbstractContextManager, ExitStack, asynccontextmanager, closing
+from contextlib import AbstractContextManager, ExitStack, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
@@ -101,22 +101,24 @@ class Fronts:
     @asynccontextmanager
     async def served(self, desk: Desk) -> AsyncIterator[None]:
         self._desk, self._loop = desk, asyncio.get_running_loop()
-        with closing(await self._host.listen(self._on_frame, self._on_close)):
-            try:
-                async with asyncio.TaskGroup() as tasks:
-                    beating = tasks.create_task(self._beat())
-                    yield
-                    beating.cancel()
-            finally:
-                for connection in list(self._links):
-                    self._on_close(connection)
-                    connection.close()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                beating = tasks.create_task(self._beat())
+                yield
+                beating.cancel()
+        finally:
+            for connection in list(self._links):
+                self.on_close(connection)
+                connection.close()
 
     async def _beat(self) -> None:
         own_front = machine_of(self._rings.membership.member.peer.name) + FRONT_SUFFIX
         while True:
             own = (link.hello for link in self._links.values() if link.name == own_front)
             self._rings.front_has_streams = not all(hello.is_drained for hello in own)
+            hellos = [link.hello for link in self._links.values() if not link.differs]
+            self._rings.is_named_by_fronts = all(hello.is_named for hello in hellos)
+            self._rings.is_used_by_fronts = not all(hello.is_drained for hello in hellos)
             standing, now_s = self._desk.standing(), self._host.now_s()
             for connection, link in list(self._links.items()):
                 if link.silence.tick(now_s) > self._timing.forget_s or link.name in self._host.removed():
@@ -125,30 +127,21 @@ class Fronts:
                     link.channel.send(replace(standing, hears_us=link.silence.seconds < self._timing.lag_s))
             await asyncio.sleep(self._timing.standing_s)
 
-    def _on_frame(self, connection: Connection, frame: bytes) -> None:
-        try:
-            link = self._links.get(connection) or self._greet(connection, frame)
-            link.silence.hear(self._host.now_s())
-            for message in link.channel.decode(frame):
-                self._on_message(link, message)
-        except ProtocolError as error:
-            connection.refuse(error)
-
-    def _greet(self, connection: Connection, frame: bytes) -> _Link:
-        holder, channel = connection.holder, Channel(connection, FROM_FRONT, self._loop)
-        if holder.role != "front":
-            raise ProtocolError(f"{holder.name} is no front")
-        if holder.name in self._host.removed():
-            raise ProtocolError(f"{holder.name} has been removed from the cluster")
-        if not isinstance(hello := next(iter(channel.decode(frame)), None), Hello):
-            raise ProtocolError("the first message must say who is calling")
+    def greet(self, connection: Connection, hello: Hello) -> None:
+        name, channel = connection.holder.name, Channel(connection, FROM_FRONT, self._loop)
         connection.is_trusted, connection.is_paced = lambda: True, lambda: False
         channel.send(standing := self._desk.standing())
         differs = bool(differences(hello.fingerprint, [standing.fingerprint]))
-        link = _Link(holder.name, hello, channel, HeartbeatTimer(self._host.now_s()), differs)
-        return self._links.setdefault(connection, link)
+        self._links[connection] = _Link(name, hello, channel, HeartbeatTimer(self._host.now_s()), differs)
 
-    def _on_close(self, connection: Connection) -> None:
+    def on_frame(self, connection: Connection, frame: bytes) -> None:
+        """Raises ProtocolError."""
+        if link := self._links.get(connection):  # Otherwise the pool has just closed.
+            link.silence.hear(self._host.now_s())
+            for message in link.channel.decode(frame):
+                self._on_message(link, message)
+
+    def on_close(self, connection: Connection) -> None:
         if link := self._links.pop(connection, None):
             for ticket in list(link.open):
                 link.end(ticket)

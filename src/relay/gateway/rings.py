@@ -1,62 +1,36 @@
-"""A core's shell towards the cluster: links to every worker, etcd and the clock, around a `Placer`."""
+"""A core's shell towards one pool: links to its workers, etcd and the clock, around a `Placer`."""
 
 import asyncio
-import os
-import secrets
-import time
-import zlib
 from collections.abc import AsyncIterator, Callable, Container, Mapping, Sequence
 from contextlib import asynccontextmanager
-from dataclasses import dataclass
 
 import structlog
 
 from relay.control import wire
-from relay.control.election import Candidacy, run_planner
-from relay.control.fingerprint import workers_share
+from relay.control.election import Candidacy, dissent, run_planner
 from relay.control.host import Host
 from relay.control.keys import drain_key
 from relay.control.links import Links
 from relay.control.membership import Membership
-from relay.control.plan import LEAST_HORIZON, Asked, Member, Peer, View
+from relay.control.plan import Member, Peer, View
 from relay.control.plan_checks import flaw
-from relay.control.planner.footprint import footprint_of
 from relay.control.planner.forming import why_no_new_ring
 from relay.control.planner.planner import Planner
-from relay.control.planner.settings import MOST_PAGES, Settings
-from relay.errors import UserError
-from relay.gateway.diagnosis import NO_ETCD, diagnose
+from relay.control.planner.settings import Settings
+from relay.gateway.diagnosis import NO_ETCD, diagnose, outvoted
 from relay.gateway.inquiries import Inquiries
 from relay.gateway.interface import DRAINING, PlacementCounts, Problem, Progress, StreamError
 from relay.gateway.protocol.messages import Standing
-from relay.model.checkpoint import Checkpoint
-from relay.model.draft_model import usable_draft_model
-from relay.options import ServingOptions
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
 from relay.placement.record import Reason, Record
 from relay.placement.router import Route
 from relay.placement.states import State
-from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
+from relay.placement.timing import HEARTBEAT_S, AwakeClock
 from relay.ring.checks import check_commits
 from relay.ring.messages import Cached, Commits, Job, LinkReport, ProtocolError, RingStatus
-from relay.ring.stage_cache import pages_for
-from relay.speculation.drafters.distilled.file import fitted_layers
 
 log = structlog.get_logger()
-
-
-@dataclass(frozen=True)
-class GatewaySettings:
-    name: str
-    site: str
-    address: str  # The URL at which clients reach this gateway.
-    stages: int
-    rings: int | None
-    sites: tuple[str, ...]
-    serving: ServingOptions
-    emulated: str | None = None
-    spec_stamp: int = 0  # Under an agent, that of the cluster spec which these settings are from.
 
 
 class Reader:
@@ -119,26 +93,24 @@ class Rings:
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)
         self._readers: dict[Record, Reader] = {}
-        self._is_retired = False
+        self.is_retired = False
         self.front_has_streams = (
             False  # That of this machine, through whichever core; or it may yet take some.
         )
+        self.is_named = True  # New requests go to this pool, by this core's orders...
+        self.is_named_by_fronts = True  # ...and by those of every front that it hears.
+        self.is_used_by_fronts = False  # Some front has a stream for it, or may yet have.
+        self.departed: frozenset[str] = frozenset()  # Machines that have moved to other pools.
+        self._dissent: list[str] = []
         self._inquiries = Inquiries(self._placer.monitor.rings.values(), self._links.send, self._now_s)
-
-    @classmethod
-    def of(cls, host: Host, settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> "Rings":
-        peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
-        me, vocabulary = Member(peer, "gateway", os.getpid(), fingerprint), checkpoint.config.vocabulary
-        planning = _planner_settings(settings, checkpoint, workers_share(fingerprint))
-        return cls(host, me, Placer(planning.timing), planning, vocabulary, settings.emulated)
 
     @asynccontextmanager
     async def joined(self) -> AsyncIterator[None]:
-        await self.membership.join()
         try:
+            await self.membership.join()
             async with asyncio.TaskGroup() as group:
                 candidacy = Candidacy(Planner(self._planning), self._placer.monitor.observe)
-                planning = run_planner(self.membership, candidacy)
+                planning = run_planner(self.membership, candidacy, self._gone)
                 chores = (self.membership.run(), planning, self._tick(), self._ping())
                 tasks = [group.create_task(chore) for chore in chores]
                 yield
@@ -148,13 +120,20 @@ class Rings:
             self._links.keep({})
             await self.membership.leave()
 
+    def _gone(self) -> Container[str]:
+        removed = self._host.removed()
+        if not self.departed:
+            return removed
+        staged = (spec.worker.name for plan in self.view.plans.values() for spec in plan.stages)
+        return {name for name in staged if name in self.departed or name in removed}
+
     def on_earlier_cache(self, slots: int) -> None:
-        """Plans forget their rings' earlier caches when etcd is started afresh, as for any new setting."""
+        """Plans forget their rings' earlier caches in a new pool, or when etcd is started afresh."""
         self._placer.on_earlier_cache(slots)
 
     @property
     def ready(self) -> bool:
-        return self._placer.ready and not self.membership.member.draining
+        return self._placer.ready and not (self.membership.member.draining or self._dissent)
 
     @property
     def standing(self) -> Standing:
@@ -162,7 +141,7 @@ class Rings:
             self.membership.member.fingerprint,
             is_ready=self.ready,
             hears_a_ring=not {State.SERVING, State.STRAGGLING}.isdisjoint(self.states.values()),
-            is_retired=self._is_retired,
+            is_retired=self.is_retired,
             rings=len(self.view.plans),
             cache_slots=tuple(self.cache_slots),
             is_emulated=self.emulated is not None,
@@ -175,6 +154,8 @@ class Rings:
             return DRAINING
         if self.ready:
             return None
+        if self._dissent:
+            return outvoted(self._dissent)
         return diagnose(self.view, self._planning) if self.membership.is_in_touch else NO_ETCD
 
     @property
@@ -223,8 +204,8 @@ class Rings:
         """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
         began_s = self._now_s()
         route = Route(job, await self._inquiries.held_tokens(job, is_resumed=bool(committed)))
-        if self.membership.member.draining:
-            raise StreamError(Reason.UNAVAILABLE, DRAINING)
+        if self.membership.member.draining or self._dissent:
+            raise StreamError(Reason.UNAVAILABLE, self.problem)
         record, effects = self._placer.start(job, committed, now_s := self._now_s(), now_s - began_s, route)
         answered = asyncio.Event()
         reader = self._readers[record] = Reader(self, record, answered.set)
@@ -260,12 +241,23 @@ class Rings:
                 log.warning("rings with a straggler", rings=straggling)
             if bars != (bars := self._placer.offenders.bars):
                 log.warning("tenant barred for harmful jobs", tenant=self._placer.offenders.last_barred)
-            if (suspicions := tuple(monitor.suspicions())) != self.membership.member.suspicions:
+            suspicions = () if self._dissent else tuple(monitor.suspicions())  # Workers refuse its links.
+            if suspicions != self.membership.member.suspicions:
                 log.warning("stages", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
-            has_streams = bool(self._readers) or self.front_has_streams
-            self.membership.publish(has_streams=self.membership.member.draining and has_streams)
+            self._publish_use()
             await asyncio.sleep(HEARTBEAT_S)
+
+    def _publish_use(self) -> None:
+        """Only while a drain or a change of pools waits for it, so that serving costs etcd nothing."""
+        is_unnamed = not (self.is_named and self.is_named_by_fronts)
+        holds_up_drain = self.membership.member.draining and (bool(self._readers) or self.front_has_streams)
+        holds_up_closing = is_unnamed and (bool(self._readers) or self.is_used_by_fronts)
+        self.membership.publish(
+            has_streams=holds_up_drain or holds_up_closing,
+            is_unnamed=is_unnamed,
+            is_ready=is_unnamed and self.ready,
+        )
 
     async def _ping(self) -> None:
         while True:
@@ -274,7 +266,8 @@ class Rings:
             await asyncio.sleep(self._placer.timing.ping_s)
 
     def _on_view(self, view: View) -> None:
-        self._is_retired |= drain_key(self.membership.member.peer) in self.membership.snapshot.entries
+        self.is_retired |= drain_key(self.membership.member.peer) in self.membership.snapshot.entries
+        self._dissent = dissent(self.membership.member, view)
         self._placer.monitor.watch(view, now_s := self._now_s())
         effects = self._placer.on_plans((plan for plan in view.plans.values() if not flaw(plan)), now_s)
         self._links.keep(self._placer.monitor.links)
@@ -306,40 +299,3 @@ class Rings:
                 self._links.send(effect.worker, effect.message)
             elif reader := self._readers.get(effect.record):
                 reader.on_news()
-
-
-def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> Settings:
-    config, serving = checkpoint.config, settings.serving
-    if settings.stages > config.layers:
-        raise UserError(f"this model has {config.layers} layers: give --stages no more than that")
-    speculating = serving.speculation != "off"
-    draft = usable_draft_model(serving, checkpoint, log.warning)
-    fitted = fitted_layers(checkpoint, serving.drafter) if speculating and not draft else None
-    asked = (
-        fingerprint,
-        settings.stages,
-        settings.sites,
-        serving.standby,
-        speculating,
-        not serving.draft_model,
-        *filter(None, [serving.kv_cache_tokens]),
-    )
-    return Settings(
-        layers=config.layers,
-        fingerprint=fingerprint,
-        asked=Asked(settings.spec_stamp, zlib.crc32(repr(asked).encode())),
-        stages=settings.stages,
-        rings=settings.rings,
-        standby=serving.standby,
-        sites=settings.sites,
-        timing=Timing(
-            serving.suspect_after_s, serving.stall_s, serving.max_queue_s, serving.min_stream_speed
-        ),
-        version_horizon=LEAST_HORIZON + time.time_ns() // 1000,
-        capacity_pages=min(pages_for(serving.kv_cache_tokens or 0) or MOST_PAGES, MOST_PAGES),
-        context_pages=pages_for(config.context),
-        footprint=footprint_of(
-            checkpoint, settings.stages, speculating=speculating, draft_model=draft, is_distilled=bool(fitted)
-        ),
-        first_stage_layers=fitted,
-    )

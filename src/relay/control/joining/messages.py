@@ -1,17 +1,21 @@
 """What agents send to a gateway's registrar, and what it answers: JSON over HTTPS."""
 
+import hashlib
+from dataclasses import asdict
 from typing import Annotated, Any
 
+import msgspec
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
+from relay.control.joining.catalog import PoolId, SpecId
 from relay.control.joining.catching_up import Standing
 from relay.control.joining.keyring import SHARD_DIGITS, Offer
 from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
 from relay.control.protocols import Protocols
 from relay.disk import NAME_PATTERN
-from relay.options import SITE_PATTERN
+from relay.options import SITE_PATTERN, LiveOptions, ServingOptions
 from relay.transport.tls import Role
 
 ACCESS_HELD_S = 1.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
@@ -55,9 +59,9 @@ class Layout(Struct, frozen=True):
 
 
 class ClusterSpec(Struct, frozen=True):
-    """What a cluster serves, and how. `relay serve` writes it, and every other machine copies it."""
+    """What a pool serves, and how. One gateway writes it, and the other machines copy it."""
 
-    stamp: int
+    stamp: int  # Of this revision. A later one may have another drafter, which a running worker picks up.
     model: FileName  # A file, or a folder of files.
     digests: dict[str, str]  # Of its tensors, which name the model on a machine that lacks most of them.
     files: dict[FileName, File]
@@ -65,10 +69,16 @@ class ClusterSpec(Struct, frozen=True):
     options: dict[str, Any]  # The fields of `ServingOptions`, but for those that name files.
     file_options: dict[str, FileName]
     layout: Layout
+    id: SpecId = ""  # Relay 0.3 and 0.4 gave none.
 
-    def needs_restart_for(self, later: "ClusterSpec") -> bool:
-        """Any change needs a restart, except a new drafter, which a running worker picks up."""
-        return self._but_for_drafter() != later._but_for_drafter()
+    def identified(self) -> "ClusterSpec":
+        """With the id that stands for all that running nodes could not take up."""
+        defaults, live, layout = asdict(ServingOptions()), asdict(LiveOptions()), self.layout
+        given = {name: value for name, value in self.options.items() if value != defaults.get(name)}
+        options = {name: value for name, value in given.items() if name not in live}
+        files = {name: file for name, file in self.files.items() if name != self.drafter}
+        fixed = self.model, files, options, self.file_options, layout.stages, layout.rings, layout.sites
+        return replace(self, id=hashlib.sha256(msgspec.json.encode(fixed, order="sorted")).hexdigest()[:16])
 
     def for_a_front(self) -> "ClusterSpec":
         """With no drafter of any kind, since their files are weights throughout."""
@@ -77,8 +87,32 @@ class ClusterSpec(Struct, frozen=True):
         files = {name: self.files[name].without_other_weights() for name in wanted if name != self.drafter}
         return replace(self, files=files, file_options=options, layout=replace(self.layout, etcd=()))
 
-    def _but_for_drafter(self) -> "ClusterSpec":
-        return replace(self, stamp=0, files={n: file for n, file in self.files.items() if n != self.drafter})
+
+class SpecSource(Struct, frozen=True, order=True):
+    stamp: int  # Of a spec's latest revision...
+    address: str  # ...and a gateway that has it.
+
+
+class PoolDuty(Struct, frozen=True, omit_defaults=True):
+    """As `PoolOrder`, less what only the machine itself knows."""
+
+    id: PoolId
+    spec: SpecId
+    names: tuple[str, ...] = ()
+    cores: tuple[str, ...] = ()
+    is_held: bool = False
+    machines: int = 0
+    departed: tuple[str, ...] = ()
+
+
+class Duties(Struct, frozen=True):
+    """The pools that concern one machine."""
+
+    version: int = 0  # The catalog's.
+    is_synced: bool = False  # Otherwise the gateway may not know of every pool.
+    own_pool: PoolId | None = None  # Its worker's.
+    pools: tuple[PoolDuty, ...] = ()
+    sources: dict[SpecId, SpecSource] = {}
 
 
 class News(Struct, frozen=True):
@@ -86,10 +120,8 @@ class News(Struct, frozen=True):
 
     gateways: list[str]  # Their registrars' addresses.
     removed: list[str]  # Nodes.
-    spec_stamp: int  # The stamp of the latest cluster spec...
-    spec_at: str  # ...and the address of a gateway that has it.
     problem: str | None  # Why the cluster is not serving.
-    cores: list[str] = []  # The addresses that its front should use, the nearest first.
+    duties: Duties = Duties()
 
 
 class EtcdState(Struct, frozen=True):
@@ -105,7 +137,7 @@ class Gossip(Struct, frozen=True):
 
     roster: Roster  # An empty one, if the other is known to have the same.
     etcd: EtcdState = EtcdState()
-    spec_stamp: int = 0
+    specs: dict[SpecId, int] = {}  # The stamp of each whose files it has.
     # Relay 0.4 knows nothing of `keys`. Under this name, it and we never count as synced with each other.
     standing: Standing = field(default=Standing(), name="synced")
     roster_digest: bytes = b""  # Of the sender's whole roster.

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import Any
 from urllib.parse import quote
 
 import msgspec
@@ -26,6 +27,7 @@ from relay.control.joining.messages import ClusterSpec
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.stored import Extent
+from relay.options import ServingOptions, listed
 from relay.transport.tls import Credentials
 
 CONNECTIONS = 4
@@ -33,6 +35,7 @@ MAX_BAD_COPIES = 3  # Of one piece, besides one for each gateway.
 RETRY_S = 1.0
 GIVE_UP_S = 300.0  # Without any gateway answering.
 LOG_EVERY_S = 0.25
+SPEC_HEADER = "Relay-Spec"  # Two specs may each have a file of one name.
 INTERRUPTED = "the transfer was interrupted"
 
 log = structlog.get_logger()
@@ -46,13 +49,38 @@ class Replica(Struct, frozen=True):
     spec: ClusterSpec
     paths: dict[str, str]
     is_whole: bool
+    is_original: bool = False  # These are the operator's own files, which Relay never changes.
 
     @classmethod
     def load(cls, path: Path) -> "Replica":
         return msgspec.json.decode(path.read_bytes(), type=cls)
 
+    @classmethod
+    def found_at(cls, path: Path) -> "Replica | None":
+        try:
+            return cls.load(path)
+        except (OSError, ValueError, msgspec.DecodeError):  # The record only saves fetching the files again.
+            return None
+
     def path(self, name: str) -> Path:
         return Path(self.paths[name])
+
+    @property
+    def serving(self) -> ServingOptions:
+        files: dict[str, Any] = {option: self.path(name) for option, name in self.spec.file_options.items()}
+        given = {option: value for option, value in self.spec.options.items() if value is not None}
+        return ServingOptions(**given, **files)
+
+    def names(self, checkpoint: Checkpoint) -> tuple[str, ...]:
+        return tuple(listed(self.serving.served_model_name)) or (checkpoint.name,)
+
+    def open(self) -> Checkpoint:
+        return open_checkpoint(self.path(self.spec.model), self.spec.digests)
+
+    def is_intact(self) -> bool:
+        """But for the drafter, which may change at any time. It reads every file."""
+        lasting = (name for name in self.spec.files if name != self.spec.drafter)
+        return all(_is_copy(self.path(name), self.spec.files[name]) for name in lasting)
 
 
 class Fetcher:
@@ -129,7 +157,7 @@ class Fetcher:
 
     def _download(self, name: str, piece: Piece) -> bytes:
         deadline_s, bad_copies = time.monotonic() + GIVE_UP_S, 0
-        wanted = {"Range": f"bytes={piece.start}-{piece.stop - 1}"}
+        wanted = {"Range": f"bytes={piece.start}-{piece.stop - 1}", SPEC_HEADER: self._replica.spec.id}
         while not self.cancelled:
             gateways, turn = self._gateways(), self._turn
             address = gateways[turn % len(gateways)]
@@ -156,7 +184,7 @@ class Fetcher:
 def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoint:
     """With a worker's `credentials`, tensors that are not there yet are fetched before they are read."""
     replica = Replica.load(path)
-    checkpoint = open_checkpoint(replica.path(replica.spec.model), replica.spec.digests)
+    checkpoint = replica.open()
     if credentials and not replica.is_whole:
         fetcher = Fetcher(replica, Registrars(credentials), credentials.gateways)
         checkpoint.supply = lambda extents: fetcher.supply(extents, _LoggedProgress())

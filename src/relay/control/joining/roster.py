@@ -15,6 +15,8 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from relay.control.joining.catalog import Catalog
+
 GATEWAY_SUFFIX, FRONT_SUFFIX = "-gateway", "-front"
 
 Value = TypeVar("Value", "Gateway", str)
@@ -25,6 +27,7 @@ class Gateway(Struct, frozen=True, order=True):
     address: str  # HOST:PORT of its registrar.
     peer_url: str  # Of its member of etcd.
     core: str = ""  # HOST:PORT, for fronts.
+    has_worker: bool = True
 
 
 class EtcdChoice(Struct, frozen=True, order=True):
@@ -48,6 +51,7 @@ class Roster(Struct, frozen=True):
     fitted_contexts: frozenset[int] = frozenset()  # KV caches' sizes, under which a prompt may have been cut.
     confirmed_contexts: frozenset[int] = frozenset()  # Those of them that most gateways are known to have.
     fronts: dict[str, str] = {}  # As `machines`, for those that run only a front. They witness nothing.
+    catalog: Catalog = Catalog()
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -64,6 +68,7 @@ class Roster(Struct, frozen=True):
             fitted_contexts=self.fitted_contexts | other.fitted_contexts,
             confirmed_contexts=self.confirmed_contexts | other.confirmed_contexts,
             fronts=_greatest(self.fronts, other.fronts),
+            catalog=self.catalog.merge(other.catalog),
         )
 
     def digest(self) -> bytes:
@@ -72,6 +77,12 @@ class Roster(Struct, frozen=True):
     def name_of(self, key_digest: str) -> str | None:
         everyone = chain(self.fronts.items(), self.machines.items())
         return next((name for name, known in everyone if known == key_digest), None)
+
+    @property
+    def workers(self) -> set[str]:
+        """The machines that run one."""
+        without = {name for name, each in self.gateways.items() if not each.has_worker}
+        return self.machines.keys() - self.removed - without
 
     @property
     def current_gateways(self) -> dict[str, Gateway]:
@@ -96,10 +107,12 @@ class Roster(Struct, frozen=True):
         oldest_first = sorted(self.gateways.items(), key=lambda entry: (entry[1], entry[0]))
         return {gateway.address: name for name, gateway in oldest_first}
 
-    def announcement(self, name: str, address: str, peer_url: str, now_s: float, core: str = "") -> "Roster":
+    def announcement(
+        self, name: str, address: str, peer_url: str, now_s: float, core: str = "", *, has_worker: bool = True
+    ) -> "Roster":
         """What the gateway that has this roster adds to it, to say where it is."""
         last = max((each.stamp for each in self.gateways.values()), default=0)
-        record, successors = Gateway(next_stamp(last, now_s), address, peer_url, core), {}
+        record, successors = Gateway(next_stamp(last, now_s), address, peer_url, core, has_worker), {}
         if not self.addresses_used:  # It is from Relay 0.3, in which any later holder was a successor.
             heirs = {each: self._holders[gateway.address] for each, gateway in self.gateways.items()}
             successors = {each: self.gateways[heir] for each, heir in heirs.items() if each != heir}
@@ -126,14 +139,9 @@ class Roster(Struct, frozen=True):
         return Roster(successors=dict.fromkeys(stand_ins, ours))
 
     def addresses_for(self, machine: str) -> list[str]:
-        return [each.address for each in self._in_order_for(machine)]
+        return [each.address for each in self.gateways_for(machine).values()]
 
-    def cores_for(self, machine: str) -> list[str]:
-        """But for its own."""
-        own = self.gateways.get(machine)
-        return [each.core for each in self._in_order_for(machine) if each.core and each is not own]
-
-    def _in_order_for(self, machine: str) -> list[Gateway]:
+    def gateways_for(self, machine: str) -> dict[str, Gateway]:
         """The gateways in the order that it should use them: its own site's first, and then a site at a time.
 
         So the first few are never lost together. Each machine has its own order, which spreads the load.
@@ -142,7 +150,7 @@ class Roster(Struct, frozen=True):
         for name in sorted(gateways, key=lambda name: (name != machine, _draw(machine, name))):
             turns[name] = taken[site_of(name)], site_of(name) != site_of(machine)
             taken[site_of(name)] += 1
-        return [gateways[name] for name in sorted(turns, key=turns.__getitem__)]
+        return {name: gateways[name] for name in sorted(turns, key=turns.__getitem__)}
 
     @property
     def removed_nodes(self) -> list[str]:

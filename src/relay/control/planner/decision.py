@@ -85,7 +85,7 @@ class Decision:
         return [self._numbered(plan, version) for plan, version in zip(changed, versions, strict=False)]
 
     def _numbered(self, plan: Plan, version: int) -> Plan:
-        old, plan = self.view.plans.get(plan.ring), replace(plan, asked=max(plan.asked, self.settings.asked))
+        old = self.view.plans.get(plan.ring)
         if old and old.work == plan.work:
             return replace(plan, version=version, generation=old.generation)
         return replace(plan, version=version, generation=version, earlier_pages=old.most_pages if old else 0)

@@ -24,7 +24,7 @@ from relay.placement.monitor import Observation
 class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
-        self._audit, self._liveness = PlanAudit(settings.layers, settings.asked), Liveness(settings.timing)
+        self._audit, self._liveness = PlanAudit(settings.layers), Liveness(settings.timing)
         self._beyond_repair = Stopwatch[int]()  # This and the next three are keyed by generation.
         self._restarting = Stopwatch[int]()
         self._draining = Stopwatch[int]()
@@ -34,7 +34,7 @@ class Planner:
     def decide(self, view: View, seen: Observation, now_s: float, removed: Container[str] = ()) -> list[Plan]:
         """The plans that should change, to be committed together. Call on every view, and as time passes.
 
-        `removed` names the nodes that an operator has put out of the cluster.
+        `removed` names the nodes that have been put out of the cluster, or that have left for other pools.
         """
         view = self._audit.vet(view)
         self._liveness.observe(view, seen, now_s)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field, fields
 from functools import cached_property
 
-from relay.control.plan import LEAST_HORIZON, Asked
+from relay.control.plan import LEAST_HORIZON
 from relay.control.planner.footprint import LEAST_PAGES, Footprint
 from relay.control.protocols import SPOKEN, Protocols
 from relay.placement.timing import Timing
@@ -17,7 +17,6 @@ class Settings:
     layers: int
     fingerprint: str  # Only workers that have it are assigned...
     protocols: Protocols = SPOKEN  # ...and only those that speak the commonest of these.
-    asked: Asked = field(default_factory=Asked)
     stages: int = 4
     rings: int | None = None  # None means as many as possible, while each city keeps a spare.
     # Off as `ServingOptions.standby` is, which says why. See journal/twins.md.

@@ -36,6 +36,7 @@ class LinkSummary(Struct, frozen=True):
     source: str
     target: str
     figures: Figures
+    pool: str | None = None
 
 
 def list_links(cluster: "Rings") -> Iterator[LinkSummary]:

@@ -35,6 +35,8 @@ class Node(Struct, frozen=True):
     round_trips_ms: dict[str, float] = {}
     partner: str | None = None  # Who is sent a stage's pages.
     replaced: Replaced | None = None  # Who had the stage before, and why it was moved.
+    pool: str | None = None  # A worker's, as is the next. Gateways and fronts serve many.
+    model: str | None = None
 
 
 class RingSummary(Struct, frozen=True):
@@ -44,6 +46,14 @@ class RingSummary(Struct, frozen=True):
     # Its first stage's `RingStatus` with every field named, once that stage has spoken.
     report: dict[str, Any] | None
     twin: int | None = None  # The ring that mirrors it.
+    pool: str | None = None  # Each pool numbers its own rings.
+
+
+class PoolSummary(Struct, frozen=True):
+    id: str
+    model: str
+    is_named: bool  # Otherwise it is starting, or only finishing its streams.
+    problem: str | None
 
 
 class Status(Struct, frozen=True):
@@ -60,6 +70,7 @@ class Status(Struct, frozen=True):
     queued: int = 0  # Requests that wait at this gateway to begin.
     next_ring: str | None = None  # Why spares that could be another ring are not.
     notices: list[str] = []  # What its operator should put right about its API keys.
+    pools: list[PoolSummary] = []
 
     def about_drafters(self) -> list[str]:
         """Those that the rings do use, which depends on their first stages' memory."""

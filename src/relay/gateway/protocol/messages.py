@@ -38,6 +38,7 @@ class Hello(_Message, frozen=True):
     is_stopping: bool = False
     is_drained: bool = False  # It has no stream, and will take none.
     pool: Text = ""  # That this link is for.
+    is_named: bool = True  # The front gives that pool new requests.
 
 
 class Standing(_Message, frozen=True):

@@ -129,7 +129,7 @@ class Supervisor:
         shared = shared_among(workers, stages, serving, checkpoint.config, usable_bytes(None))
         serve = partial(startup.serve, checkpoint, layout, shared, api)
         self._run(first, partial(serve, etcd_credentials=None, invites=False)).result()
-        join = partial(startup.join, new_token(origin, role="gateway"), Replica.load(origin.replica))
+        join = partial(startup.join, new_token(origin, role="gateway"), Replica.load(origin.served))
         joining = [
             self._run(
                 role,

@@ -1,0 +1,98 @@
+"""What `relay serve` asks of its cluster, each time that it starts.
+
+It asks for a change only when its command has changed. So a reboot never undoes `relay model replace`.
+"""
+
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from relay.agent.cluster_spec import write_spec
+from relay.agent.model_files import ModelFiles
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.joining.messages import Layout
+from relay.control.joining.replica import Replica
+from relay.control.joining.roster import Roster
+from relay.disk import write_whole
+from relay.model.checkpoint import Checkpoint, CheckpointError
+from relay.options import ServingOptions
+from relay.terminal import Terminal
+
+OVERRULED = (
+    "The cluster goes on with what `relay model` last chose, since this command is as it was before that."
+)
+
+
+def spec_to_serve(
+    folder: StateFolder, checkpoint: Checkpoint, serving: ServingOptions, layout: Layout, terminal: Terminal
+) -> Replica:
+    """If nothing has changed it is last time's, so that nothing need be written."""
+    last = Replica.found_at(folder.served)
+    stamps = (*(each.stamp for each in folder.roster.catalog.pools.values()), last.spec.stamp if last else 0)
+    replica = write_spec(checkpoint, serving, layout, max(stamps), terminal)
+    held = folder.replica_of(replica.spec.id)
+    is_same = held and replace(held.spec, stamp=replica.spec.stamp) == replica.spec
+    return replace(replica, spec=held.spec) if held and is_same else replica
+
+
+def ask_for(
+    replica: Replica, names: tuple[str, ...], folder: StateFolder, files: ModelFiles, terminal: Terminal
+) -> None:
+    roster, spec = folder.roster, replica.spec.id
+    asked = (each for each in roster.catalog.pools.values() if each.is_from_serve)
+    last, live = max(asked, key=lambda each: each.stamp, default=None), roster.catalog.live.values()
+    if not (last and last.spec == spec and not last.failure and live):
+        change = _replacement(replica, names, folder, roster)
+        files.announce(replica)
+        folder.save_roster(roster.merge(Roster(catalog=change)))
+    elif any(each.spec == spec for each in live):
+        files.use(replica)
+    else:
+        terminal.say(OVERRULED)
+    with suppress(OSError):
+        write_whole(folder.served, msgspec.json.encode(replica))
+
+
+def _replacement(replica: Replica, names: tuple[str, ...], folder: StateFolder, roster: Roster) -> Catalog:
+    """Of the model that has one of these names, or else of the oldest."""
+    catalog, spec = roster.catalog, replica.spec
+    namesakes = [each for each in catalog.live.values() if set(names) & set(each.names)]
+    lineage = next((each.lineage for each in (*namesakes, *catalog.live.values())), 0)
+    earlier = [id for id, each in catalog.live.items() if each.lineage == lineage]
+    stamp = max([spec.stamp, *(each.stamp + 1 for each in catalog.pools.values())])
+    pool = Pool(Phase.STARTING, stamp, spec.id, names, lineage, may_interrupt=True, is_from_serve=True)
+    serving = {catalog.pools[id].spec for id in earlier if id in catalog.current}
+    if any(_could_serve(folder.replica_of(each), roster) for each in serving):
+        return Catalog({pool.id: pool})
+    return Catalog({pool.id: replace(pool, phase=Phase.OPEN)}).merge(catalog.advance(earlier, Phase.CLOSED))
+
+
+def _could_serve(held: Replica | None, roster: Roster) -> bool:
+    """Whether a pool is worth keeping until its successor serves. A lone machine's has already stopped."""
+    if len(roster.machines.keys() - roster.removed) < 2:
+        return False
+    if held and len(roster.workers) < held.spec.layout.stages:
+        return False
+    return len(roster.current_gateways) > 1 or (held is not None and held.is_intact())
+
+
+def migrate_record(folder: StateFolder, *, is_serve: bool) -> None:
+    """Relay 0.3 and 0.4 had one spec, and no pools. Every gateway makes the same pool of it."""
+    last = Replica.found_at(folder.served)
+    if last is None or last.spec.id:
+        return
+    last = replace(last, spec=last.spec.identified())
+    last = replace(last, is_original=not last.path(last.spec.model).is_relative_to(folder.files))
+    folder.save_replica(last)
+    if (roster := folder.roster).gateways and not roster.catalog.pools:
+        with suppress(CheckpointError):  # Its files have gone, so it waits to hear from another gateway.
+            pool = Pool(
+                Phase.OPEN, last.spec.stamp, last.spec.id, last.names(last.open()), is_from_serve=True
+            )
+            folder.save_roster(roster.merge(Roster(catalog=Catalog({pool.id: pool}))))
+    if is_serve:
+        write_whole(folder.served, msgspec.json.encode(last))
+    else:
+        folder.served.unlink()

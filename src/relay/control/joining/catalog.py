@@ -1,0 +1,121 @@
+"""Which pools a cluster has, which answers to each model's name, and which each machine is in. No I/O.
+
+It is a part of the roster, and a CRDT like the rest. A pool's phase only rises, and all else is derived. So
+the one write that opens a pool also retires the pool that it replaces, and the one that ends a pool also
+sends its machines on. No merge of two gateways' steps leaves a model without a pool.
+"""
+
+import hashlib
+from collections.abc import Iterable
+from enum import IntEnum
+from functools import cached_property
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+POOL_PATTERN = r"[0-9a-z.]{1,32}"
+PoolId = Annotated[str, Meta(pattern=rf"\A{POOL_PATTERN}\Z")]
+SpecId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,16}\Z")]
+
+
+class Phase(IntEnum):
+    STARTING = 0
+    ABANDONED = 1  # Below OPEN, since a gateway that opened it may already have closed the pool before it.
+    OPEN = 2
+    CLOSED = 3
+
+
+class Pool(Struct, frozen=True, order=True):
+    phase: Phase
+    stamp: int  # When it was asked for. The cells of one model have the same.
+    spec: SpecId
+    names: tuple[str, ...]
+    lineage: int = 0  # A pool has that of the pool which it replaces. That of `relay serve` is 0.
+    may_interrupt: bool = False  # It may take the last ring of the pool that it replaces.
+    is_from_serve: bool = False
+    failure: str = ""  # Why it was abandoned, unless that was asked for.
+
+    @property
+    def id(self) -> str:
+        """That of its first cell."""
+        return hashlib.sha256(f"{self.spec} {self.stamp}".encode()).hexdigest()[:8]
+
+
+class Posting(Struct, frozen=True, order=True):
+    stamp: int
+    pool: PoolId
+    former: str = ""  # The pool that it was taken from, whose rings must not wait for it.
+
+
+class Catalog(Struct, frozen=True, dict=True):
+    pools: dict[PoolId, Pool] = {}
+    postings: dict[str, Posting] = {}  # By machine. See `pool_of`.
+
+    def merge(self, other: "Catalog") -> "Catalog":
+        if not (other.pools or other.postings):
+            return self
+        pools = {id: max(each, self.pools.get(id, each)) for id, each in other.pools.items()}
+        postings = {name: max(each, self.postings.get(name, each)) for name, each in other.postings.items()}
+        return Catalog(self.pools | pools, self.postings | postings)
+
+    @cached_property
+    def version(self) -> int:
+        """Any merge that changes a phase or a posting raises it."""
+        postings = sum(1 + each.stamp for each in self.postings.values())
+        return postings + sum(1 + each.phase for each in self.pools.values())
+
+    @cached_property
+    def live(self) -> dict[str, Pool]:
+        """The oldest model's first, and of one model's the oldest."""
+        ordered = sorted(self.pools.items(), key=lambda each: (each[1].lineage, each[1].stamp, each[0]))
+        return {id: pool for id, pool in ordered if pool.phase in (Phase.STARTING, Phase.OPEN)}
+
+    @cached_property
+    def starting(self) -> dict[str, Pool]:
+        return {id: pool for id, pool in self.live.items() if pool.phase is Phase.STARTING}
+
+    @cached_property
+    def open(self) -> dict[str, Pool]:
+        return {id: pool for id, pool in self.live.items() if pool.phase is Phase.OPEN}
+
+    @cached_property
+    def current(self) -> dict[str, Pool]:
+        """Those that new requests go to: of each lineage, the latest to have opened."""
+        latest = {pool.lineage: pool.id for pool in self.open.values()}
+        return {id: pool for id, pool in self.open.items() if pool.id == latest[pool.lineage]}
+
+    @cached_property
+    def retiring(self) -> dict[str, Pool]:
+        """Those that only finish their streams."""
+        return {id: pool for id, pool in self.open.items() if id not in self.current}
+
+    @cached_property
+    def _lineages(self) -> dict[str, int]:
+        """By name. Of two models that were given one name at once, the earlier has it."""
+        return {name: pool.lineage for pool in reversed(self.current.values()) for name in pool.names}
+
+    def names_of(self, id: str) -> tuple[str, ...]:
+        """Those that it answers to now."""
+        pool = self.current.get(id)
+        return tuple(name for name in pool.names if self._lineages[name] == pool.lineage) if pool else ()
+
+    def pool_of(self, machine: str) -> str | None:
+        """If the one that it was posted to has ended, the oldest of that lineage, or else of all."""
+        posting = self.postings.get(machine)
+        if posting and posting.pool in self.live:
+            return posting.pool
+        last = self.pools.get(posting.pool) if posting else None
+        heirs = (id for id, pool in self.open.items() if last and pool.lineage == last.lineage)
+        return next(heirs, None) or next(iter(self.open or self.live), None)
+
+    def advance(self, ids: Iterable[str], phase: Phase, failure: str = "") -> "Catalog":
+        """This and the next return a change, to be merged."""
+        return Catalog({id: replace(self.pools[id], phase=phase, failure=failure) for id in ids})
+
+    def post(self, machines: Iterable[str], id: str) -> "Catalog":
+        def posting(machine: str) -> Posting:
+            last = self.postings.get(machine)
+            return Posting(last.stamp + 1 if last else 0, id, self.pool_of(machine) or "")
+
+        return Catalog(postings={machine: posting(machine) for machine in machines})

@@ -1,0 +1,40 @@
+"""What a gateway tells one machine of the pools, as a function of the roster. No I/O."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+
+from relay.control.joining.cells import gateways_of
+from relay.control.joining.messages import Duties, PoolDuty, SpecSource
+from relay.control.joining.roster import Roster
+
+
+class DutyTable:
+    """What is the same for every machine is worked out once for each roster."""
+
+    def __init__(self, roster: Roster) -> None:
+        self.roster, catalog = roster, roster.catalog
+        self._pools = {machine: catalog.pool_of(machine) for machine in roster.workers}
+        self._sizes, self._departed = Counter(self._pools.values()), defaultdict[str, list[str]](list)
+        self._gateways = {id: gateways_of(roster, id) for id in catalog.live}
+        for machine, posting in sorted(catalog.postings.items()):
+            if self._pools.get(machine) != posting.former:
+                self._departed[posting.former].append(machine)
+
+    def of(self, machine: str, sources: Mapping[str, SpecSource], *, is_synced: bool) -> Duties:
+        """A machine that only runs a worker is told of its own pool alone."""
+        roster, catalog = self.roster, self.roster.catalog
+        own, has_front = catalog.pool_of(machine), machine in roster.gateways or machine in roster.fronts
+        nearest = roster.gateways_for(machine) if has_front else {}
+
+        def duty(id: str) -> PoolDuty:
+            if not has_front:
+                return PoolDuty(id, catalog.pools[id].spec)
+            holders, names = self._gateways[id], catalog.names_of(id)
+            cores = tuple(each.core for at, each in nearest.items() if at != machine and at in holders)
+            size, departed = self._sizes[id], tuple(self._departed[id])
+            cores = tuple(filter(None, cores))
+            return PoolDuty(id, catalog.pools[id].spec, names, cores, machine in holders, size, departed)
+
+        pools = tuple(map(duty, catalog.live if has_front else filter(None, [own])))
+        needed = {each.spec: sources[each.spec] for each in pools if each.spec in sources}
+        return Duties(catalog.version, is_synced, own, pools, needed)
