@@ -24,7 +24,7 @@ def test_an_upgraded_gateway_does_not_ask_for_the_removal_of_those_that_are_not(
     folder = StateFolder(tmp_path)
     folder.save_roster(Roster(gateways={"new": Gateway(1, "here", ""), "old": Gateway(1, "there", "")}))
     old: Any = SimpleNamespace(ask=lambda *_: msgspec.json.decode(WORD_OF_0_3, type=Gossip))
-    files: Any = SimpleNamespace(replica=SimpleNamespace(spec=SimpleNamespace(stamp=0)))
+    files: Any = SimpleNamespace(replicas={})
     catching_up = CatchUp("new", is_new=False, needs_company=False)
     gossiper = Gossiper(folder, "new", catching_up, old, files, lambda *_: None)
 
