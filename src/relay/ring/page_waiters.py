@@ -124,7 +124,7 @@ class PageWaiters:
     def _in_the_way(self, claim: Claim) -> list[Sequence] | None:
         """Those that would have to give way for it to start, newest first. None if that would not do."""
         claimant, kv = claim.sequence, self._kv
-        pages, victims = kv.pages_to_start(claimant), list[Sequence]()
+        pages, victims = kv.pages_to_start(claimant), list["Sequence"]()
         lacking = pages - kv.free_pages
         for sequence, held in kv.preemptible(None if claim.is_on_ring else claimant.job.tenant):
             if lacking <= 0:
