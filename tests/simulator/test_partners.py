@@ -4,7 +4,6 @@ import pytest
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.placement.backups import recompute_s
-from tests.known_issues.marks import known_issue
 from tests.simulator.load import cluster, job, longest_gap_s
 from tests.simulator.stored_pages import rows_computed
 from tests.simulator.twins import placed
@@ -262,7 +261,7 @@ def test_a_cache_that_is_far_too_small_grows_back_though_its_ring_is_never_idle(
 
 @pytest.mark.parametrize(
     ("stages", "age_s"),
-    [((0, 1), 2), ((1, 3), 2), ((2, 0), 2), pytest.param((1, 3), 0, marks=known_issue("T50"))],
+    [((0, 1), 2), ((1, 3), 2), ((2, 0), 2), ((1, 3), 0), ((2, 0), 0)],
 )
 def test_twins_made_of_spares_that_each_lose_a_stage_are_merged_at_once(stages, age_s):
     sim = busy(20e-6, max_tokens=200, rings=None)

@@ -16,7 +16,13 @@ from relay.control.planner.rest import Rest
 from relay.control.planner.settings import Settings
 from relay.control.planner.shortening import shorten_rings
 from relay.control.planner.spares import introduce_spares
-from relay.control.planner.twins import form_twins, introduce_twins, part_twins, twin_with_spares
+from relay.control.planner.twins import (
+    form_twins,
+    introduce_twins,
+    part_twins,
+    release_unstarted_twin,
+    twin_with_spares,
+)
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
 
@@ -80,6 +86,7 @@ class Planner:
         waited_s, limit_s = self._restarting.seconds, self.settings.timing.lease_s
         broken = [plan for plan in broken if waited_s.get(plan.generation, limit_s) >= limit_s]
         for plan in broken:
+            release_unstarted_twin(decision, plan.ring)
             if not decision.is_full:
                 repair(decision, plan.ring)
         broken = [plan for plan in broken if is_broken(decision, plan.ring)]

@@ -23,6 +23,7 @@ from relay.control.planner.sizing import (
     lacks_grammars,
     spec_for,
 )
+from relay.placement.states import State
 
 
 def form_twins(decision: Decision, rings: list[int]) -> None:
@@ -49,6 +50,16 @@ def _is_as_good(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) 
     own = decision.liveness.member(spec.worker)
     is_as_quick = own is not None and spare.rated_layer_s <= CLEARLY_SLOWER * own.rated_layer_s
     return is_as_quick and is_ready(spare, spec) and is_as_large(decision, spare, plan, spec)
+
+
+def release_unstarted_twin(decision: Decision, ring: int) -> None:
+    """For a broken ring. Spares that have failed to begin serving as its twin are still its spares."""
+    plan, liveness = decision.plans[ring], decision.liveness
+    if plan.may_part and plan.twin is not None and not decision.is_full:
+        twin = decision.plans[plan.twin]
+        is_starting = liveness.seen.states.get(twin.generation) is State.STARTING
+        if is_starting and any(liveness.may_be_gone(spec.worker) for spec in twin.stages):
+            decision.dissolve(twin.ring)
 
 
 def part_twins(decision: Decision, beyond_repair: Container[int]) -> None:
