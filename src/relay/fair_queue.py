@@ -103,6 +103,13 @@ class FairQueue(Generic[Item]):
         self._newcomers_tag = max(self._newcomers_tag + drift, self._served_tag)
         self._retag(own, self._served_tag + work / own.weight)
 
+    def pop(self) -> Item:
+        """Serve and discard the head, where every item is the same work."""
+        item = next(self._by_tenant(()))
+        self.serve(item, 1)
+        self.discard(item)
+        return item
+
     def charge(self, tenant: str, work: float) -> None:
         """For work that a waiting tenant has had out of turn. A refund, negative, passes no newcomer."""
         if own := self._tenants.get(tenant):

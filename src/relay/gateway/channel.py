@@ -7,6 +7,7 @@ from typing import Generic, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from relay.fair_queue import FairQueue
 from relay.gateway.protocol.messages import PART_BYTES, Answer, Ask, Close, Start, ToCore, ToFront
 from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection
@@ -39,7 +40,9 @@ class Channel(Generic[Heard]):
         self.connection, self._decoder, self._loop = connection, decoder, loop
         self._waiting: deque[bytes] = deque()
         self._bulk: deque[bytes] = deque()  # The parts of long bodies, which all else passes.
-        self._starts = _UnsentStarts()  # These pass only those parts.
+        # These pass only those parts. Each is encoded as it leaves, since until then choices share a prompt.
+        self._starts: dict[int, Start] = {}  # By ticket.
+        self._turns = FairQueue[int]()  # The same tickets.
         self._waiting_bytes, self._is_flushing = 0, False
 
     def decode(self, frame: bytes) -> list[Heard]:
@@ -50,9 +53,10 @@ class Channel(Generic[Heard]):
             self._is_flushing = True
             self._loop.call_soon(self._flush)
         if isinstance(message, Start):
-            self._starts.add(message)
-        elif isinstance(message, Close) and self._starts.withdraw(message.ticket):
-            pass
+            self._starts[message.ticket] = message
+            self._turns.add(message.ticket, message.job.tenant)
+        elif isinstance(message, Close) and self._starts.pop(message.ticket, None):
+            self._turns.discard(message.ticket)
         elif isinstance(message, (Ask, Answer)) and len(body := message.body) > PART_BYTES:
             for start in range(0, len(body), PART_BYTES):
                 stop = start + PART_BYTES
@@ -84,36 +88,6 @@ class Channel(Generic[Heard]):
 
     def _take(self) -> bytes:
         if self._starts and not self._waiting:
-            return _encode(self._starts.take())
+            return _encode(self._starts.pop(self._turns.pop()))
         self._waiting_bytes -= len(part := (self._waiting or self._bulk).popleft())
         return part
-
-
-class _UnsentStarts:
-    """Tenants take turns. A job is encoded only as it leaves, since until then choices share its parts."""
-
-    def __init__(self) -> None:
-        self._by_tenant: OrderedDict[str, OrderedDict[int, Start]] = OrderedDict()
-        self._tenants: dict[int, str] = {}  # By ticket.
-
-    def __bool__(self) -> bool:
-        return bool(self._tenants)
-
-    def add(self, start: Start) -> None:
-        self._tenants[start.ticket] = start.job.tenant
-        self._by_tenant.setdefault(start.job.tenant, OrderedDict())[start.ticket] = start
-
-    def withdraw(self, ticket: int) -> bool:
-        """False if it has already left."""
-        if (tenant := self._tenants.pop(ticket, None)) is None:
-            return False
-        del self._by_tenant[tenant][ticket]
-        if not self._by_tenant[tenant]:
-            del self._by_tenant[tenant]
-        return True
-
-    def take(self) -> Start:
-        tenant, own = next(iter(self._by_tenant.items()))
-        self._by_tenant.move_to_end(tenant)
-        self.withdraw((start := next(iter(own.values()))).ticket)
-        return start
