@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 
-from relay.grammar.lark.turns import Turns
+from relay.grammar.lark.turns import HelperTurns
 from relay.grammar.states import GrammarError
 from tests.known_issues.marks import known_issue
 from tests.ring.grammars import Mortal, Stream, in_lark, reached, rows
@@ -21,7 +21,7 @@ def test_a_grammar_that_is_catching_up_ends_no_more_than_two_helpers():
 
 @known_issue("H31")
 def test_a_turn_comes_within_a_minute_however_many_streams_wait():
-    turns, waiting = Turns[Stream](), [Stream() for _ in range(300)]
+    turns, waiting = HelperTurns[Stream](), [Stream() for _ in range(300)]
 
     for now_s in range(60):
         for stream in [each for each in waiting if turns.is_due(each, now_s)][:4]:  # There is time for these.

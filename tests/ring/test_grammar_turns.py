@@ -9,7 +9,7 @@ from relay.grammar.constraint import Clocks, Constraint, Constraints, Place
 from relay.grammar.lark.grammars import grammars_of
 from relay.grammar.lark.memory import FULL, least_grammar_bytes
 from relay.grammar.lark.pool import GrammarPool
-from relay.grammar.lark.turns import TURN_WAIT_S, Turns
+from relay.grammar.lark.turns import TURN_WAIT_S, HelperTurns
 from relay.processes import wait_until
 from tests.ring.grammars import LIMIT_S, Stream, in_lark, parents, reached
 from tests.support.toy import TOKENIZER, TOY, lark_json
@@ -77,7 +77,7 @@ def test_drafts_are_followed_again_once_the_streams_that_filled_a_helper_have_en
 
 
 def test_a_tenant_that_fills_a_helper_neither_holds_up_nor_evicts_one_with_few_streams():
-    turns, modest, greedy = Turns[Stream](), Stream("modest"), [Stream() for _ in range(20)]
+    turns, modest, greedy = HelperTurns[Stream](), Stream("modest"), [Stream() for _ in range(20)]
     for stream in [modest, *greedy]:
         turns.serve(stream, 0)
 
@@ -86,7 +86,7 @@ def test_a_tenant_that_fills_a_helper_neither_holds_up_nor_evicts_one_with_few_s
 
 
 def test_no_stream_starves_when_there_is_time_to_rebuild_only_a_few():
-    turns, served_s = Turns[Stream](), {Stream(): [0.0] for _ in range(100)}
+    turns, served_s = HelperTurns[Stream](), {Stream(): [0.0] for _ in range(100)}
 
     for now_s in range(300):
         due = [stream for stream in served_s if turns.is_due(stream, now_s)]

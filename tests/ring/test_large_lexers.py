@@ -6,7 +6,7 @@ from weakref import WeakSet
 from relay.grammar.constraint import Clocks, Constraints
 from relay.grammar.interface import GrammarState
 from relay.grammar.lark.pool import Bill, StateLost
-from relay.grammar.lark.turns import TURN_WAIT_S, Turns
+from relay.grammar.lark.turns import TURN_WAIT_S, HelperTurns
 from tests.ring.grammars import Stream, in_lark
 from tests.support.toy import TOY
 
@@ -62,7 +62,7 @@ def test_streams_that_share_one_large_lexer_go_on_side_by_side():
 
 
 def test_a_helper_is_replaced_once_half_of_its_streams_have_left_and_none_is_catching_up():
-    turns, streams, behind = Turns[Stream](), [Stream() for _ in range(4)], Stream()
+    turns, streams, behind = HelperTurns[Stream](), [Stream() for _ in range(4)], Stream()
     for stream in streams:
         turns.serve(stream, 0)
 

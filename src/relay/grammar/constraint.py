@@ -22,7 +22,7 @@ from relay.grammar.lark.grammars import MAX_REPLAY_TOKENS, REPLAY_TOKENS, gramma
 from relay.grammar.lark.memory import FULL, OVERFULL
 from relay.grammar.lark.pool import GrammarPool, HelperDied, MustWait, StateLost
 from relay.grammar.lark.states import LarkState
-from relay.grammar.lark.turns import Turns
+from relay.grammar.lark.turns import HelperTurns
 from relay.grammar.spec import Grammar
 from relay.grammar.states import GrammarError
 from relay.model.checkpoint import Checkpoint
@@ -73,7 +73,7 @@ class Constraints:
         self._all_repaid_s = -math.inf
         self._shut_out_s: dict[str, float] = {}  # When the joint debt last made each wait, the latest last.
         self._kept_s: WeakKeyDictionary[Constraint, float] = WeakKeyDictionary()
-        self.turns: Turns[Constraint] = Turns()
+        self.turns: HelperTurns[Constraint] = HelperTurns()
 
     def prepare(self, layers: range, room_bytes: float) -> None:
         """Indexing the vocabulary takes seconds and much memory, so only the ends of a ring do it."""

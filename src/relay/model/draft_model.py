@@ -20,7 +20,7 @@ from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint,
 from relay.model.config import EMBEDDING, OUTPUT, OUTPUT_NORM, Config, Shapes
 from relay.model.errors import CONVERT_A_HEAD
 from relay.model.fused import Tensors, unfuse
-from relay.model.ledger import harmless
+from relay.model.entries import harmless
 from relay.model.quantization import in_eight_bits
 from relay.model.stored import TOKEN_IDS, Source
 from relay.options import NO_DRAFT_MODEL, ServingOptions

@@ -19,7 +19,7 @@ from relay.model.fused import Tensors, unfuse
 from relay.model.gguf_header import Header, read_header
 from relay.model.gguf_tokenizer import CONTROL, build_tokenizer, special_tokens
 from relay.model.known import GGUF_OTHER_FIELDS, GGUF_SHAPE_FIELDS
-from relay.model.ledger import Ledger, harmless
+from relay.model.entries import TrackedEntries, harmless
 from relay.model.stored import Extent, Source, StoredTensor
 
 ROPE_DIVISORS = "rope_freqs.weight"
@@ -83,8 +83,8 @@ def _sampling(fields: Fields) -> Fields:
 
 def read_config(architecture: Architecture, fields: Fields, tensors: Tensors) -> Config:
     prefix = f"{architecture.gguf_name}."
-    Ledger(fields).refuse_other_fields(harmless(f"{prefix}*"), GGUF_OTHER_FIELDS)
-    shape = Ledger(under(prefix, fields), architecture.defaults)
+    TrackedEntries(fields).refuse_other_fields(harmless(f"{prefix}*"), GGUF_OTHER_FIELDS)
+    shape = TrackedEntries(under(prefix, fields), architecture.defaults)
     config = architecture.from_gguf(common_config(shape, under("tokenizer.ggml.", fields), tensors), shape)
     config = with_gguf_yarn(config, shape, is_kimi=fields.get("tokenizer.ggml.pre") == "kimi-k2")
     shape.refuse_other_fields(GGUF_SHAPE_FIELDS, architecture.known)

@@ -17,7 +17,7 @@ from relay.model.errors import CheckpointError, unsupported
 from relay.model.folder_tokenizer import FALLBACK_FILES, TOKENIZER_FILES, FolderTokenizer
 from relay.model.fused import Tensors, fusions, unfuse
 from relay.model.known import CONFIG_FIELDS, FOLDER_TENSORS
-from relay.model.ledger import Known, Ledger, harmless
+from relay.model.entries import Known, TrackedEntries, harmless
 from relay.model.stored import (
     BYTE_KINDS,
     WIDENED_TO,
@@ -76,7 +76,7 @@ def _generation_in_config(fields: Fields) -> Fields:
 
 
 def _all_tensors(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
-    ledger = Ledger(listing)
+    ledger = TrackedEntries(listing)
     tensors = find_all(ledger, architecture, config)
     heads = [int(match[1]) for name in listing if (match := MTP_LAYER.fullmatch(name))]
     of_heads = harmless(*(f"model.layers.{layer}.*" for layer in heads if layer >= config.layers))
@@ -109,7 +109,7 @@ def list_folder(folder: Path, *also_needed: str) -> Listing:
 def read_config(given: Fields, end_of_text: tuple[int, ...], known: Known = CONFIG_FIELDS) -> Config:
     """Read the fields of a `config.json`. Of a multimodal model, only those of its text model."""
     architecture = for_hugging_face(given.get("model_type"))
-    fields = Ledger(_flattened(given, architecture), architecture.defaults)
+    fields = TrackedEntries(_flattened(given, architecture), architecture.defaults)
     if for_hugging_face(fields["model_type"]) is not architecture:
         raise unsupported(f"a {fields['model_type']} within a {given['model_type']}")
     method, form = (fields.get(f"quantization_config.{name}") for name in ("quant_method", "format"))

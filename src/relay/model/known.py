@@ -3,7 +3,7 @@
 These hold for every architecture. Each may add its own, as `Architecture.known`.
 """
 
-from relay.model.ledger import Known, assumed, assumed_of_each_layer, harmless
+from relay.model.entries import Known, assumed, assumed_of_each_layer, harmless
 
 
 def _are_powers_of_two(sizes: list[int]) -> bool:

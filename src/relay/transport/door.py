@@ -13,7 +13,7 @@ from collections.abc import Callable, Container
 from contextlib import suppress
 from typing import NamedTuple
 
-from relay.transport.strangers import Stranger, Turns
+from relay.transport.strangers import Stranger, HandshakeQueue
 from relay.transport.tcp import allow_many_connections, ask_for_bbr
 from relay.transport.tls import holder_of
 
@@ -51,7 +51,7 @@ class Door:
         allow_many_connections()
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_strangers = min(policy.max_strangers, STRANGERS_SHARE * descriptors)
-        self._policy, self._turns = policy, Turns(policy.time_share)
+        self._policy, self._turns = policy, HandshakeQueue(policy.time_share)
         self._listener, self._context, self._make_protocol = listener, context, make_protocol
         self._per_holder, self._shut_out = per_holder, shut_out
         self._strangers: dict[str, list[asyncio.Task[None]]] = {}  # By host, oldest first.

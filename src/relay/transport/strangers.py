@@ -22,7 +22,7 @@ REQUEST_S_PER_BYTE = 2e-6  # Requests are answered in tasks of their own, which 
 Turn = Callable[[], None]
 
 
-class Turns:
+class HandshakeQueue:
     """Of the strangers at one port."""
 
     def __init__(self, share: float) -> None:
@@ -74,7 +74,7 @@ class Stranger(asyncio.BufferedProtocol):
 
     _socket: asyncio.Transport
 
-    def __init__(self, host: str, turns: Turns) -> None:
+    def __init__(self, host: str, turns: HandshakeQueue) -> None:
         self._host, self._turns = host, turns
         self._tls: asyncio.BufferedProtocol | None = None
         self._buffer, self._unread = bytearray(TURN_BYTES), b""

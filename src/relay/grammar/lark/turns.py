@@ -34,7 +34,7 @@ class _Wait(NamedTuple):
     asked_s: float
 
 
-class Turns(Generic[Holder]):
+class HelperTurns(Generic[Holder]):
     def __init__(self) -> None:
         # Both have the earliest first.
         self._waits: WeakKeyDictionary[Holder, _Wait] = WeakKeyDictionary()

@@ -8,7 +8,7 @@ import msgspec
 
 from relay.model.config import Config, Llama3Scaling, Rope
 from relay.model.errors import unsupported
-from relay.model.ledger import Known
+from relay.model.entries import Known
 
 Fields = Mapping[str, Any]
 ROPE = "rope_parameters."  # Before each of a `config.json`'s nested fields about rotation.

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from relay.model.architectures.architecture import ROPE, Architecture, Fields, layers_of_type, read_rope
 from relay.model.config import Config, Rope, SlidingWindow
-from relay.model.ledger import assumed, harmless
+from relay.model.entries import assumed, harmless
 
 FULL_ATTENTION_EVERY = 6
 LOCAL_THETA = 10_000.0

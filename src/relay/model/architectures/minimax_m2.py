@@ -6,7 +6,7 @@ from relay.model.architectures.architecture import Architecture, Fields, rotary_
 from relay.model.architectures.deepseek_v3 import SIGMOID
 from relay.model.config import Config, Experts
 from relay.model.errors import unsupported
-from relay.model.ledger import assumed, assumed_of_each_layer, harmless
+from relay.model.entries import assumed, assumed_of_each_layer, harmless
 
 
 def _minimax(config: Config, count: int, used: int) -> Config:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.config import Config
-from relay.model.ledger import assumed, harmless
+from relay.model.entries import assumed, harmless
 
 # They mean nothing without `use_sliding_window`, which is refused.
 UNUSED_WINDOW = harmless("sliding_window", "max_window_layers")

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.architectures.qwen2 import UNUSED_WINDOW
 from relay.model.config import Config
-from relay.model.ledger import assumed
+from relay.model.entries import assumed
 
 
 def _adapt(config: Config, _: Fields) -> Config:

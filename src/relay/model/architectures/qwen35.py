@@ -11,7 +11,7 @@ from relay.model.architectures.architecture import Architecture, Fields, layers_
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
 from relay.model.config import Config, DeltaNet
 from relay.model.errors import unsupported
-from relay.model.ledger import assumed, harmless
+from relay.model.entries import assumed, harmless
 
 FULL_ATTENTION_EVERY = 4
 

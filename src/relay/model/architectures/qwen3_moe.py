@@ -6,7 +6,7 @@ from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.architectures.qwen3 import QWEN3
 from relay.model.config import Config, Experts
 from relay.model.errors import unsupported
-from relay.model.ledger import assumed
+from relay.model.entries import assumed
 
 SOFTMAX = 1  # Of GGUF's `expert_gating_func`.
 

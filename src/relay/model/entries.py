@@ -29,7 +29,7 @@ def assumed_of_each_layer(value: object, name: str) -> Known:
     return {name: lambda given: isinstance(given, list) and all(each == value for each in given)}
 
 
-class Ledger(Mapping[str, Any]):
+class TrackedEntries(Mapping[str, Any]):
     """Notes which entries are looked up. Asking whether one is there does not count."""
 
     def __init__(self, entries: Mapping[str, Any], defaults: Mapping[str, Any] | None = None) -> None:
