@@ -1,7 +1,7 @@
 """One link between a front and a core. Whatever is said in one pass of the event loop leaves as one frame."""
 
 import asyncio
-from collections import OrderedDict, deque
+from collections import deque
 from typing import Generic, TypeVar
 
 import msgspec
@@ -55,7 +55,8 @@ class Channel(Generic[Heard]):
         if isinstance(message, Start):
             self._starts[message.ticket] = message
             self._turns.add(message.ticket, message.job.tenant)
-        elif isinstance(message, Close) and self._starts.pop(message.ticket, None):
+        elif isinstance(message, Close) and message.ticket in self._starts:
+            del self._starts[message.ticket]
             self._turns.discard(message.ticket)
         elif isinstance(message, (Ask, Answer)) and len(body := message.body) > PART_BYTES:
             for start in range(0, len(body), PART_BYTES):

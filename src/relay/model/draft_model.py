@@ -18,9 +18,9 @@ from relay.model.architectures.architecture import Fields
 from relay.model.architectures.llama import LLAMA
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, reading
 from relay.model.config import EMBEDDING, OUTPUT, OUTPUT_NORM, Config, Shapes
+from relay.model.entries import harmless
 from relay.model.errors import CONVERT_A_HEAD
 from relay.model.fused import Tensors, unfuse
-from relay.model.entries import harmless
 from relay.model.quantization import in_eight_bits
 from relay.model.stored import TOKEN_IDS, Source
 from relay.options import NO_DRAFT_MODEL, ServingOptions

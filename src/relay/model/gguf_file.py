@@ -14,12 +14,12 @@ from relay.model.architectures.yarn import with_gguf_yarn
 from relay.model.chat_templates import DEFAULT, by_name
 from relay.model.config import OUTPUT, Config, Rope
 from relay.model.end_tokens import end_tokens
+from relay.model.entries import TrackedEntries, harmless
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.fused import Tensors, unfuse
 from relay.model.gguf_header import Header, read_header
 from relay.model.gguf_tokenizer import CONTROL, build_tokenizer, special_tokens
 from relay.model.known import GGUF_OTHER_FIELDS, GGUF_SHAPE_FIELDS
-from relay.model.entries import TrackedEntries, harmless
 from relay.model.stored import Extent, Source, StoredTensor
 
 ROPE_DIVISORS = "rope_freqs.weight"

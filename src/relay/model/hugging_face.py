@@ -13,11 +13,11 @@ from relay.model.architectures import for_hugging_face
 from relay.model.architectures.architecture import ROPE, Architecture, Fields, read_rope
 from relay.model.architectures.yarn import with_folders_yarn
 from relay.model.config import Config
+from relay.model.entries import Known, TrackedEntries, harmless
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.folder_tokenizer import FALLBACK_FILES, TOKENIZER_FILES, FolderTokenizer
 from relay.model.fused import Tensors, fusions, unfuse
 from relay.model.known import CONFIG_FIELDS, FOLDER_TENSORS
-from relay.model.entries import Known, TrackedEntries, harmless
 from relay.model.stored import (
     BYTE_KINDS,
     WIDENED_TO,

@@ -13,7 +13,7 @@ from collections.abc import Callable, Container
 from contextlib import suppress
 from typing import NamedTuple
 
-from relay.transport.strangers import Stranger, HandshakeQueue
+from relay.transport.strangers import HandshakeQueue, Stranger
 from relay.transport.tcp import allow_many_connections, ask_for_bbr
 from relay.transport.tls import holder_of
 

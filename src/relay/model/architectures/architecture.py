@@ -7,8 +7,8 @@ from typing import Any
 import msgspec
 
 from relay.model.config import Config, Llama3Scaling, Rope
-from relay.model.errors import unsupported
 from relay.model.entries import Known
+from relay.model.errors import unsupported
 
 Fields = Mapping[str, Any]
 ROPE = "rope_parameters."  # Before each of a `config.json`'s nested fields about rotation.

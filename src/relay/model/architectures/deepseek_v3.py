@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
 from relay.model.config import Config, Experts, Latent
-from relay.model.errors import CheckpointError, unsupported
 from relay.model.entries import assumed, harmless
+from relay.model.errors import CheckpointError, unsupported
 
 SIGMOID = 2  # Of GGUF's `expert_gating_func`.
 # By their names in `config.json`, the fields of a GGUF file.

@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from relay.model.architectures.architecture import Architecture, Fields, layers_of_type
 from relay.model.config import Config, Experts, SlidingWindow
-from relay.model.errors import unsupported
 from relay.model.entries import assumed, harmless
+from relay.model.errors import unsupported
 
 
 def _gpt_oss(config: Config, count: int, used: int, positions: int, layers: tuple[int, ...] | None) -> Config:

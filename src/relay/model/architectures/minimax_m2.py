@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from relay.model.architectures.architecture import Architecture, Fields, rotary_share
 from relay.model.architectures.deepseek_v3 import SIGMOID
 from relay.model.config import Config, Experts
-from relay.model.errors import unsupported
 from relay.model.entries import assumed, assumed_of_each_layer, harmless
+from relay.model.errors import unsupported
 
 
 def _minimax(config: Config, count: int, used: int) -> Config:

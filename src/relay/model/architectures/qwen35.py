@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from relay.model.architectures.architecture import Architecture, Fields, layers_of_type, rotary_share
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
 from relay.model.config import Config, DeltaNet
-from relay.model.errors import unsupported
 from relay.model.entries import assumed, harmless
+from relay.model.errors import unsupported
 
 FULL_ATTENTION_EVERY = 4
 

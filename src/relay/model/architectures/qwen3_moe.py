@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.architectures.qwen3 import QWEN3
 from relay.model.config import Config, Experts
-from relay.model.errors import unsupported
 from relay.model.entries import assumed
+from relay.model.errors import unsupported
 
 SOFTMAX = 1  # Of GGUF's `expert_gating_func`.
 
