@@ -8,7 +8,6 @@ import asyncio
 import math
 import time
 from contextlib import closing, suppress
-from dataclasses import fields
 
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
@@ -18,7 +17,6 @@ from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty
 from relay.control.joining.replica import Replica
 from relay.control.orders import Orders, PoolOrder
 from relay.errors import UserError
-from relay.options import LiveOptions
 from relay.terminal import Terminal
 
 EVERY_S = 0.25
@@ -133,9 +131,7 @@ class Follower:
         kept_names = {each.id: each.names for each in self.orders.pools if awaited.intersection(each.names)}
         pools = tuple(self._order(each, each.names or kept_names.get(each.id, ())) for each in held)
         if pools:
-            latest = max(self._files.replicas.values(), key=lambda each: each.spec.stamp).serving
-            settings = LiveOptions(**{each.name: getattr(latest, each.name) for each in fields(LiveOptions)})
-            self.orders = Orders(settings, pools)
+            self.orders = Orders(self._duties.settings, pools)
             try:
                 if self.orders != self._folder.orders():
                     self._folder.orders.write(self.orders)

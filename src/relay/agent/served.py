@@ -3,7 +3,9 @@
 It asks for a change only when its command has changed. So a reboot never undoes `relay model replace`.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import asdict
 
 import msgspec
 from msgspec.structs import replace
@@ -15,9 +17,10 @@ from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.joining.messages import Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster
+from relay.control.joining.settings import MOST
 from relay.disk import write_whole
 from relay.model.checkpoint import Checkpoint, CheckpointError
-from relay.options import ServingOptions
+from relay.options import LiveOptions, ServingOptions, flags
 from relay.terminal import Terminal
 
 OVERRULED = (
@@ -55,6 +58,17 @@ def ask_for(
         write_whole(folder.served, msgspec.json.encode(replica))
 
 
+def choose_settings(
+    folder: StateFolder, options: LiveOptions, now_ms: int, tell: Callable[[str], None]
+) -> None:
+    roster = folder.roster
+    if (change := roster.catalog.settings.serve_with(options, now_ms)).chosen:
+        folder.save_roster(roster := roster.merge(Roster(catalog=Catalog(settings=change))))
+    for name, value in asdict(roster.catalog.settings.options).items():
+        if value != min(getattr(options, name), MOST):
+            tell(f"{flags(**{name: f'{value:g}'})[0]} holds, as `relay config set` last chose.")
+
+
 def _replacement(replica: Replica, names: tuple[str, ...], folder: StateFolder, roster: Roster) -> Catalog:
     """Of the model that has one of these names, or else of the oldest."""
     catalog, spec = roster.catalog, replica.spec
@@ -86,6 +100,8 @@ def migrate_record(folder: StateFolder, *, is_serve: bool) -> None:
     last = replace(last, spec=last.spec.identified())
     last = replace(last, is_original=not last.path(last.spec.model).is_relative_to(folder.files))
     folder.save_replica(last)
+    if folder.roster.gateways:
+        choose_settings(folder, last.serving, last.spec.stamp, lambda _: None)
     if (roster := folder.roster).gateways and not roster.catalog.pools:
         with suppress(CheckpointError):  # Its files have gone, so it waits to hear from another gateway.
             pool = Pool(

@@ -21,7 +21,7 @@ from relay.agent.first_keys import make_first_keys, migrate
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
-from relay.agent.served import ask_for, migrate_record, spec_to_serve
+from relay.agent.served import ask_for, choose_settings, migrate_record, spec_to_serve
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder, first_folder
 from relay.agent.witness import Witness
 from relay.control.joining.client import NoAnswerError, Registrars
@@ -89,6 +89,7 @@ def serve(
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
         _renew_as_gateway(folder, identity.name, listeners.advertise)
         _choose_etcd(folder, replica.spec, etcd_credentials)
+        choose_settings(folder, serving, int(time.time() * 1000), terminal.say)
         ask_for(replica, replica.names(checkpoint), folder, files := ModelFiles(folder), terminal)
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:

@@ -14,6 +14,8 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from relay.control.joining.settings import Settings
+
 POOL_PATTERN = r"[0-9a-z.]{1,32}"
 PoolId = Annotated[str, Meta(pattern=rf"\A{POOL_PATTERN}\Z")]
 SpecId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,16}\Z")]
@@ -51,19 +53,20 @@ class Posting(Struct, frozen=True, order=True):
 class Catalog(Struct, frozen=True, dict=True):
     pools: dict[PoolId, Pool] = {}
     postings: dict[str, Posting] = {}  # By machine. See `pool_of`.
+    settings: Settings = Settings()  # Of every pool.
 
     def merge(self, other: "Catalog") -> "Catalog":
-        if not (other.pools or other.postings):
+        if other == Catalog():
             return self
         pools = {id: max(each, self.pools.get(id, each)) for id, each in other.pools.items()}
         postings = {name: max(each, self.postings.get(name, each)) for name, each in other.postings.items()}
-        return Catalog(self.pools | pools, self.postings | postings)
+        return Catalog(self.pools | pools, self.postings | postings, self.settings.merge(other.settings))
 
     @cached_property
     def version(self) -> int:
-        """Any merge that changes a phase or a posting raises it."""
+        """Any merge that changes a phase, a posting or a setting raises it."""
         postings = sum(1 + each.stamp for each in self.postings.values())
-        return postings + sum(1 + each.phase for each in self.pools.values())
+        return postings + sum(1 + each.phase for each in self.pools.values()) + self.settings.version
 
     @cached_property
     def live(self) -> dict[str, Pool]:

@@ -113,6 +113,7 @@ class Duties(Struct, frozen=True):
     own_pool: PoolId | None = None  # Its worker's.
     pools: tuple[PoolDuty, ...] = ()
     sources: dict[SpecId, SpecSource] = {}
+    settings: LiveOptions = LiveOptions()
 
 
 class News(Struct, frozen=True):
