@@ -41,6 +41,9 @@ Quantize = Annotated[
     Literal["q8_0"] | None,
     Option(case_sensitive=False, help="Round weights that are stored as floats.", show_default="as stored"),
 ]
+MaxModelLen = Annotated[
+    int | None, Option(min=2, help="The most tokens in a prompt and its output.", show_default="the model's")
+]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]
 TcpOnly = Annotated[bool, Option("--tcp-only", help="Use no UDP between nodes.")]
@@ -108,10 +111,7 @@ class ServingOptions(LiveOptions):
     kv_disk_gb: Annotated[
         float, Option(min=0, max=1e6, help="Disk for stored KV cache pages, on each machine. 0 stores none.")
     ] = 20
-    max_model_len: Annotated[
-        int | None,
-        Option(min=2, help="The most tokens in a prompt and its output.", show_default="the model's"),
-    ] = None
+    max_model_len: MaxModelLen = None
     # A BF16 model gets over twice the rows a second, in half the memory. Unset because it changes tokens: 1
     # of 192 greedy ones of SmolLM2-1.7B. Set it unless you need the stored weights' own tokens. See
     # journal/kernels-at-the-limit.md.

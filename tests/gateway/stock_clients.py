@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import cache
+from pathlib import Path
 from typing import Any
 
 import anthropic
@@ -64,8 +65,8 @@ class Call:
 
 
 @cache
-def unsplit_text(seed: int, tokens: int) -> str:
-    checkpoint, body = open_checkpoint(), json.dumps({"messages": MESSAGES, "seed": seed}).encode()
+def unsplit_text(seed: int, tokens: int, model: Path | None = None) -> str:
+    checkpoint, body = open_checkpoint(model), json.dumps({"messages": MESSAGES, "seed": seed}).encode()
     job = ROUTES["/v1/chat/completions"].prepare(body, ServedModel(checkpoint), None).prompts[0].job
     output = decode(whole_model(checkpoint), job.prompt, job.sampling, tokens)
     return TOKENIZER.decode(
@@ -78,7 +79,9 @@ def harmed(calls: list[Call], tokens: int) -> list[Call]:
 
 
 @contextmanager
-def stock_load(url: str, clients: int, tokens: int, key: str = "none") -> Iterator[list[Call]]:
+def stock_load(
+    url: str, clients: int, tokens: int, key: str = "none", model: str = "toy"
+) -> Iterator[list[Call]]:
     """Each client asks again and again. The list grows meanwhile, and its last calls end with the block."""
     calls, is_over, sdks = list[Call](), threading.Event(), Clients(url, key, tokens)
 
@@ -88,7 +91,7 @@ def stock_load(url: str, clients: int, tokens: int, key: str = "none") -> Iterat
             calls.append(call := Call(ask.__name__, stream, next(seeds) % SEEDS))
             try:
                 for text in filter(
-                    None, ask(sdks, model="toy", stream=stream, extra_body={"seed": call.seed})
+                    None, ask(sdks, model=model, stream=stream, extra_body={"seed": call.seed})
                 ):
                     call.text += text
                     call.times_s.append(time.monotonic())

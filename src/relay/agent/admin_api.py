@@ -9,6 +9,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,7 +19,10 @@ from aiohttp import web
 from relay.agent import admin, draining, gossip
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
+from relay.agent.models import Models
 from relay.agent.state_folder import StateFolder
+from relay.agent.steward import Steward
+from relay.control.changes.commands import NameModel, ServeModel
 from relay.control.joining import key_commands
 from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
@@ -41,9 +45,15 @@ class _Drain(msgspec.Struct, forbid_unknown_fields=True):
 
 class AdminApi:
     def __init__(
-        self, folder: StateFolder, gossiper: Gossiper, own_file: Path | None, etcd: EtcdInUse
+        self,
+        folder: StateFolder,
+        gossiper: Gossiper,
+        own_file: Path | None,
+        etcd: EtcdInUse,
+        steward: Steward,
     ) -> None:
         self._etcd = etcd
+        self._models = Models(gossiper, steward, self._record)
         self._folder, self._gossiper, self._own_file = folder, gossiper, own_file
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
@@ -56,6 +66,12 @@ class AdminApi:
             ("DELETE", "keys/{id}", self._revoke_key),
             ("GET", "tenants", self._list_tenants),
             ("POST", "tenants", self._set_tenants),
+            ("GET", "models", self._list_models),
+            ("GET", "models/{pool}", lambda request: self._models.info(request.match_info["pool"])),
+            ("POST", "models", partial(self._change_models, self._models.add, ServeModel)),
+            ("POST", "models/replace", partial(self._change_models, self._models.replace, ServeModel)),
+            ("POST", "models/remove", partial(self._change_models, self._models.remove, NameModel)),
+            ("POST", "models/cancel", partial(self._change_models, self._models.cancel, NameModel)),
             ("POST", "drain", self._drain),
             ("*", "{rest:.*}", _no_such_route),
         ]
@@ -84,6 +100,17 @@ class AdminApi:
             with suppress(OSError):  # It holds, and is saved later.
                 self._gossiper.merge(Roster(confirmed_contexts=frozenset({context})))
             await self._gossiper.spread()
+
+    async def _list_models(self, _: web.Request) -> object:
+        await self._sync()
+        return self._models.every_pool()
+
+    async def _change_models(
+        self, change: Callable[[Body], Awaitable[object]], kind: type[Body], request: web.Request
+    ) -> object:
+        body = await _body(request, kind)
+        await self._sync()
+        return await change(body)
 
     async def _drain(self, request: web.Request) -> object:
         body = await _body(request, _Drain)

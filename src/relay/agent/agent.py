@@ -17,6 +17,7 @@ from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
 from relay.agent.polling import NewsPoller
+from relay.agent.served import until_decided
 from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.control.orders import CANNOT_OPEN
@@ -179,6 +180,8 @@ class Agent:
         self._printer.on_gateway_event(event)
 
     async def _keep_front(self, api: HttpApi) -> None:
+        if self.services:
+            await until_decided(self.machine.folder, self.services.steward, self.services.gossiper)
         replica = next(iter(self._model_files.replicas.values()))
         command = self.machine.front_command(replica, api, self.services.ports if self.services else None)
         await self._front.keep(command, self._printer.on_front_event, self._follower.on_failure)

@@ -68,7 +68,8 @@ class Child:
         reason = words.removeprefix("relay: ") if words.startswith("relay: ") else f"see {self.log.path}"
         if was_silent:
             reason = f"it had been silent for {output.promised_s:.0f} s"
-        self.failure = f"the {self.name} {describe_exit(process.returncode)}: {reason}"
+        if self.is_wanted:
+            self.failure = f"the {self.name} {describe_exit(process.returncode)}: {reason}"
         await self._until_released()
 
     async def _interrupt(self, process: Process) -> None:

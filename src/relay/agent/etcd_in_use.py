@@ -58,6 +58,12 @@ class EtcdInUse:
             raise EtcdError("this gateway has yet to open the etcd that `relay serve` chose")
         return self._opened
 
+    def connection(self) -> EtcdConnection:
+        """Raises EtcdError, unless it certainly leads to the cluster's only etcd."""
+        if member := self.opened.member:
+            member.check_open()
+        return self.opened.connection
+
     async def has_quorum(self) -> bool:
         return self._opened is not None and await self._opened.connection.has_quorum()
 

@@ -21,6 +21,7 @@ from relay.agent.machine import GatewayPorts, HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.readiness import Readiness
 from relay.agent.registrar import Registrar
+from relay.agent.steward import Steward
 from relay.control.etcd.server import ENVIRONMENT
 from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.client import Registrars
@@ -74,6 +75,7 @@ class GatewayServices:
         self._etcd_in_use = EtcdInUse(
             self._folder, self.gossiper, machine.identity.pin, outside_etcd, self.etcd_url
         )
+        self.steward = Steward(self.gossiper, self._etcd_in_use, model_files, terminal.say)
         self._readiness = Readiness(
             api.url(LOOPBACK), self.gossiper, self.etcd, self._etcd_in_use, terminal.say
         )
@@ -126,13 +128,14 @@ class GatewayServices:
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
-        admin = AdminApi(folder, self.gossiper, self._api.options.api_keys, self._etcd_in_use)
+        admin = AdminApi(folder, self.gossiper, self._api.options.api_keys, self._etcd_in_use, self.steward)
         registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin)
         context = folder.registrar.server_context(clients=folder.worker.authority)
         await stack.enter_async_context(registrar.listening(listeners.bind, self.ports.registrar, context))
         return [
             self.gossiper.run,
             self._readiness.watch,
+            self.steward.run,
             folder.registrar.keep_fresh,
             partial(self._etcd_in_use.run, partial(self._own_member, peer_port), persist),
         ]

@@ -41,6 +41,9 @@ class ModelFiles:
         self._folder.save_replica(replica)
         self.replicas = self.replicas | {replica.spec.id: replica}
 
+    def record_of(self, spec: str) -> Replica | None:
+        return self._folder.replica_of(spec)
+
     def announce(self, replica: Replica) -> None:
         """For a spec that has just been written. Raises OSError."""
         self.unannounced.add(replica.spec.id)

@@ -3,6 +3,8 @@
 It asks for a change only when its command has changed. So a reboot never undoes `relay model replace`.
 """
 
+import asyncio
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict
@@ -11,18 +13,21 @@ import msgspec
 from msgspec.structs import replace
 
 from relay.agent.cluster_spec import write_spec
+from relay.agent.gossip import Gossiper
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
+from relay.agent.steward import Steward
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.joining.messages import Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster
 from relay.control.joining.settings import MOST
-from relay.disk import write_whole
+from relay.disk import LOOK_EVERY_S, write_whole
 from relay.model.checkpoint import Checkpoint, CheckpointError
 from relay.options import LiveOptions, ServingOptions, flags
 from relay.terminal import Terminal
 
+DECIDING_S = 120.0  # After this long, the API opens with the last model.
 OVERRULED = (
     "The cluster goes on with what `relay model` last chose, since this command is as it was before that."
 )
@@ -90,6 +95,19 @@ def _could_serve(held: Replica | None, roster: Roster) -> bool:
     if held and len(roster.workers) < held.spec.layout.stages:
         return False
     return len(roster.current_gateways) > 1 or (held is not None and held.is_intact())
+
+
+async def until_decided(folder: StateFolder, steward: Steward, gossiper: Gossiper) -> None:
+    """Whoever waits for this `relay serve` to be healthy expects its model, unless that cannot be served."""
+    own = Replica.found_at(folder.served)
+    starting = gossiper.roster.catalog.starting.items()
+    for id in (id for id, pool in starting if own and pool.is_from_serve and pool.spec == own.spec.id):
+        deadline_s = time.monotonic() + DECIDING_S
+        while id in gossiper.roster.catalog.live and time.monotonic() < deadline_s:
+            is_stuck = (step := steward.step_of(id)) and step.is_stuck
+            if is_stuck or any(each.id == id and each.names for each in folder.orders().pools):
+                break
+            await asyncio.sleep(LOOK_EVERY_S)
 
 
 def migrate_record(folder: StateFolder, *, is_serve: bool) -> None:

@@ -12,7 +12,19 @@ import typer
 
 from relay.errors import UserError, first_of
 
-_FOR_OPERATORS = ("serve", "join", "token", "drain", "remove", "keys", "up", "status", "complete", "chat")
+_FOR_OPERATORS = (
+    "serve",
+    "join",
+    "token",
+    "drain",
+    "remove",
+    "keys",
+    "model",
+    "up",
+    "status",
+    "complete",
+    "chat",
+)
 _NODES = ("worker", "gateway", "front")  # Agents start these.
 _FOR_TENANTS = ("tenants",)
 COMMANDS = (*_FOR_OPERATORS, *_FOR_TENANTS, "reference", "distill", "bench", "fault", *_NODES)

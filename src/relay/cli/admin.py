@@ -21,6 +21,12 @@ TIMEOUT_S, CONNECT_TIMEOUT_S = 900.0, 5.0
 Reply = TypeVar("Reply")
 
 
+class RefusalError(UserError):
+    def __init__(self, message: str, code: str | None = None) -> None:
+        super().__init__(message)
+        self.code = code
+
+
 @dataclass(frozen=True, kw_only=True)
 class Cluster:
     """A command takes this by `with_groups`. A flag comes before a variable, and a folder before a URL."""
@@ -40,7 +46,7 @@ class Cluster:
         try:
             if response.is_success:
                 return msgspec.json.decode(response.content, type=reply)
-            raise UserError(_why_refused(response))
+            raise _refusal_in(response)
         except msgspec.DecodeError:
             raise UserError(f"{response.url} is not of this version of Relay; check --url") from None
 
@@ -101,10 +107,15 @@ def _send(
     )
 
 
-def _why_refused(response: "httpx.Response") -> str:
+def _refusal_in(response: "httpx.Response") -> RefusalError:
     if response.status_code == 401:
-        return "the gateway does not take the key in RELAY_API_KEY; it must be an admin key, and not revoked"
+        return RefusalError(
+            "the gateway does not take the key in RELAY_API_KEY; it must be an admin key, and not revoked"
+        )
     try:
-        return str(response.json()["error"]["message"])
+        error = response.json()["error"]
+        return RefusalError(str(error["message"]), error.get("code"))
     except (ValueError, LookupError, TypeError):
-        return f"{response.url} answered {response.status_code}: {' '.join(response.text.split())[:200]}"
+        return RefusalError(
+            f"{response.url} answered {response.status_code}: {' '.join(response.text.split())[:200]}"
+        )

@@ -117,7 +117,7 @@ class Fronts:
             own = (link.hello for link in self._links.values() if link.name == own_front)
             self._rings.front_has_streams = not all(hello.is_drained for hello in own)
             hellos = [link.hello for link in self._links.values() if not link.differs]
-            self._rings.is_named_by_fronts = all(hello.is_named for hello in hellos)
+            self._rings.fronts_naming = {hello.is_named for hello in hellos}
             self._rings.is_used_by_fronts = not all(hello.is_drained for hello in hellos)
             standing, now_s = self._desk.standing(), self._host.now_s()
             for connection, link in list(self._links.items()):

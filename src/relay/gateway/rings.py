@@ -98,7 +98,7 @@ class Rings:
             False  # That of this machine, through whichever core; or it may yet take some.
         )
         self.is_named = True  # New requests go to this pool, by this core's orders...
-        self.is_named_by_fronts = True  # ...and by those of every front that it hears.
+        self.fronts_naming: set[bool] = set()  # ...and whether they do by those of each front that it hears.
         self.is_used_by_fronts = False  # Some front has a stream for it, or may yet have.
         self.departed: frozenset[str] = frozenset()  # Machines that have moved to other pools.
         self._dissent: list[str] = []
@@ -250,13 +250,14 @@ class Rings:
 
     def _publish_use(self) -> None:
         """Only while a drain or a change of pools waits for it, so that serving costs etcd nothing."""
-        is_unnamed = not (self.is_named and self.is_named_by_fronts)
+        is_unnamed = not (self.is_named and all(self.fronts_naming))
         holds_up_drain = self.membership.member.draining and (bool(self._readers) or self.front_has_streams)
         holds_up_closing = is_unnamed and (bool(self._readers) or self.is_used_by_fronts)
         self.membership.publish(
             has_streams=holds_up_drain or holds_up_closing,
             is_unnamed=is_unnamed,
             is_ready=is_unnamed and self.ready,
+            is_partly_named=is_unnamed and any(self.fronts_naming),
         )
 
     async def _ping(self) -> None:

@@ -25,7 +25,8 @@ class Phase(IntEnum):
     STARTING = 0
     ABANDONED = 1  # Below OPEN, since a gateway that opened it may already have closed the pool before it.
     OPEN = 2
-    CLOSED = 3
+    REMOVED = 3  # It has no name, and only finishes its streams.
+    CLOSED = 4
 
 
 class Pool(Struct, frozen=True, order=True):
@@ -72,7 +73,7 @@ class Catalog(Struct, frozen=True, dict=True):
     def live(self) -> dict[str, Pool]:
         """The oldest model's first, and of one model's the oldest."""
         ordered = sorted(self.pools.items(), key=lambda each: (each[1].lineage, each[1].stamp, each[0]))
-        return {id: pool for id, pool in ordered if pool.phase in (Phase.STARTING, Phase.OPEN)}
+        return {id: pool for id, pool in ordered if pool.phase not in (Phase.ABANDONED, Phase.CLOSED)}
 
     @cached_property
     def starting(self) -> dict[str, Pool]:
@@ -80,18 +81,24 @@ class Catalog(Struct, frozen=True, dict=True):
 
     @cached_property
     def open(self) -> dict[str, Pool]:
-        return {id: pool for id, pool in self.live.items() if pool.phase is Phase.OPEN}
+        return {id: pool for id, pool in self.live.items() if pool.phase is not Phase.STARTING}
 
     @cached_property
     def current(self) -> dict[str, Pool]:
         """Those that new requests go to: of each lineage, the latest to have opened."""
         latest = {pool.lineage: pool.id for pool in self.open.values()}
-        return {id: pool for id, pool in self.open.items() if pool.id == latest[pool.lineage]}
+        named = ((id, pool) for id, pool in self.open.items() if pool.phase is Phase.OPEN)
+        return {id: pool for id, pool in named if pool.id == latest[pool.lineage]}
 
     @cached_property
     def retiring(self) -> dict[str, Pool]:
         """Those that only finish their streams."""
         return {id: pool for id, pool in self.open.items() if id not in self.current}
+
+    @property
+    def needs_tending(self) -> bool:
+        """Whether a change is under way, or one model's pool might need another's spares."""
+        return bool(self.starting or self.retiring) or len({each.lineage for each in self.live.values()}) > 1
 
     @cached_property
     def _lineages(self) -> dict[str, int]:

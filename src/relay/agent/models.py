@@ -1,0 +1,249 @@
+"""`relay model`, as a registrar does it: checks that a change can work, records it, and watches it.
+
+Nothing here carries a change out. Once it is recorded, every gateway's `Steward` will.
+"""
+
+import asyncio
+import dataclasses
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from pathlib import PurePosixPath
+
+from msgspec.structs import replace
+
+from relay.agent.gossip import Gossiper
+from relay.agent.new_spec import spec_for
+from relay.agent.steward import Steward, planning_of
+from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
+from relay.control.changes.staffing import Loss, Staffing, staff
+from relay.control.changes.steps import LIMITS_S
+from relay.control.etcd.bodies import EtcdError
+from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.joining.replica import Replica
+from relay.control.joining.roster import Roster, next_stamp
+from relay.errors import UserError
+from relay.gateway.errors import ApiError
+from relay.options import listed
+
+LOOK_EVERY_S = 0.25
+MAX_WAIT_S = 600.0
+MAX_MODELS = 64  # Every gateway holds each, and every front its tokenizer.
+SETTLING_S = 120.0  # How long a change waits for the machines that an earlier one is about to free.
+RESTART_S, FETCHED_BYTES_PER_S = 15, 10**8  # For the estimate of downtime. See journal/pools.md.
+
+
+class Models:
+    def __init__(
+        self, gossiper: Gossiper, steward: Steward, record: Callable[[Roster], Awaitable[None]]
+    ) -> None:
+        self._gossiper, self._steward, self._files, self._record = gossiper, steward, steward.files, record
+        self._deciding = asyncio.Lock()  # Or two changes could both count on one free machine.
+
+    @property
+    def _catalog(self) -> Catalog:
+        return self._gossiper.roster.catalog
+
+    def every_pool(self) -> list[PoolInfo]:
+        return [self._describe(id, is_settled=id in self._catalog.current) for id in self._catalog.live]
+
+    async def add(self, asked: ServeModel) -> PoolInfo:
+        names = tuple(dict.fromkeys(listed(asked.name)))
+        if not (names and asked.name.isprintable()):
+            raise UserError("--name must be printable text, with commas between several names")
+        base = self._replica_of(next(iter(self._catalog.current.values()), None))
+        replica, notes = await asyncio.to_thread(spec_for, asked, names, base, is_added=True)
+        async with self._deciding:
+            id = self._pending(replica) or await self._add(replica, names)
+        return replace(await self.outcome(id, wait=asked.wait), notes=notes)
+
+    async def _add(self, replica: Replica, names: tuple[str, ...]) -> str:
+        wanted = [*self._catalog.current.values(), *self._catalog.starting.values()]
+        if taken := [name for pool in wanted for name in pool.names if name in names]:
+            raise ApiError(
+                409,
+                "model_exists",
+                f"a model is already called {taken[0]}; replace it, or choose another --name",
+            )
+        if len({pool.lineage for pool in wanted}) >= MAX_MODELS:
+            raise UserError(f"a cluster serves at most {MAX_MODELS} models; remove one first")
+        stamp = self._next_stamp()
+        return await self._begin(Pool(Phase.STARTING, stamp, replica.spec.id, names, lineage=stamp), replica)
+
+    async def replace(self, asked: ServeModel) -> PoolInfo:
+        old = self._named(asked.name)
+        replica, notes = await asyncio.to_thread(
+            spec_for, asked, old.names, self._replica_of(old), is_added=False
+        )
+        id = await self._replace(asked.name, replica, allow_downtime=asked.allow_downtime)
+        return replace(await self.outcome(id, wait=asked.wait), notes=notes)
+
+    async def change_options(self, name: str, options: Mapping[str, object], *, allow_downtime: bool) -> str:
+        """Replace a model by one of the same files. Returns the pool whose `outcome` tells how that goes."""
+        replica = self._replica_of(self._named(name))
+        spec = replace(replica.spec, stamp=self._next_stamp(), options={**replica.spec.options, **options})
+        return await self._replace(
+            name, replace(replica, spec=spec.identified()), allow_downtime=allow_downtime
+        )
+
+    async def _replace(self, name: str, replica: Replica, *, allow_downtime: bool) -> str:
+        async with self._deciding:
+            old, spec = self._named(name), replica.spec.id
+            if old.spec == spec:
+                await self._abandon(self._starting_in(old.lineage))
+                return next(id for id, each in self._catalog.current.items() if each == old)
+            pool = Pool(Phase.STARTING, self._next_stamp(), spec, old.names, old.lineage, allow_downtime)
+            return self._pending(replica) or await self._begin(pool, replica)
+
+    async def remove(self, asked: NameModel) -> PoolInfo:
+        async with self._deciding:
+            catalog, lineage = self._catalog, self._named(asked.name).lineage
+            if all(pool.lineage == lineage for pool in catalog.current.values()):
+                raise ApiError(
+                    409, "last_model", f"{asked.name} is the only model; replace it, or add another first"
+                )
+            ids = [id for id, pool in catalog.live.items() if pool.lineage == lineage]
+            await self._record(Roster(catalog=catalog.advance(ids, Phase.REMOVED)))
+        return [await self._settled(id, wait=asked.wait) for id in ids if id in catalog.current][0]  # noqa: RUF015
+
+    async def cancel(self, asked: NameModel) -> PoolInfo:
+        async with self._deciding:
+            lineages = (pool.lineage for pool in self._catalog.live.values() if asked.name in pool.names)
+            if not (ids := [id for lineage in lineages for id in self._starting_in(lineage)]):
+                raise ApiError(
+                    404, "no_such_change", f"no change of {asked.name} is under way; see `relay model list`"
+                )
+            await self._abandon(ids)
+            await self._gossiper.spread()
+        if ids[0] in self._catalog.live:
+            raise ApiError(409, "too_late", f"the new {asked.name} has just begun to serve")
+        return self._describe(ids[0], is_settled=True)
+
+    def _starting_in(self, lineage: int) -> list[str]:
+        """But for new cells of the model that is served."""
+        served = {pool.id for pool in self._catalog.current.values()}
+        starting = self._catalog.starting.items()
+        return [id for id, pool in starting if pool.lineage == lineage and pool.id not in served]
+
+    async def _abandon(self, ids: list[str]) -> None:
+        await self._record(Roster(catalog=self._catalog.advance(ids, Phase.ABANDONED)))
+
+    def _pending(self, replica: Replica) -> str | None:
+        """So a command that was cut off may simply be given again."""
+        return next((id for id, pool in self._catalog.starting.items() if pool.spec == replica.spec.id), None)
+
+    def _named(self, name: str) -> Pool:
+        catalog = self._catalog
+        for id, pool in catalog.current.items():
+            if name in catalog.names_of(id):
+                return pool
+        known = ", ".join(dict.fromkeys(name for pool in catalog.current.values() for name in pool.names))
+        raise ApiError(
+            404, "model_not_found", f"no model called {name} is served; there is {known or 'none'}"
+        )
+
+    def _replica_of(self, pool: Pool | None) -> Replica:
+        """Its record is enough, so a model whose files have been deleted can still be replaced."""
+        if not (replica := pool and self._files.record_of(pool.spec)):
+            raise ApiError(
+                503, "catching_up", "nothing has changed: this gateway has yet to fetch what is served"
+            )
+        return replica
+
+    def _next_stamp(self) -> int:
+        return next_stamp(max(pool.stamp for pool in self._catalog.pools.values()), time.time())
+
+    async def _begin(self, pool: Pool, replica: Replica) -> str:
+        try:
+            found = await self._staffing(pool, replica)
+        except EtcdError as error:
+            raise ApiError(503, "not_confirmed", f"nothing has changed: {error}") from None
+        if found.lack:
+            raise ApiError(409, "does_not_fit", f"nothing has changed: {found.lack}")
+        if found.loss is Loss.SERVICE and not pool.may_interrupt:
+            raise ApiError(409, DOWNTIME, _about_downtime(replica))
+        pool = replace(pool, may_interrupt=found.loss is Loss.SERVICE)
+        self._files.announce(replica)
+        await asyncio.shield(self._record(Roster(catalog=Catalog({pool.id: pool}))))
+        return pool.id
+
+    async def _staffing(self, pool: Pool, replica: Replica) -> Staffing:
+        needs, began_s = await asyncio.to_thread(planning_of, replica), time.monotonic()
+        while True:
+            sight = await self._steward.look()
+            sight = dataclasses.replace(sight, planning={**sight.planning, pool.spec: needs})
+            found, now_s = staff(pool.id, pool, [], sight, Loss.SERVICE), time.monotonic()
+            are_moving = not sight.is_at_rest and now_s - self._steward.changed_s < LIMITS_S["absent"]
+            may_improve = (are_moving or sight.catalog.retiring) and now_s - began_s < SETTLING_S
+            is_hopeless = needs.stages > len(sight.workers)
+            if is_hopeless or not may_improve or not (found.lack or found.loss is Loss.SERVICE):
+                return found
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def outcome(self, id: str, *, wait: bool = True) -> PoolInfo:
+        """Raises ApiError if the pool will never serve, or with `wait` does not in time."""
+        info = await self._settled(id, wait=wait)
+        if info.state not in ("starting", "serving"):
+            raise ApiError(409, "abandoned", info.why_not_serving)
+        return info
+
+    async def _settled(self, id: str, *, wait: bool) -> PoolInfo:
+        deadline_s = time.monotonic() + MAX_WAIT_S
+        while not (info := await self.info(id)).is_settled and wait:
+            if time.monotonic() > deadline_s:
+                raise ApiError(
+                    503, "not_confirmed", f"the change goes on ({info.detail}); see /admin/models/{id}"
+                )
+            await asyncio.sleep(LOOK_EVERY_S)
+        return info
+
+    async def info(self, id: str) -> PoolInfo:
+        catalog = self._catalog
+        if id not in catalog.pools:
+            raise ApiError(404, "no_such_pool", f"this gateway knows of no pool {id}")
+        if id not in catalog.open:
+            return self._describe(id, is_settled=id not in catalog.live)
+        try:
+            behind = await self._gateways_behind(catalog, catalog.pools[id].lineage)
+            detail = f"it has yet to reach {', '.join(behind)}, or a front there" if behind else None
+        except EtcdError as error:
+            detail = str(error)
+        info = self._describe(id, is_settled=detail is None and catalog == self._catalog)
+        return replace(info, detail=detail or info.detail)
+
+    async def _gateways_behind(self, catalog: Catalog, lineage: int) -> list[str]:
+        behind = set[str]()
+        for id in (id for id, pool in catalog.open.items() if pool.lineage == lineage):
+            for core in (await self._steward.view(id)).gateways:
+                gives_none = core.is_unnamed and not core.is_partly_named
+                if core.is_unnamed if id in catalog.current else not gives_none:
+                    behind.add(core.peer.name)
+        return sorted(behind)
+
+    def _describe(self, id: str, *, is_settled: bool) -> PoolInfo:
+        catalog, workers = self._catalog, self._gossiper.roster.workers
+        pool, step = catalog.pools[id], self._steward.step_of(id)
+        detail = step.what if step and id in catalog.live and id not in catalog.current else pool.failure
+        machines = sum(catalog.pool_of(machine) == id for machine in workers)
+        info = PoolInfo(
+            id, pool.names, _state(catalog, id), is_settled, machines=machines, detail=detail or None
+        )
+        if replica := self._files.replicas.get(pool.spec):
+            return replace(
+                info, model=PurePosixPath(replica.spec.model).name, stages=replica.spec.layout.stages
+            )
+        return info
+
+
+def _state(catalog: Catalog, id: str) -> State:
+    if id in catalog.live:
+        return "starting" if id in catalog.starting else "serving" if id in catalog.current else "retiring"
+    return "abandoned" if catalog.pools[id].phase is Phase.ABANDONED else "closed"
+
+
+def _about_downtime(replica: Replica) -> str:
+    size_bytes = sum(file.size_bytes for file in replica.spec.files.values())
+    return (
+        "nothing has changed: with machines for only one ring, expect downtime. Requests would fail until "
+        f"open streams have ended, and then for about {RESTART_S + size_bytes / FETCHED_BYTES_PER_S:.0f} s, "
+        f"as the machines restart and fetch {size_bytes / 1e9:.2f} GB at 1 Gbit/s"
+    )

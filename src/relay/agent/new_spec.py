@@ -1,0 +1,73 @@
+"""The spec that `relay model add` or `replace` asks for, after the checks that `relay serve` would make."""
+
+from dataclasses import replace
+from pathlib import Path
+
+from msgspec import structs
+
+from relay.agent.cluster_spec import write_spec
+from relay.agent.draft_choice import fetch_sibling, with_draft_model
+from relay.agent.preflight import check_serving, find_model
+from relay.control.changes.commands import ServeModel
+from relay.control.joining.replica import Replica
+from relay.disk import is_in_a_fetched_model
+from relay.errors import UserError
+from relay.model.errors import CheckpointError
+from relay.terminal import Terminal
+
+
+class _Notes(Terminal):
+    def __init__(self) -> None:
+        super().__init__()
+        self.lines: list[str] = []
+
+    def say(self, news: str) -> None:
+        self.lines.append(news)
+
+    def wait(self, what: str | None, done_bytes: int = 0, total_bytes: int = 0) -> None:
+        """The gateway's own terminal is not the operator's."""
+
+
+def spec_for(
+    asked: ServeModel, names: tuple[str, ...], base: Replica, *, is_added: bool
+) -> tuple[Replica, tuple[str, ...]]:
+    """With notes for the operator. Settings that suit any model are the `base`'s. Raises UserError."""
+    try:
+        return _write(asked, names, base, notes := _Notes(), is_added=is_added), tuple(notes.lines)
+    except (CheckpointError, OSError) as error:
+        raise UserError(str(error)) from None
+
+
+def _write(
+    asked: ServeModel, names: tuple[str, ...], base: Replica, notes: Terminal, *, is_added: bool
+) -> Replica:
+    draft_model, template = (
+        Path(each) if each else None for each in (asked.draft_model, asked.chat_template)
+    )
+    for path in filter(None, [Path(asked.model), draft_model, template]):
+        if is_in_a_fetched_model(path):
+            raise UserError(f"{path} is Relay's own copy, which it may delete; copy it out")
+    checkpoint, _ = find_model(asked.model, notes)
+    layout, serving = base.spec.layout, base.serving
+    if is_added:
+        layout, serving = (
+            structs.replace(layout, stages=1, rings=None, sites=()),
+            replace(serving, standby=False),
+        )
+    layout = structs.replace(layout, stages=asked.stages or min(layout.stages, checkpoint.config.layers))
+    is_named_by_file = serving.served_model_name is None and names == (checkpoint.name,)
+    serving = replace(
+        serving,
+        served_model_name=None if is_named_by_file else ",".join(names),
+        draft_model=draft_model,
+        chat_template=template,
+        quantize=asked.quantize,
+        max_model_len=asked.max_model_len,
+        drafter=None,
+        draft_choice=None,
+        override_generation_config=None,
+    )
+    sibling = fetch_sibling(asked.model, serving, layout.stages)
+    serving = with_draft_model(serving, checkpoint, layout.stages, notes, fetched=sibling)
+    check_serving(checkpoint, serving, layout.stages, notes.say)
+    return write_spec(checkpoint, serving, layout, base.spec.stamp, notes)

@@ -1,0 +1,96 @@
+"""Which machines a pool that has no ring may take from the others.
+
+What must always hold: no pool gives up its last ring, unless it is being replaced and the operator agrees.
+"""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from enum import IntEnum
+from itertools import chain
+from typing import NamedTuple
+
+from relay.control.changes.sight import Sight
+from relay.control.joining.catalog import Phase, Pool
+from relay.control.plan import Member
+from relay.control.planner.settings import Settings
+from relay.control.planner.sizing import fitting_order, offered_bytes, shortfall
+
+
+class Loss(IntEnum):
+    """What it costs a pool to give machines up."""
+
+    NOTHING = 0
+    SPARES = 1
+    RING = 2  # A twin, say. Its streams move to the rings that stay.
+    SERVICE = 3
+
+
+class Offer(NamedTuple):
+    loss: Loss
+    is_of_another_model: bool
+    workers: list[Member]
+
+
+class Staffing(NamedTuple):
+    recruits: list[str]
+    loss: Loss = Loss.NOTHING
+    lack: str | None = None  # Why no ring can be had.
+
+
+def staff(id: str, pool: Pool, own: Sequence[Member], sight: Sight, most_loss: Loss) -> Staffing:
+    """The cheapest way for a pool that has its `own` workers to get enough for one ring."""
+    needs, candidates = sight.planning[pool.spec], list[Member]()
+    donors = (each for each in sight.catalog.live if each != id)
+    offers = sorted(chain.from_iterable(_offers(each, pool, sight) for each in donors), key=lambda o: o[:2])
+    for offer in [Offer(Loss.NOTHING, False, list(own)), *offers]:
+        if offer.loss <= most_loss:
+            candidates += offer.workers
+            if ring := _ring_among(candidates, needs):
+                return Staffing([each.peer.name for each in ring if each not in own], offer.loss)
+    return Staffing([], lack=_lack(candidates, needs))
+
+
+def _offers(id: str, taker: Pool, sight: Sight) -> Iterator[Offer]:
+    donor, workers = sight.catalog.pools[id], {each.peer: each for each in sight.arrived_in(id)}
+    is_other, settings = donor.lineage != taker.lineage, sight.planning.get(donor.spec)
+    is_replaced = not is_other and donor.stamp < taker.stamp
+    if donor.phase is Phase.STARTING:
+        if is_replaced:
+            yield Offer(Loss.NOTHING, is_other, list(workers.values()))
+        return
+    rings = [[workers.pop(spec.worker) for spec in plan.stages] for plan in sight.sound_rings(id)]
+    asked_for = (settings.rings or 1) * (1 + settings.standby) if settings else len(rings)
+    kept = 1 if is_replaced else asked_for
+    if rings:  # Otherwise it needs its spares itself.
+        yield Offer(Loss.SPARES, is_other, list(workers.values()))
+        yield from (Offer(Loss.RING, is_other, ring) for ring in reversed(rings[kept:]))
+    if is_replaced:
+        yield Offer(Loss.SERVICE, is_other, rings[0] if rings else list(workers.values()))
+
+
+def _ring_among(candidates: Sequence[Member], needs: Settings) -> list[Member] | None:
+    """One from each named city in turn, or from the fewest cities. If those are too small, the largest."""
+    if len(candidates) < needs.stages:
+        return None
+    taken, sizes, turns = Counter[str](), Counter(each.peer.site for each in candidates), {}
+    for each in candidates:
+        site = each.peer.site
+        is_named = site in needs.sites
+        turns[each.peer] = (
+            (0, taken[site], needs.sites.index(site), site) if is_named else (1, -sizes[site], 0, site)
+        )
+        taken[site] += 1
+    preferred = sorted(candidates, key=lambda each: turns[each.peer])[: needs.stages]
+    return fitting_order(preferred, needs) or fitting_order(_largest(candidates, needs), needs)
+
+
+def _largest(candidates: Sequence[Member], needs: Settings) -> list[Member]:
+    return sorted(candidates, key=offered_bytes, reverse=True)[: needs.stages]
+
+
+def _lack(candidates: Sequence[Member], needs: Settings) -> str:
+    if len(candidates) >= needs.stages:
+        return str(shortfall(_largest(candidates, needs), needs))
+    wanted = f"{needs.stages} machines" if needs.stages > 1 else "a machine"
+    advice = ", or give fewer --stages" if candidates else ""
+    return f"it needs {wanted}, and can have {len(candidates) or 'none'}; join more{advice}"

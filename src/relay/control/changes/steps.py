@@ -1,0 +1,193 @@
+"""The next step of each pool that is starting, lacks machines, or is finishing its streams.
+
+    STARTING --- it has a ring, and the gateways say that it serves ---> OPEN
+        |                                                                 | replaced or removed,
+        | it cannot, or is no longer wanted                               | and no stream is on it
+        v                                                                 v
+    ABANDONED                                                           CLOSED
+
+A step is one write to the catalog, and follows from the catalog and etcd alone. All that is kept here is how
+long things have lasted. So any gateway can take over at any moment, and two that step at once do no harm.
+"""
+
+from collections import defaultdict
+from typing import Literal, NamedTuple
+
+from relay.control.changes.sight import Sight
+from relay.control.changes.staffing import Loss, staff
+from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.plan import Member
+from relay.control.stopwatch import Stopwatch
+
+Condition = Literal[
+    "ready",
+    "mostly ready",
+    "quiet",
+    "vanished",
+    "restless",
+    "absent",
+    "lingering",
+    "lacking",
+    "no files",
+    "idle",
+    "busy",
+]
+# How long each must last before it is acted on.
+LIMITS_S: dict[Condition, float] = {
+    "ready": 1,  # Every gateway could serve from a starting pool. Fronts link to it meanwhile.
+    "mostly ready": 30,  # Most could. The rest are broken, or cut off.
+    "quiet": 5,  # No stream is on a retiring pool. A front whose core has restarted is back by then.
+    "vanished": 10,  # A worker that was in its pool has gone, and is no longer counted on.
+    "absent": 60,  # Likewise one that has yet to arrive.
+    "lingering": 300,  # Likewise one that has yet to leave its last pool. It fetches a drafter first.
+    "restless": 45,  # Some worker is not in its place, so it is too early to say that too few are free.
+    "lacking": 120,  # There are too few machines for a starting pool.
+    "no files": 600,  # The only gateway that had its files does not answer.
+    "idle": 180,  # It has its machines, none is loading, and still it does not serve.
+    "busy": 3600,  # A retiring pool still has streams.
+}
+MOST_LIVES = 4  # Of one worker in a starting pool. One that dies oftener cannot run the model.
+
+assert LIMITS_S["vanished"] < LIMITS_S["absent"] and LIMITS_S["restless"] < LIMITS_S["lacking"]
+
+
+class Step(NamedTuple):
+    what: str  # Is done or awaited, for an operator.
+    change: Catalog | None = None
+    is_stuck: bool = False  # Only an operator can help.
+
+
+class Steps:
+    def __init__(self) -> None:
+        self._lasting = Stopwatch[tuple[Condition, str]]()
+        self._holding: set[tuple[Condition, str]] = set()
+        self._lives = defaultdict[tuple[str, str], set[int]](set)  # By pool and machine.
+
+    def decide(self, sight: Sight, now_s: float) -> dict[str, Step]:
+        """By pool, for those that are not simply serving. Call often. At most one step has a change."""
+        self._sight, catalog, steps = sight, sight.catalog, dict[str, Step]()
+        self._lasting.observe(self._holding, now_s)
+        self._holding = set()
+        for id, pool in catalog.live.items():
+            for member in sight.arrived_in(id):
+                if len(lives := self._lives[id, member.peer.name]) <= MOST_LIVES:
+                    lives.add(member.peer.incarnation)
+            decide = (
+                self._start
+                if id in catalog.starting
+                else self._keep
+                if id in catalog.current
+                else self._retire
+            )
+            if step := decide(id, pool):
+                is_second = any(each.change for each in steps.values())  # Both might take one machine.
+                steps[id] = step._replace(change=None) if is_second else step
+        self._lasting.observe(self._holding, now_s)
+        return steps
+
+    def _has_lasted(self, condition: Condition, subject: str, holds: bool = True) -> bool:
+        """A condition that a decision does not ask about starts again."""
+        if holds:
+            self._holding.add((condition, subject))
+        return holds and self._lasting.seconds.get((condition, subject), 0) >= LIMITS_S[condition]
+
+    def _start(self, id: str, pool: Pool) -> Step:
+        catalog = self._sight.catalog
+        kin = {
+            at: each
+            for at, each in catalog.live.items()
+            if each.lineage == pool.lineage and each.id != pool.id
+        }
+        if any((each.stamp, each.id) > (pool.stamp, pool.id) for each in kin.values()):
+            return Step("a later change takes its place", catalog.advance([id], Phase.ABANDONED))
+        if any(at in catalog.current and each.spec == pool.spec for at, each in kin.items()):
+            return Step("the same is already served", catalog.advance([id], Phase.ABANDONED))
+        return self._await_files(id, pool) or self._await_machines(id, pool) or self._await_service(id)
+
+    def _abandon(self, id: str, failure: str) -> Step:
+        return Step(f"given up, since {failure}", self._sight.catalog.advance([id], Phase.ABANDONED, failure))
+
+    def _await_files(self, id: str, pool: Pool) -> Step | None:
+        """No machine moves until then, so the pools that give them up lack them for the least time."""
+        holdings = self._sight.holdings
+        fetching = sorted(name for name, specs in holdings.items() if pool.spec not in specs)
+        if len(fetching) == len(holdings):
+            failure = "no gateway that has its files answers"
+            return self._abandon(id, failure) if self._has_lasted("no files", id) else Step(failure)
+        return Step(f"gateways are fetching it: {', '.join(fetching)}") if fetching else None
+
+    def _await_machines(self, id: str, pool: Pool) -> Step | None:
+        sight, (own, moving) = self._sight, self._workers_of(id)
+        if moving:
+            return Step(f"machines are moving to it: {', '.join(moving)}")
+        has_begun = any(posting.pool == id for posting in sight.catalog.postings.values())
+        is_settled = sight.is_at_rest or self._has_lasted("restless", id)
+        # A pool that has lost the machines that it began on may be what kills them.
+        replaced = (at for at, each in sight.catalog.current.items() if each.lineage == pool.lineage)
+        may_interrupt = (
+            pool.may_interrupt and is_settled and not (has_begun and any(map(sight.sound_rings, replaced)))
+        )
+        found = staff(id, pool, own, sight, Loss.SERVICE if may_interrupt else Loss.RING)
+        if found.lack is None:
+            return self._post(found.recruits, id, found.loss)
+        awaits_joiners = pool.is_from_serve and not has_begun
+        if self._has_lasted("lacking", id, not awaits_joiners):
+            return self._abandon(id, found.lack)
+        return Step(found.lack, is_stuck=True) if is_settled else Step("waiting for the workers to start")
+
+    def _post(self, machines: list[str], id: str, loss: Loss) -> Step | None:
+        pause = ". No other ring is left, so requests fail until it serves" if loss is Loss.SERVICE else ""
+        return (
+            Step(f"it takes {', '.join(machines)}{pause}", self._sight.catalog.post(machines, id))
+            if machines
+            else None
+        )
+
+    def _workers_of(self, id: str) -> tuple[list[Member], list[str]]:
+        """Those that it has, and those that it may yet count on."""
+        sight, moving = self._sight, []
+        for machine in sight.posted_to(id):
+            if machine not in sight.views[id].members:
+                condition: Condition = "vanished" if (id, machine) in self._lives else "absent"
+                elsewhere = sight.present.get(machine)
+                is_handing_over = elsewhere is not None and elsewhere.draining and not elsewhere.can_stay
+                if is_handing_over or not self._has_lasted(
+                    "lingering" if elsewhere else condition, f"{id} {machine}"
+                ):
+                    moving.append(machine)
+        return sight.arrived_in(id), moving
+
+    def _await_service(self, id: str) -> Step:
+        sight, view = self._sight, self._sight.views[id]
+        cores = [each for each in view.gateways if not each.draining]
+        ready, everyone = sum(each.is_ready for each in cores), len(cores) + len(sight.missing_cores(id))
+        serves = ready > 0 and bool(sight.sound_rings(id))
+        is_mostly_ready = self._has_lasted("mostly ready", id, serves and 2 * ready >= everyone)
+        if self._has_lasted("ready", id, serves and ready == everyone) or is_mostly_ready:
+            return Step("new requests go to it", sight.catalog.advance([id], Phase.OPEN))
+        if dying := [
+            each for each in sight.posted_to(id) if len(self._lives.get((id, each), ())) > MOST_LIVES
+        ]:
+            return self._abandon(id, f"the worker of {dying[0]} keeps stopping; see its worker.log")
+        is_loading = any(each.loading and view.generation_of(each.peer) for each in view.members.values())
+        if self._has_lasted("idle", id, not is_loading):
+            return self._abandon(id, "its machines did not come to serve; see their logs")
+        return Step("its stages are loading" if is_loading else "its ring is starting")
+
+    def _keep(self, id: str, pool: Pool) -> Step | None:
+        """Spares are the whole cluster's, so a pool that has lost its only ring takes another's."""
+        sight = self._sight
+        if sight.sound_rings(id) or pool.spec not in sight.planning:
+            return None
+        own, moving = self._workers_of(id)
+        return None if moving else self._post(staff(id, pool, own, sight, Loss.RING).recruits, id, Loss.RING)
+
+    def _retire(self, id: str, _: Pool) -> Step:
+        sight = self._sight
+        busy = [
+            each.peer.name for each in sight.views[id].gateways if each.has_streams or not each.is_unnamed
+        ]
+        busy += sight.missing_cores(id)
+        if self._has_lasted("busy", id) | self._has_lasted("quiet", id, not busy):
+            return Step("it is closed, and its machines move on", sight.catalog.advance([id], Phase.CLOSED))
+        return Step("it is finishing its streams")
