@@ -17,12 +17,14 @@ import msgspec
 from aiohttp import web
 
 from relay.agent import admin, draining, gossip
+from relay.agent.config import Config
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.models import Models
 from relay.agent.state_folder import StateFolder
 from relay.agent.steward import Steward
 from relay.control.changes.commands import NameModel, ServeModel
+from relay.control.changes.config import SetConfig
 from relay.control.joining import key_commands
 from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
@@ -54,6 +56,7 @@ class AdminApi:
     ) -> None:
         self._etcd = etcd
         self._models = Models(gossiper, steward, self._record)
+        self._config = Config(gossiper, self._models, steward.files, self._record)
         self._folder, self._gossiper, self._own_file = folder, gossiper, own_file
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
@@ -68,10 +71,12 @@ class AdminApi:
             ("POST", "tenants", self._set_tenants),
             ("GET", "models", self._list_models),
             ("GET", "models/{pool}", lambda request: self._models.info(request.match_info["pool"])),
-            ("POST", "models", partial(self._change_models, self._models.add, ServeModel)),
-            ("POST", "models/replace", partial(self._change_models, self._models.replace, ServeModel)),
-            ("POST", "models/remove", partial(self._change_models, self._models.remove, NameModel)),
-            ("POST", "models/cancel", partial(self._change_models, self._models.cancel, NameModel)),
+            ("POST", "models", partial(self._change, self._models.add, ServeModel)),
+            ("POST", "models/replace", partial(self._change, self._models.replace, ServeModel)),
+            ("POST", "models/remove", partial(self._change, self._models.remove, NameModel)),
+            ("POST", "models/cancel", partial(self._change, self._models.cancel, NameModel)),
+            ("GET", "config", self._list_config),
+            ("POST", "config", partial(self._change, self._config.change, SetConfig)),
             ("POST", "drain", self._drain),
             ("*", "{rest:.*}", _no_such_route),
         ]
@@ -105,7 +110,7 @@ class AdminApi:
         await self._sync()
         return self._models.every_pool()
 
-    async def _change_models(
+    async def _change(
         self, change: Callable[[Body], Awaitable[object]], kind: type[Body], request: web.Request
     ) -> object:
         body = await _body(request, kind)
@@ -116,6 +121,10 @@ class AdminApi:
         body = await _body(request, _Drain)
         await draining.drain(self._etcd, lambda: self._gossiper.roster.catalog.live, body.node)
         return body
+
+    async def _list_config(self, _: web.Request) -> object:
+        await self._sync()
+        return self._config.every_setting()
 
     async def _list_keys(self, _: web.Request) -> object:
         await self._sync()

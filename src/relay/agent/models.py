@@ -12,9 +12,10 @@ from pathlib import PurePosixPath
 from msgspec.structs import replace
 
 from relay.agent.gossip import Gossiper
-from relay.agent.new_spec import spec_for
+from relay.agent.new_spec import check_options, spec_for
 from relay.agent.steward import Steward, planning_of
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
+from relay.control.changes.config import OF_LAYOUT
 from relay.control.changes.staffing import Loss, Staffing, staff
 from relay.control.changes.steps import LIMITS_S
 from relay.control.etcd.bodies import EtcdError
@@ -80,10 +81,11 @@ class Models:
     async def change_options(self, name: str, options: Mapping[str, object], *, allow_downtime: bool) -> str:
         """Replace a model by one of the same files. Returns the pool whose `outcome` tells how that goes."""
         replica = self._replica_of(self._named(name))
-        spec = replace(replica.spec, stamp=self._next_stamp(), options={**replica.spec.options, **options})
-        return await self._replace(
-            name, replace(replica, spec=spec.identified()), allow_downtime=allow_downtime
-        )
+        layout = replace(replica.spec.layout, **{key: options[key] for key in OF_LAYOUT if key in options})
+        rest = replica.spec.options | {key: value for key, value in options.items() if key not in OF_LAYOUT}
+        spec = replace(replica.spec, stamp=self._next_stamp(), options=rest, layout=layout)
+        await asyncio.to_thread(check_options, replica := replace(replica, spec=spec.identified()))
+        return await self._replace(name, replica, allow_downtime=allow_downtime)
 
     async def _replace(self, name: str, replica: Replica, *, allow_downtime: bool) -> str:
         async with self._deciding:

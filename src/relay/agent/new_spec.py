@@ -38,6 +38,14 @@ def spec_for(
         raise UserError(str(error)) from None
 
 
+def check_options(replica: Replica) -> None:
+    """Blocks. Raises UserError."""
+    try:
+        check_serving(replica.open(), replica.serving, replica.spec.layout.stages, lambda _: None)
+    except (CheckpointError, OSError) as error:
+        raise UserError(str(error)) from None
+
+
 def _write(
     asked: ServeModel, names: tuple[str, ...], base: Replica, notes: Terminal, *, is_added: bool
 ) -> Replica:

@@ -20,6 +20,7 @@ _FOR_OPERATORS = (
     "remove",
     "keys",
     "model",
+    "config",
     "up",
     "status",
     "complete",

@@ -7,11 +7,11 @@ from pathlib import Path
 from typing import Annotated, Any
 
 import typer
-from msgspec import structs
+from msgspec import Struct, structs
 from typer import Argument, Option
 
 from relay import options
-from relay.cli.admin import Cluster, RefusalError
+from relay.cli.admin import Cluster, RefusalError, Reply
 from relay.cli.groups import with_groups
 from relay.cli.tables import AsJson, json_text, table
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel
@@ -26,6 +26,9 @@ Model = Annotated[
     str, Argument(metavar="MODEL", help="`toy`, a Hub id, or a GGUF file or folder on the gateway's machine.")
 ]
 Name = Annotated[str, Argument(help="What clients call the model.")]
+# There is no gain to measure. Off because it may stop the service for a while. Turn it on in a script for a
+# cluster that has machines for only one ring. See journal/pools.md.
+Yes = Annotated[bool, Option("--yes", help="Go ahead even if that takes downtime.")]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,7 +60,7 @@ def add(
     stages: Annotated[int, Option(min=1, help="Machines to split it across.")] = 1,
 ) -> None:
     """Serve a model beside the others, on machines that are free. Returns once it serves."""
-    _await_service(cluster, cluster.call("POST", "models", PoolInfo, _request(name, served, stages, more)))
+    await_service(cluster, cluster.call("POST", "models", PoolInfo, _request(name, served, stages, more)))
 
 
 @model.command()
@@ -70,22 +73,11 @@ def replace(
     stages: Annotated[
         int | None, Option(min=1, help="Machines to split it across.", show_default="as many as now")
     ] = None,
-    # There is no gain to measure. Off because it may stop the service for a while. Turn it on in a script for
-    # a cluster that has machines for only one ring. See journal/pools.md.
-    yes: Annotated[bool, Option("--yes", help="Go ahead even if that takes downtime.")] = False,
+    yes: Yes = False,
 ) -> None:
     """Serve another model under a name. Returns once new requests get it. Open streams finish on the old."""
     request = structs.replace(_request(name, served, stages, more), allow_downtime=yes)
-    try:
-        pool = cluster.call("POST", "models/replace", PoolInfo, request)
-    except RefusalError as refusal:
-        if refusal.code != DOWNTIME:
-            raise
-        if not sys.stdin.isatty():
-            raise UserError(f"{refusal}; to go ahead, add --yes") from None
-        typer.confirm(f"So far {refusal}. Go ahead?", abort=True, err=True)
-        pool = cluster.call("POST", "models/replace", PoolInfo, structs.replace(request, allow_downtime=True))
-    _await_service(cluster, pool)
+    await_service(cluster, with_consent(cluster, "models/replace", PoolInfo, request))
 
 
 @model.command()
@@ -104,6 +96,19 @@ def cancel(name: Name, cluster: Cluster) -> None:
     typer.echo(f"The change of {name} is given up.")
 
 
+def with_consent(cluster: Cluster, path: str, reply: type[Reply], request: Struct) -> Reply:
+    """Post a request that has `allow_downtime`, and ask the operator if it proves to need that."""
+    try:
+        return cluster.call("POST", path, reply, request)
+    except RefusalError as refusal:
+        if refusal.code != DOWNTIME:
+            raise
+        if not sys.stdin.isatty():
+            raise UserError(f"{refusal}; to go ahead, add --yes") from None
+        typer.confirm(f"So far {refusal}. Go ahead?", abort=True, err=True)
+    return cluster.call("POST", path, reply, structs.replace(request, allow_downtime=True))
+
+
 def _request(name: str, served: str, stages: int | None, more: ModelOptions) -> ServeModel:
     given: dict[str, Any] = {
         key: _placed(str(each)) if isinstance(each, Path) else each for key, each in asdict(more).items()
@@ -117,7 +122,7 @@ def _placed(name: str) -> str:
     return str(path.absolute()) if name not in ("", "toy", "none") and path.exists() else name
 
 
-def _await_service(cluster: Cluster, pool: PoolInfo) -> None:
+def await_service(cluster: Cluster, pool: PoolInfo) -> None:
     for note in pool.notes:
         typer.echo(note, err=True)
     if (pool := _settled(cluster, pool)).state != "serving":

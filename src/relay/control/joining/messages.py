@@ -66,7 +66,7 @@ class ClusterSpec(Struct, frozen=True):
     digests: dict[str, str]  # Of its tensors, which name the model on a machine that lacks most of them.
     files: dict[FileName, File]
     drafter: FileName  # It may not be among the files yet.
-    options: dict[str, Any]  # The fields of `ServingOptions`, but for those that name files.
+    options: dict[str, Any]  # The fields of `ServingOptions`, but for files and defaults.
     file_options: dict[str, FileName]
     layout: Layout
     id: SpecId = ""  # Relay 0.3 and 0.4 gave none.
@@ -78,7 +78,8 @@ class ClusterSpec(Struct, frozen=True):
         options = {name: value for name, value in given.items() if name not in live}
         files = {name: file for name, file in self.files.items() if name != self.drafter}
         fixed = self.model, files, options, self.file_options, layout.stages, layout.rings, layout.sites
-        return replace(self, id=hashlib.sha256(msgspec.json.encode(fixed, order="sorted")).hexdigest()[:16])
+        id = hashlib.sha256(msgspec.json.encode(fixed, order="sorted")).hexdigest()[:16]
+        return replace(self, id=id, options=given)  # An older build would refuse a new option, even unused.
 
     def for_a_front(self) -> "ClusterSpec":
         """With no drafter of any kind, since their files are weights throughout."""

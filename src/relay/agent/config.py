@@ -1,0 +1,82 @@
+"""`relay config`, as a registrar does it. A command changes all the settings that it names, or none."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import asdict
+from typing import Any
+
+from msgspec import structs
+
+from relay.agent import following
+from relay.agent.gossip import Gossiper
+from relay.agent.model_files import ModelFiles
+from relay.agent.models import Models
+from relay.control.changes.config import (
+    OF_CLUSTER,
+    OF_POOL,
+    ConfigChange,
+    SetConfig,
+    Setting,
+    dashed,
+    read_settings,
+)
+from relay.control.joining.catalog import Catalog
+from relay.control.joining.roster import Roster
+from relay.disk import LOOK_EVERY_S
+from relay.errors import UserError
+
+TAKING_UP_S = (
+    following.EVERY_S + 3 * LOOK_EVERY_S
+)  # For agents to write their orders, and nodes to read them.
+
+
+class Config:
+    def __init__(
+        self,
+        gossiper: Gossiper,
+        models: Models,
+        files: ModelFiles,
+        record: Callable[[Roster], Awaitable[None]],
+    ) -> None:
+        self._gossiper, self._models, self._files, self._record = gossiper, models, files, record
+
+    @property
+    def _catalog(self) -> Catalog:
+        return self._gossiper.roster.catalog
+
+    def every_setting(self) -> list[Setting]:
+        found = _shown(asdict(self._catalog.settings.options))
+        for pool in dict.fromkeys(self._catalog.current.values()):
+            if replica := self._files.record_of(pool.spec):
+                values = asdict(replica.serving) | structs.asdict(replica.spec.layout)
+                found += _shown({name: values[name] for name in OF_POOL}, pool.names[0])
+        return found
+
+    async def change(self, asked: SetConfig) -> ConfigChange:
+        values, model, pool = read_settings(asked.settings), None, None
+        live = {name: values.pop(name) for name in OF_CLUSTER if name in values}
+        if live and asked.model:
+            raise UserError(f"{dashed(min(live))} is the whole cluster's, so set it without --model")
+        if values:
+            model = asked.model or self._only_model(min(values))
+            pool = await self._models.change_options(model, values, allow_downtime=asked.allow_downtime)
+        if live:
+            change = self._catalog.settings.choose(live, int(time.time() * 1000))
+            await self._record(Roster(catalog=Catalog(settings=change)))
+            await asyncio.sleep(TAKING_UP_S)
+        outcome = await self._models.outcome(pool, wait=asked.wait) if pool else None
+        return ConfigChange(_shown(live) + _shown(values, model), outcome)
+
+    def _only_model(self, setting: str) -> str:
+        names = [*dict.fromkeys(pool.names[0] for pool in self._catalog.current.values())]
+        if len(names) != 1:
+            raise UserError(f"each model has its own {dashed(setting)}, so give --model: {', '.join(names)}")
+        return names[0]
+
+
+def _shown(values: Mapping[str, Any], model: str | None = None) -> list[Setting]:
+    return [
+        Setting(dashed(name), ",".join(value) if isinstance(value, tuple) else value, model)
+        for name, value in values.items()
+    ]
