@@ -60,7 +60,8 @@ class Cluster:
         """From a core, on a link of our own. None if it hangs up."""
         address = split_address(self.far.folder.roster.gateways[self.far.name].core)
         context, frames = (caller or self.front.folder.worker).client_context(), FrameReader()
-        frame = msgspec.msgpack.encode([Hello("", "a", "http://a:1", 0, demands_keys=False), message])
+        (pool,) = self.far.folder.orders().pools
+        frame = msgspec.msgpack.encode([Hello("", "a", "http://a:1", 0, False, pool=pool.id), message])
         with context.wrap_socket(socket.create_connection(address, TIMEOUT_S)) as link:
             link.sendall(header(frame) + frame)
             try:

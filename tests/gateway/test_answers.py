@@ -9,9 +9,11 @@ import anthropic
 import openai
 import pytest
 
-from relay.gateway.api.routes import Api, open_preprocessor
+from relay.gateway.api.open_model import OpenModel
+from relay.gateway.api.routes import open_preprocessor
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import schema_question
+from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
 from tests.gateway.conversations import CHECKPOINT, HELLO, allows, check_room_in_a_cache_of_64, parse
 from tests.gateway.scripted import ScriptedGateway
@@ -24,6 +26,10 @@ VALID, INVALID = '{"a": 1, "b": 2}', '{"a": 1, "c": 2}'
 @pytest.fixture(scope="module")
 def gateway():
     return ScriptedGateway(ServedModel(CHECKPOINT))
+
+
+def opened(model: ServedModel, preprocessor) -> OpenModel:
+    return OpenModel(model, preprocessor, Cores(host=None, own_host=None, me=None, home=None), metrics=None)
 
 
 def chat(gateway: ScriptedGateway, **fields) -> str:
@@ -70,9 +76,7 @@ def test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed
         raise ApiError(503, "unavailable", "Its helpers died.")
 
     (broken := ScriptedGateway(gateway.model)).says(VALID)
-    broken.check_schema = partial(
-        Api(gateway.model, SimpleNamespace(prepare=prepare), None, None)._check_schema, ""
-    )
+    broken.check_schema = partial(opened(gateway.model, SimpleNamespace(prepare=prepare)).check_schema, "")
     with pytest.raises(openai.APIError) as failure:
         chat(broken, seed=1)
     committed = failure.value.body["committed"]
@@ -87,10 +91,10 @@ def test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed
 def test_a_check_that_passes_its_limits_does_not_say_that_it_can_be_resumed(gateway):
     doubling = {str(n): {"allOf": [{"$ref": f"#/$defs/{n + 1}"}] * 2} for n in range(50)}
     schema = {"$ref": "#/$defs/0", "$defs": doubling | {"50": {"type": "integer"}}}
-    api = Api(gateway.model, open_preprocessor(gateway.model), None, None)
+    model = opened(gateway.model, open_preprocessor(lambda: gateway.model))
 
     with pytest.raises(ApiError) as failure:
-        asyncio.run(api._check_schema("", schema_question("1", json.dumps(schema).encode())))
+        asyncio.run(model.check_schema("", schema_question("1", json.dumps(schema).encode())))
 
     assert (failure.value.status, failure.value.code) == (400, "too_costly")
 

@@ -7,11 +7,13 @@ from random import Random
 
 from msgspec.structs import replace
 
-from relay.backend.interface import Floats, Layers, Rows
+from relay.backend.interface import Floats, Layers, Rows, Sampling
+from relay.ring.messages import Job
 from relay.testbed.emulator.network import Impairment
+from tools.simulator.client import Stream
 from tools.simulator.etcd import ETCD
 from tools.simulator.network import Direction
-from tools.simulator.nodes import Front
+from tools.simulator.nodes import Front, Gateway, cell_of
 from tools.simulator.simulation import Simulation
 from tools.simulator.virtual_time import Action
 
@@ -250,6 +252,39 @@ def restart_in_turn(sim: Simulation) -> str:
     return f"restart every worker, one each {turn_s:.2f} s"
 
 
+def lose_cell(sim: Simulation) -> str:
+    """All of it, or only its workers or its gateways."""
+    cell, power_loss = sim.rng.choice(list(sim.etcds)), sim.rng.random() < 0.5
+    nodes = sim.rng.choice([[*sim.workers, *sim.gateways], [*sim.workers], [*sim.gateways]])
+    names = [name for name in nodes if cell_of(name) == cell]
+    for name in names:
+        sim.crash(name, power_loss=power_loss)
+    lasting = _later(sim, partial(_restart, sim, names))
+    return f"{'power off' if power_loss else 'kill'} {', '.join(names)} {lasting}"
+
+
+def fill_cell(sim: Simulation) -> str:
+    """With requests that no front knows of."""
+    flood = flood_through(sim, name := sim.rng.choice(list(sim.gateways)))
+
+    def recede() -> None:
+        for stream in flood:
+            stream.cancel()
+
+    return f"flood the cell of {name} {_later(sim, recede)}"
+
+
+def flood_through(sim: Simulation, gateway: str, streams: int = 100) -> list[Stream]:
+    def pick() -> Gateway | None:
+        return sim.gateways[gateway] if sim.gateways[gateway].process.running else None
+
+    config = sim.checkpoint.config
+    prompts = (tuple(sim.rng.choices(range(config.vocabulary), k=100)) for _ in range(streams))
+    jobs = (Job("flood", prompt, 100, Sampling(0)) for prompt in prompts)
+    return [Stream(job, sim.clock, pick, sim.clock.now_s, retries=False) for job in jobs]
+
+
+CELL_FAULTS = (lose_cell, fill_cell)
 FAULTS: tuple[Callable[[Simulation], str], ...] = (
     *(crash, lose_city, pause, stall, drain, cancel),
     *(hang, glitch, mismatch),

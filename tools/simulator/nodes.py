@@ -9,17 +9,18 @@ from typing import Unpack, cast
 
 from relay.control.etcd import client, endpoint
 from relay.control.host import Closable
+from relay.control.orders import Orders, PoolOrder
 from relay.control.plan import Member, Peer, View
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.gateway.cores import Cores
 from relay.gateway.fronts import Fronts
-from relay.gateway.protocol import front as protocol
-from relay.gateway.protocol.core_table import CoreTable, FrontTiming
+from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
 from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Standing, Start
 from relay.gateway.rings import Rings
 from relay.gateway.switchboard import Switchboard
 from relay.model.config import Config
+from relay.options import LiveOptions
 from relay.placement.placements import Effect
 from relay.placement.placer import Placer
 from relay.placement.record import Reason
@@ -35,6 +36,13 @@ from tools.simulator.etcd import ETCD, Endpoint, Etcd
 from tools.simulator.invariants import FINGERPRINT
 from tools.simulator.network import Listener, VirtualDialer
 from tools.simulator.virtual_time import Process
+
+REPLICA = "replica"
+
+
+def cell_of(name: str) -> str:
+    """The first cell's id is empty. The others' begin their nodes' names."""
+    return name.rpartition(".")[0]
 
 
 class VirtualHost:
@@ -148,7 +156,7 @@ class Gateway(Rings):
             if self.fronts:
                 await stack.enter_async_context((switchboard := Switchboard(self._host)).listening())
                 await stack.enter_async_context(self.fronts.served(_OpenDesk(self)))
-                stack.enter_context(switchboard.connecting("", self.fronts))
+                stack.enter_context(switchboard.connecting(cell_of(self.process.name), self.fronts))
             await asyncio.sleep(math.inf)
 
     def end_streams(self) -> None:
@@ -168,16 +176,26 @@ class Front(Cores):
         name: str,
         site: str,
         gateways: Mapping[str, Gateway],
-        timing: FrontTiming,
+        settings: LiveOptions,
         vocabulary: int,
     ) -> None:
         """It has a machine of its own, and prefers the nearest gateways."""
         host, self._gateways = VirtualHost(server, Holder(name, "front"), site), gateways
         self.process, self.carried = host.process, 0
         nearest = sorted(gateways, key=lambda each: server.network.delay_s(site, gateways[each].process.site))
-        state = protocol.Front(CoreTable(FINGERPRINT, None, timing), vocabulary, self._count_carried)
+        pools = (
+            PoolOrder(cell, REPLICA, ("model",), tuple(each for each in nearest if cell_of(each) == cell))
+            for cell in dict.fromkeys(map(cell_of, gateways))
+        )
+        self._orders = Orders(settings, tuple(pools))
+        self._spec = Spec(FINGERPRINT, vocabulary, on_carried=self._count_carried)
+        self.start = partial(self.open, self._spec)
         me = Hello(FINGERPRINT, site, f"http://{name}:8000", 0, demands_keys=False)
-        super().__init__(host, host, me, state, lambda: nearest)
+        super().__init__(host, host, me, Home(FrontTiming()))
+
+    async def run(self) -> None:
+        self.follow(self._orders, {REPLICA: self._spec})
+        await super().run()
 
     def _count_carried(self) -> None:
         self.carried += 1

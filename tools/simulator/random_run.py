@@ -18,7 +18,7 @@ from relay.testbed.profile import CITIES, Profile
 from relay.worker.loading import Loaded
 from tools.random_model import LayerKinds
 from tools.simulator.client import NO_ROOM, Stream
-from tools.simulator.faults import EXTRA_FAULTS, FAULTS, heal, plan_a_move, spoil_disk
+from tools.simulator.faults import CELL_FAULTS, EXTRA_FAULTS, FAULTS, heal, plan_a_move, spoil_disk
 from tools.simulator.jobs import Jobs
 from tools.simulator.models import tiny_checkpoint, toy_checkpoint
 from tools.simulator.oracle_drafter import Answers, OracleDrafter
@@ -31,6 +31,7 @@ TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real drafters, whose memor
 FIRST_SCARCE_SEED = 200
 FIRST_MOVING_SEED, MAX_MOVES = 20_000, 3  # From this one on, stages are also drained and moved on purpose.
 FIRST_SEED_WITH_FRONTS = 30_000  # From this one on, every second run has fronts.
+FIRST_SEED_WITH_CELLS, MAX_CELL_FAULTS = 60_000, 3  # From this one on, those have several cells.
 FLOOD_STREAMS, FLOOD_TOKENS = 60, 6
 FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
@@ -149,6 +150,7 @@ class RandomRun:
             standby=rng.random() < 0.4,
             gateway_count=rng.choice([1, 2, 3]),
             front_count=rng.choice([1, 2, 3]) if seed >= FIRST_SEED_WITH_FRONTS and seed % 2 else 0,
+            cells=rng.choice([2, 3]) if seed >= FIRST_SEED_WITH_CELLS and seed % 2 else 1,
             profile=profile,
             speculation=SpeculationConfig.parse(speculation),
             checkpoint=self._checkpoint,
@@ -161,7 +163,7 @@ class RandomRun:
         )
         self._tell(
             f"{sim.rings} rings of {sim.stages}, {sim.spares} spares a city, standby {sim.standby}, "
-            f"{sim.gateway_count} gateways, {sim.front_count} fronts, {speculation}, "
+            f"{sim.gateway_count} gateways, {sim.front_count} fronts, {sim.cells} cells, {speculation}, "
             f"{sim.capacity_pages} pages, {profile}"
         )
         return sim
@@ -290,6 +292,8 @@ class RandomRun:
             sim.clock.after(own.uniform(0, FAULTY_S), partial(self._inject, partial(spoil_disk, rng=own)))
         for _ in range(own.randint(1, MAX_MOVES) if sim.seed >= FIRST_MOVING_SEED else 0):
             sim.clock.after(own.uniform(0, FAULTY_S), partial(self._inject, partial(plan_a_move, rng=own)))
+        for fault in own.choices(CELL_FAULTS, k=own.randint(1, MAX_CELL_FAULTS) if sim.cells > 1 else 0):
+            sim.clock.after(own.uniform(0, burst_s), partial(self._inject, fault))
         sim.run_for(FAULTY_S + rng.choice([0, 0, FAULTY_S]))
 
     def _inject(self, fault: Callable[[Simulation], str]) -> None:

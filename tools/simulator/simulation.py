@@ -21,10 +21,9 @@ from relay.control.plan import Member, Peer, Plan
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.errors import UserError
-from relay.gateway.protocol.core_table import FrontTiming
 from relay.grammar.constraint import Constraints
 from relay.model.checkpoint import Checkpoint
-from relay.options import ServingOptions
+from relay.options import LiveOptions, ServingOptions
 from relay.placement.timing import Timing
 from relay.ring.messages import Cost, Job, RingStatus
 from relay.speculation.config import SpeculationConfig
@@ -40,7 +39,7 @@ from tools.simulator.etcd import Etcd
 from tools.simulator.invariants import FINGERPRINT
 from tools.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
 from tools.simulator.network import Direction, Network
-from tools.simulator.nodes import Front, Gateway, Worker
+from tools.simulator.nodes import Front, Gateway, Worker, cell_of
 from tools.simulator.virtual_time import Clock, SimulationError, raise_failure
 
 PAGE_BYTES, LEAST_PAGES = 2**18, 12  # As the planner is told. Weights take no memory.
@@ -66,6 +65,7 @@ class Simulation:
     names_sites: bool = True  # As `--sites` does. Otherwise the planner makes the shortest rings.
     gateway_count: int = 1  # One to a city, in turn.
     front_count: int = 0  # Likewise. With none, clients call the cores themselves, which is quicker to run.
+    cells: int = 1  # Each has all the above but the fronts. `etcd`, `plans` and `stage` are the first's.
     profile: Profile = field(default_factory=lambda: load_profile(DEFAULT_PROFILE))
     speculation: SpeculationConfig = field(default_factory=SpeculationConfig)
     checkpoint: Checkpoint = field(default_factory=tiny_checkpoint)
@@ -90,6 +90,10 @@ class Simulation:
         self.clock, self.rng = Clock(), Random(self.seed)
         self.network = Network(self.clock, self.profile, self.rng)
         self.etcd = Etcd(self.network)
+        # Each stands for a prefix.
+        self.etcds = {"": self.etcd} | {
+            f"cell{number}": Etcd(self.network) for number in range(1, self.cells)
+        }
         self.workers: dict[str, Worker] = {}  # The latest life under each name.
         self.disks: dict[str, VirtualDisk] = defaultdict(partial(VirtualDisk, self.clock))
         self.gateways: dict[str, Gateway] = {}
@@ -97,16 +101,21 @@ class Simulation:
         self.streams: list[Stream] = []
         self.every_gateway: list[Gateway] = []  # Earlier lives too.
         sites = self.profile.sites
-        for number in range(self.gateway_count):
-            self.start_gateway(f"gateway-{number}", sites[number % len(sites)])
-        ring = [sites[stage % len(sites)] for stage in range(self.stages)]
-        for number, site in enumerate([*ring * (self.rings or 1) * (1 + self.standby), *sites * self.spares]):
-            self.start_worker(f"{site}-{number}", site)
+        for cell in self.etcds:
+            self._start_cell(f"{cell}." if cell else "")
         self.run_until(lambda: self.is_whole, "the rings to form")
         for number in range(self.front_count):
             self.start_front(f"front-{number}", sites[number % len(sites)])
         for front in self.fronts.values():
             self.run_until(front.has_a_core.is_set, "the fronts to reach a core")
+
+    def _start_cell(self, prefix: str) -> None:
+        sites = self.profile.sites
+        for number in range(self.gateway_count):
+            self.start_gateway(f"{prefix}gateway-{number}", sites[number % len(sites)])
+        ring = [sites[stage % len(sites)] for stage in range(self.stages)]
+        for number, site in enumerate([*ring * (self.rings or 1) * (1 + self.standby), *sites * self.spares]):
+            self.start_worker(f"{prefix}{site}-{number}", site)
 
     @property
     def names(self) -> list[str]:
@@ -229,7 +238,13 @@ class Simulation:
             me.fingerprint,
         )
         self.workers[name] = Worker(
-            self.etcd, me, self.checkpoint.config, FOOTPRINT, runner, self.suspect_after_s, self.disks[name]
+            self.etcds[cell_of(name)],
+            me,
+            self.checkpoint.config,
+            FOOTPRINT,
+            runner,
+            self.suspect_after_s,
+            self.disks[name],
         )
         if mismatched:
             self.network.strangers.add(self.workers[name].process)
@@ -249,18 +264,16 @@ class Simulation:
             capacity_pages=self.capacity_pages,
         )
         me, vocabulary = self._member(name, site, "gateway"), self.checkpoint.config.vocabulary
-        self.gateways[name] = Gateway(self.etcd, me, settings, vocabulary)
+        self.gateways[name] = Gateway(self.etcds[cell_of(name)], me, settings, vocabulary)
         self.every_gateway.append(self.gateways[name])
         if self.front_count:
             self.gateways[name].take_fronts()
         self._supervise(self.gateways[name])
 
     def start_front(self, name: str, site: str) -> None:
-        timing, vocabulary = (
-            FrontTiming(self.suspect_after_s, self.stall_s),
-            self.checkpoint.config.vocabulary,
-        )
-        self.fronts[name] = Front(self.etcd, name, site, self.gateways, timing, vocabulary)
+        settings = LiveOptions(suspect_after_s=self.suspect_after_s, stall_s=self.stall_s)
+        vocabulary = self.checkpoint.config.vocabulary
+        self.fronts[name] = Front(self.etcd, name, site, self.gateways, settings, vocabulary)
         self._supervise(self.fronts[name])
 
     def _supervise(self, node: Worker | Gateway | Front, *, may_be_refused: bool = False) -> None:

@@ -182,9 +182,13 @@ class Agent:
     async def _keep_front(self, api: HttpApi) -> None:
         if self.services:
             await until_decided(self.machine.folder, self.services.steward, self.services.gossiper)
-        replica = next(iter(self._model_files.replicas.values()))
-        command = self.machine.front_command(replica, api, self.services.ports if self.services else None)
-        await self._front.keep(command, self._printer.on_front_event, self._follower.on_failure)
+        command = self.machine.front_command(api, self.services.ports if self.services else None)
+        await self._front.keep(command, self._on_front_event, self._follower.on_failure)
+
+    def _on_front_event(self, event: Event) -> None:
+        if event.get("event") == "model not loaded":
+            self._follower.on_failure()
+        self._printer.on_front_event(event)
 
     async def _drain_when_asked(self) -> None:
         await self._drain.wait()

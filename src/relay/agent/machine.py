@@ -77,7 +77,7 @@ class Machine:
         )
         return [*RELAY, "gateway", *own, *arguments(api.options), *self._common]
 
-    def front_command(self, replica: Replica, api: HttpApi, ports: GatewayPorts | None) -> list[str]:
+    def front_command(self, api: HttpApi, ports: GatewayPorts | None) -> list[str]:
         own = flags(
             name=self.identity.name + FRONT_SUFFIX,
             tls_dir=self.fronts_credentials.directory,
@@ -86,7 +86,7 @@ class Machine:
             core=self.listeners.from_here(ports.core) if ports else None,
         )
         options = replace(api.options, front_processes=self._front_processes(api.options.front_processes))
-        return [*RELAY, "front", *own, *arguments(options), *self._common, *self._serving(replica)]
+        return [*RELAY, "front", *own, *arguments(options), *self._common]
 
     def _front_processes(self, asked: int | None) -> int:
         if sys.platform != "linux":  # No other kernel deals a port's connections out.

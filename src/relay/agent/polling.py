@@ -16,7 +16,6 @@ from relay.agent.machine import Machine
 from relay.agent.status_printer import StatusPrinter
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import News
-from relay.disk import write_whole
 from relay.transport.certificates import is_due
 
 EVERY_S = 0.5
@@ -65,6 +64,3 @@ class NewsPoller:
             credentials.removed.add(news.removed)  # So a gateway that is behind cannot let a node back in.
         if not self._is_gateway:
             enrolment.note_gateways(self._credentials, news.gateways)
-        if self._machine.api and (cores := news.duties.pools and news.duties.pools[0].cores):
-            with suppress(OSError):  # On a full disk, the front goes on with those that it knows.
-                write_whole(self._machine.fronts_credentials.cores_file, "\n".join(cores).encode())

@@ -3,7 +3,6 @@
 import os
 import socket
 from functools import partial
-from pathlib import Path
 from typing import Annotated
 
 from typer import Option
@@ -15,7 +14,6 @@ from relay.cli.groups import with_groups
 
 @with_groups
 def front(
-    serving: options.ServingOptions,
     api: options.ApiOptions,
     name: node.Name,
     site: node.Site,
@@ -23,7 +21,6 @@ def front(
     orders: node.Orders,
     port: node.ApiPort,
     advertise: node.ApiUrl,
-    replica: Annotated[Path, Option(help="The agent's record of the model's files.")],
     core: Annotated[str | None, Option(help="HOST:PORT of the core on this machine, if it has one.")] = None,
     proxy: node.Proxy = None,
     drain_s: node.DrainLimit = 600,
@@ -33,14 +30,14 @@ def front(
 
     from relay import logs
     from relay.control.host import RealHost
-    from relay.control.joining.replica import open_replica
-    from relay.gateway.api.served_model import ServedModel
+    from relay.control.orders import OrdersFile
+    from relay.gateway.api.loader import Loader
+    from relay.gateway.api.models import Models
     from relay.gateway.cores import Cores
     from relay.gateway.keys import is_exposed, own_key
-    from relay.gateway.monitoring.request_metrics import CARRIED, RequestMetrics
+    from relay.gateway.monitoring.request_metrics import FrontMetrics
     from relay.gateway.monitoring.shared_counts import SharedCounts
-    from relay.gateway.protocol.core_table import CoreTable, FrontTiming
-    from relay.gateway.protocol.front import Front
+    from relay.gateway.protocol.core_table import FrontTiming, Home
     from relay.gateway.protocol.messages import Hello
     from relay.gateway.server import open_listener, serve
     from relay.gateway.siblings import run_siblings
@@ -49,29 +46,17 @@ def front(
     logs.configure(name)
     credentials, processes = Credentials.load(tls_dir, name), api.front_processes or 1
     listeners = [open_listener(api.host, port, is_shared=processes > 1) for _ in range(processes)]
-    model = ServedModel(
-        open_replica(replica).quantized(serving.quantize),
-        options.listed(serving.served_model_name),
-        serving.chat_template,
-        serving.max_model_len,
-        serving.override_generation_config,
-    )
-    me = Hello(model.fingerprint, site, advertise, os.getpid(), bool(api.api_keys) or is_exposed(api))
-    timing = FrontTiming(serving.suspect_after_s, serving.stall_s, api.shutdown_delay_s)
+    latest_orders = OrdersFile(orders)
+    loader = Loader(pool.replica for pool in latest_orders().pools if pool.names)
+    me = Hello("", site, advertise, os.getpid(), bool(api.api_keys) or is_exposed(api))
     counts = SharedCounts(processes)
 
     def run(number: int, listener: socket.socket) -> None:
         counts.become(number)
-        table = CoreTable(model.fingerprint, core, timing, own_key(port) if core else None)
-        metrics = RequestMetrics(counts, model.name)
-        state = Front(table, len(model.token_bytes), partial(counts.add, CARRIED))
-        cores = Cores(
-            RealHost(credentials, [], proxy, datagrams=False),
-            RealHost(credentials, [], datagrams=False),
-            me,
-            state,
-            credentials.cores,
-        )
-        uvloop.run(serve(listener, credentials, cores, model, metrics, api, drain_s))
+        host = partial(RealHost, credentials, [], datagrams=False)
+        home = Home(FrontTiming(notice_s=api.shutdown_delay_s), core, own_key(port) if core else None)
+        cores = Cores(host(proxy), host(), me, home)
+        models = Models(latest_orders, loader.open_preprocessor, cores, FrontMetrics(counts))
+        uvloop.run(serve(listener, credentials, models, api, drain_s))
 
     run_siblings(listeners, run)

@@ -10,32 +10,21 @@ from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
 from relay.gateway.admin import admin_router
-from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.fairness import TurnGate
-from relay.gateway.api.preprocessor import Preprocessor
+from relay.gateway.api.models import Models
 from relay.gateway.api.routes import ROUTES, Api
-from relay.gateway.api.served_model import ServedModel
 from relay.gateway.browsers import BrowserRules
-from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
 from relay.gateway.key_gate import KeyGate
-from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.gateway.monitoring.routes import monitoring_router
 
 
-def build_app(
-    model: ServedModel,
-    preprocessor: Preprocessor,
-    cores: Cores,
-    metrics: RequestMetrics,
-    allowed_origins: Sequence[str],
-    *,
-    any_host: bool,
-) -> FastAPI:
+def build_app(models: Models, allowed_origins: Sequence[str], *, any_host: bool) -> FastAPI:
+    cores = models.cores
     # FastAPI's own documentation pages load their scripts from elsewhere.
     app = FastAPI(title="Relay", version=version("relay-wan"), docs_url=None, redoc_url=None)
-    app.include_router(Api(model, preprocessor, AdmissionControl(cores, model.context), metrics).router())
-    app.include_router(monitoring_router(cores, metrics))
+    app.include_router(Api(models).router())
+    app.include_router(monitoring_router(cores, models.metrics))
     app.include_router(admin_router(cores))
     app.exception_handler(ApiError)(_refuse)
     app.exception_handler(HTTPException)(_refuse_route)

@@ -1,19 +1,24 @@
-"""A front's shell towards the cluster: links to a few cores, and the clock, around the `Front`'s state."""
+"""A front's shell towards the cluster: links to each pool's cores, and the clock, around a `Front`."""
 
 import asyncio
+import dataclasses
 import math
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import structlog
 from msgspec.structs import replace
 
 from relay.control.host import Host
+from relay.control.orders import Orders
 from relay.gateway.channel import FROM_CORE, Channel
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import DRAINING, Problem, Progress, StreamError
-from relay.gateway.protocol.front import Effect, Errand, Front, HeldStream, Question, Redial, Send
+from relay.gateway.protocol.core_table import Core, CoreTable, Home, Spec
+from relay.gateway.protocol.errands import Errand, HeldStream, Question
+from relay.gateway.protocol.front import Effect, Front, Redial, Send
 from relay.gateway.protocol.messages import (
     Answer,
     Ask,
@@ -23,7 +28,6 @@ from relay.gateway.protocol.messages import (
     Identity,
     Keys,
     Refusal,
-    Standing,
     ToFront,
 )
 from relay.gateway.wake_queue import WakeQueue
@@ -123,34 +127,25 @@ class Stream:
 
 
 class Cores:
-    def __init__(
-        self, host: Host, own_host: Host, me: Hello, front: Front, addresses: Callable[[], Sequence[str]]
-    ) -> None:
-        """`own_host` dials the core on this machine, and `host` those at the `addresses`."""
-        self._host, self._own_host, self._addresses = host, own_host, addresses
-        self._me, self.front = me, front
-        self._dialers: dict[str, Redialer] = {}
-        self._channels: dict[str, tuple[str, Channel[ToFront]]] = {}  # Each with its core's name.
-        self._objections: dict[str, list[str]] = {}  # Those that have been logged.
+    def __init__(self, host: Host, own_host: Host, me: Hello, home: Home) -> None:
+        """`own_host` dials the core on this machine, and `host` the others."""
+        self._host, self._own_host = host, own_host
+        self._me, self._home, self.front = me, home, Front(home)
+        self.preparing: Counter[Spec] = Counter()  # Requests that have chosen a spec, and may yet start.
+        self._dialers: dict[Core, Redialer] = {}
+        self._channels: dict[Core, tuple[str, Channel[ToFront]]] = {}  # Each with its core's name.
+        self._objections: dict[Core, list[str]] = {}  # Those that have been logged.
         self._streams: dict[HeldStream, Stream] = {}
         self._questions: dict[Question, asyncio.Event] = {}
         self._unwoken, self._is_waking = WakeQueue(), False
+        self._hello_s = 0.0  # When the next is due.
         self.has_a_core = asyncio.Event()  # Or has had.
         self._stopping_s, self._was_told_to_stop = math.inf, False
         self.out_of_time = asyncio.Event()  # The front is about to exit.
 
     @property
-    def standing(self) -> Standing:
-        assert self.front.table.standing, "a front opens only once it has had a core"
-        return self.front.table.standing
-
-    @property
-    def cache_slots(self) -> Sequence[int]:
-        return self.standing.cache_slots
-
-    @property
-    def ring_count(self) -> int:
-        return self.standing.rings
+    def is_emulated(self) -> bool:
+        return any(cell.standing and cell.standing.is_emulated for cell in self.front.table.linked)
 
     @property
     def is_stopping(self) -> bool:
@@ -159,32 +154,49 @@ class Cores:
     @property
     def refuses(self) -> bool:
         """Load balancers must first have had time to see that /health fails."""
-        has_given_notice = self._host.now_s() >= self._stopping_s + self.front.table.timing.notice_s
+        has_given_notice = self._host.now_s() >= self._stopping_s + self._home.timing.notice_s
         return has_given_notice or self.out_of_time.is_set()
+
+    def follow(self, orders: Orders, specs: Mapping[str, Spec]) -> None:
+        """`specs` are those that have been loaded, by their replicas. Call it on the event loop."""
+        settings, home = orders.settings, self._home
+        home.timing = dataclasses.replace(
+            home.timing, silent_s=settings.suspect_after_s, stall_s=settings.stall_s
+        )
+        self.front.table.follow(orders.pools, specs, self._host.now_s())
+        self._loop, self._hello_s = asyncio.get_running_loop(), 0
+        self._tick()
 
     async def run(self) -> None:
         """For ever."""
-        self._loop, hello_s = asyncio.get_running_loop(), 0.0
         try:
             while True:
-                self._perform(self.front.tick(self._addresses(), now_s := self._host.now_s()))
-                self._keep_links()
-                is_stopping = self._was_told_to_stop or self.front.table.is_home_retired
-                self._stopping_s = min(self._stopping_s, now_s) if is_stopping else math.inf
-                if now_s >= hello_s:
-                    hello_s = now_s + self.front.table.timing.hello_s
-                    self._say_hello()
-                    self._tell_objections()
                 await asyncio.sleep(HEARTBEAT_S)
+                self._tick()
         finally:
             for dialer in self._dialers.values():
                 dialer.close()
 
-    async def start(self, job: Job, committed: Sequence[int], keys: Keys = ()) -> Stream:
+    def _tick(self) -> None:
+        self._perform(self.front.tick(now_s := self._host.now_s()))
+        self._keep_links()
+        own = (core.standing for core in self._channels if core.address == self._home.address)
+        is_stopping = self._was_told_to_stop or any(each and each.is_retired for each in own)
+        self._stopping_s = min(self._stopping_s, now_s) if is_stopping else math.inf
+        if now_s >= self._hello_s:
+            self._hello_s = now_s + self._home.timing.hello_s
+            for core, (name, channel) in self._channels.items():
+                channel.send(self._hello_for(core.cell))
+                self._tell_objections(core, name)
+
+    def is_up(self, spec: Spec) -> bool:
+        return any(cell.is_up(self._host.now_s()) for cell in self.front.table.serving(spec))
+
+    async def open(self, spec: Spec, job: Job, committed: Sequence[int], keys: Keys = ()) -> Stream:
         """Returns once a core has accepted it, to go on after `committed`. Raises StreamError or ApiError."""
         if self.refuses:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
-        held = HeldStream(keys, job, list(committed), since_s=self._host.now_s())
+        held = HeldStream(keys, job, list(committed), since_s=self._host.now_s(), spec=spec)
         stream = self._streams[held] = Stream(self, held)
         try:
             self._perform(self.front.open(held, held.since_s))
@@ -203,9 +215,9 @@ class Cores:
         question = Question(Identify(0, keys, path), since_s=self._host.now_s())
         return (await self._ask(question, Identity)).tenant
 
-    async def ask(self, ask: Ask, *, own_core: bool = False) -> Answer:
+    async def ask(self, ask: Ask, spec: Spec | None = None, *, own_core: bool = False) -> Answer:
         """Raises ApiError."""
-        return await self._ask(Question(ask, own_core, since_s=self._host.now_s()), Answer)
+        return await self._ask(Question(ask, own_core, since_s=self._host.now_s(), spec=spec), Answer)
 
     async def _ask(self, question: Question, kind: type[Reply]) -> Reply:
         answered = self._questions[question] = asyncio.Event()
@@ -236,59 +248,64 @@ class Cores:
             self._perform(self.front.fail(errand, Ended(0, Reason.SHUTDOWN)))
 
     def _keep_links(self) -> None:
-        table = self.front.table
-        for address in [each for each in self._dialers if each not in table.cores]:
-            self._dialers.pop(address).close()
-            self._channels.pop(address, None)
-        for address in [each for each in table.cores if each not in self._dialers]:
-            self._dialers[address] = (self._own_host if address == table.home else self._host).dial(
-                address,
+        wanted = dict.fromkeys(core for cell in self.front.table.linked for core in cell.cores.values())
+        for core in [each for each in self._dialers if each not in wanted]:
+            self._dialers.pop(core).close()
+            self._channels.pop(core, None)
+            self._objections.pop(core, None)
+        for core in [each for each in wanted if each not in self._dialers]:
+            self._dialers[core] = (self._own_host if core.address == self._home.address else self._host).dial(
+                core.address,
                 datagrams=False,
-                on_open=partial(self._opened, address),
-                on_frame=partial(self._received, address),
-                on_close=partial(self._closed, address),
+                on_open=partial(self._opened, core),
+                on_frame=partial(self._received, core),
+                on_close=partial(self._closed, core),
             )
         for name, channel in list(self._channels.values()):
             if name in self._host.removed():
                 channel.connection.abort()
 
-    def _say_hello(self) -> None:
-        self._me = replace(
-            self._me, is_stopping=self.is_stopping, is_drained=self.refuses and not self._streams
+    def _hello_for(self, cell: CoreTable) -> Hello:
+        is_named = bool(cell.order.names)
+        is_needed = is_named or self.preparing[cell.spec] or self.front.has_streams_for(cell)
+        is_drained = not self._streams if self.refuses else not is_needed
+        return replace(
+            self._me,
+            fingerprint=cell.spec.fingerprint,
+            pool=cell.order.id,
+            is_named=is_named,
+            is_stopping=self.is_stopping,
+            is_drained=is_drained,
         )
-        for _, channel in self._channels.values():
-            channel.send(self._me)
 
-    def _tell_objections(self) -> None:
-        for address, (name, _) in self._channels.items():
-            core = self.front.table.cores[address]
-            if core.standing and (found := self.front.table.objections(core)) != self._objections.get(name):
-                self._objections[name] = found
-                if found and (self.has_a_core.is_set() or found != ["--api-keys"]):
-                    log.warning("core passed over", core=name, differs_in=found)
+    def _tell_objections(self, core: Core, name: str) -> None:
+        if core.standing and (found := core.cell.objections(core)) != self._objections.get(core):
+            self._objections[core] = found
+            if found and (self.has_a_core.is_set() or found != ["--api-keys"]):
+                log.warning("core passed over", core=name, differs_in=found)
 
-    def _opened(self, address: str, connection: Connection) -> None:
+    def _opened(self, core: Core, connection: Connection) -> None:
         holder = connection.holder
         if holder.role != "gateway" or holder.name in self._host.removed():  # It would be sent clients' keys.
             return connection.abort()
-        self._channels[address] = holder.name, (channel := Channel(connection, FROM_CORE, self._loop))
-        self.front.table.hear(self.front.table.cores[address], self._host.now_s())
-        channel.send(self._me)
+        self._channels[core] = holder.name, (channel := Channel(connection, FROM_CORE, self._loop))
+        core.cell.hear(core, self._host.now_s())
+        channel.send(self._hello_for(core.cell))
 
-    def _received(self, address: str, connection: Connection, frame: bytes) -> None:
+    def _received(self, core: Core, connection: Connection, frame: bytes) -> None:
+        if (link := self._channels.get(core)) is None:  # It was on its way as we dropped the link.
+            return
         try:
-            effects = self.front.receive(
-                address, self._channels[address][1].decode(frame), self._host.now_s()
-            )
+            effects = self.front.receive(core, link[1].decode(frame), self._host.now_s())
         except ProtocolError as error:
             return connection.refuse(error)
-        if self.front.table.standing:
+        if core.cell.standing:
             self.has_a_core.set()
         self._perform(effects)
 
-    def _closed(self, address: str, _: Connection) -> None:
-        if self._channels.pop(address, None):
-            self._perform(self.front.on_link_lost(address, self._host.now_s()))
+    def _closed(self, core: Core, _: Connection) -> None:
+        if self._channels.pop(core, None):
+            self._perform(self.front.on_link_lost(core, self._host.now_s()))
 
     def _perform(self, effects: list[Effect]) -> None:
         for effect in effects:
@@ -297,7 +314,7 @@ class Cores:
                     self._unwoken.add(stream.wake, effect.job.tenant, has_begun=stream.has_begun)
             elif isinstance(effect, Question):
                 self._questions[effect].set()
-            elif link := self._channels.get(effect.address):
+            elif link := self._channels.get(effect.core):
                 if isinstance(effect, Send):
                     link[1].send(effect.message)
                 elif isinstance(effect, Redial):
@@ -311,6 +328,31 @@ class Cores:
         self._is_waking = bool(self._unwoken)
         if self._is_waking:
             self._loop.call_soon(self._wake_readers)
+
+
+class Cells(NamedTuple):
+    """The cluster, as the requests for one spec see it."""
+
+    cores: Cores
+    spec: Spec
+
+    @property
+    def cache_slots(self) -> Sequence[int]:
+        return self.cores.front.table.cache_slots(self.spec)
+
+    @property
+    def ring_count(self) -> int:
+        return self.cores.front.table.ring_count(self.spec)
+
+    @property
+    def out_of_time(self) -> asyncio.Event:
+        return self.cores.out_of_time
+
+    async def start(self, job: Job, committed: Sequence[int], keys: Keys = ()) -> Stream:
+        return await self.cores.open(self.spec, job, committed, keys)
+
+    async def ask(self, ask: Ask) -> Answer:
+        return await self.cores.ask(ask, self.spec)
 
 
 def _error_for(failure: Ended | Refusal) -> StreamError | ApiError:

@@ -1,7 +1,7 @@
 """Every way in which the gateway tells a client no, as OpenAI's error object or as Anthropic's."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import msgspec
 from starlette.responses import Response
@@ -101,6 +101,11 @@ class _Refusal(Response):
 
 def bad_field(field: str, problem: str, code: str = "invalid_value") -> ApiError:
     return ApiError(400, code, f"{field}: {problem}", field)
+
+
+def model_not_found(served: Iterable[str]) -> ApiError:
+    names = ", ".join(f"'{name}'" for name in served)
+    return ApiError(404, "model_not_found", f"model: this cluster serves only {names}", "model")
 
 
 def context_exceeded(field: str, context: int, prompt_tokens: int | str, advice: str = "") -> ApiError:

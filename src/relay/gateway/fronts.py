@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.control.joining.roster import FRONT_SUFFIX, machine_of
+from relay.control.protocols import SPOKEN
 from relay.gateway.channel import FROM_FRONT, Channel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES, StreamError
@@ -131,7 +132,9 @@ class Fronts:
         name, channel = connection.holder.name, Channel(connection, FROM_FRONT, self._loop)
         connection.is_trusted, connection.is_paced = lambda: True, lambda: False
         channel.send(standing := self._desk.standing())
-        differs = bool(differences(hello.fingerprint, [standing.fingerprint]))
+        differs = bool(
+            SPOKEN.differences(hello.protocols) or differences(hello.fingerprint, [standing.fingerprint])
+        )
         self._links[connection] = _Link(name, hello, channel, HeartbeatTimer(self._host.now_s()), differs)
 
     def on_frame(self, connection: Connection, frame: bytes) -> None:

@@ -14,13 +14,10 @@ import uvicorn
 from fastapi import FastAPI
 
 from relay.errors import UserError
-from relay.gateway.api.routes import open_preprocessor
-from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.models import Models
 from relay.gateway.app import build_app
 from relay.gateway.connections import IDLE_S, BoundedConnection
-from relay.gateway.cores import Cores
 from relay.gateway.event_loop import prepare_loop, settle_memory, watch_lag
-from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.options import ApiOptions, listed
 from relay.transport.door import API_PORT, Door
 from relay.transport.tls import Credentials
@@ -75,24 +72,20 @@ def _bind(family: socket.AddressFamily, address: tuple[object, ...], *, is_share
 async def serve(
     listener: socket.socket,
     credentials: Credentials,
-    cores: Cores,
-    model: ServedModel,
-    metrics: RequestMetrics,
+    models: Models,
     api: ApiOptions,
     drain_s: float,
 ) -> None:
     """Returns after SIGTERM once the open replies have been sent, or after SIGINT at once."""
     prepare_loop()
+    cores = models.cores
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(chore) for chore in (credentials.keep_fresh(), cores.run())]
-        log.info("waiting for a core", model=model.name)
+        tasks = [group.create_task(chore) for chore in (credentials.keep_fresh(), cores.run(), models.run())]
+        log.info("waiting for a core")
         await cores.has_a_core.wait()
-        model.adopt(cores.standing.fingerprint)
         any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
         origins = listed(api.allowed_origins)
-        server = _Server(
-            build_app(model, open_preprocessor(model), cores, metrics, origins, any_host=any_host), api
-        )
+        server = _Server(build_app(models, origins, any_host=any_host), api)
 
         async def drain() -> None:
             log.info("draining", limit_s=drain_s)
@@ -109,7 +102,7 @@ async def serve(
         loop.add_signal_handler(signal.SIGTERM, lambda: tasks.append(group.create_task(drain())))
         loop.add_signal_handler(signal.SIGINT, stop)
         settle_memory()
-        tasks.append(group.create_task(watch_lag(metrics.lag_s.observe)))
+        tasks.append(group.create_task(watch_lag(models.metrics.lag_s.observe)))
         listener.listen(BACKLOG_CONNECTIONS)
         log.info("listening")
         sockets = [listener.dup() for _ in range(ACCEPTS_A_PASS)]

@@ -46,7 +46,7 @@ class Switchboard:
             raise ProtocolError(f"{holder.name} has been removed from the cluster")
         if not isinstance(hello := next(iter(decode(FROM_FRONT, frame)), None), Hello):
             raise ProtocolError("the first message must say who is calling")
-        if fronts := self._pools.get(hello.pool or next(iter(self._pools), "")):
+        if fronts := self._pools.get(hello.pool):
             fronts.greet(connection, hello)
             self._links[connection] = fronts
         return fronts

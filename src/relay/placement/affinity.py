@@ -1,10 +1,11 @@
-"""Where a conversation belongs: an order of the rings, on which all gateways agree without talking.
+"""Where a conversation belongs: an order of the cells, and of a cell's rings, on which all agree untold.
 
-It is rendezvous hashing, so a ring that comes or goes leaves the others in their order.
+It is rendezvous hashing, so one that comes or goes leaves the others in their order.
 """
 
+import math
 from array import array
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from hashlib import sha256
 from itertools import chain
 
@@ -29,7 +30,25 @@ def ranked(job: Job, places: Collection[int]) -> list[int]:
     return list(dict.fromkeys(chain.from_iterable(zip(*orders, strict=True))))
 
 
+def conversation_of(job: Job) -> bytes:
+    return _digest(job, opening_tokens(job))
+
+
+def by_weight(conversation: bytes, weights: Mapping[str, int]) -> list[str]:
+    """Each comes first for its weight's share of all conversations."""
+
+    def score(place: str) -> float:
+        draw = (int.from_bytes(sha256(conversation + place.encode()).digest()[:6]) + 0.5) / 2**48
+        return weights[place] / math.log(draw)
+
+    return sorted(weights, key=score)
+
+
 def _by_hash(job: Job, tokens: int, places: Collection[int]) -> list[int]:
-    tenant = job.tenant.encode(errors="surrogatepass")
-    name = sha256(tenant + b"\0" + array("I", job.prompt[:tokens]).tobytes()).digest()
+    name = _digest(job, tokens)
     return sorted(places, key=lambda place: sha256(name + place.to_bytes(4)).digest())
+
+
+def _digest(job: Job, tokens: int) -> bytes:
+    tenant = job.tenant.encode(errors="surrogatepass")
+    return sha256(tenant + b"\0" + array("I", job.prompt[:tokens]).tobytes()).digest()

@@ -57,8 +57,6 @@ class Credentials:
         self.registrar_authority = directory / "registrar-ca.pem"
         self.gateways_file = directory / "gateways"
         self.gateways = Watched(self.gateways_file, str.split)  # The addresses of their registrars.
-        self.cores_file = directory / "cores"
-        self.cores = Watched(self.cores_file, str.split)  # For a front, the addresses of gateways' cores.
         self.removed = Names(directory / "removed")  # Of nodes.
         self._contexts: WeakSet[ssl.SSLContext] = WeakSet()
 

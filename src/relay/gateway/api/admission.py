@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import room_for_output
-from relay.gateway.cores import Cores
+from relay.gateway.cores import Cells
 from relay.gateway.errors import ApiError
 
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
@@ -18,7 +18,7 @@ FREE_KEPT_BYTES = 16 * 2**10  # A request that keeps no more is bounded by the o
 
 
 class AdmissionControl:
-    def __init__(self, cluster: Cores, most_context: int) -> None:
+    def __init__(self, cluster: Cells, most_context: int) -> None:
         self._most_context = most_context
         self.unsent_bytes = Ledger()
         self.cluster = cluster
@@ -28,6 +28,10 @@ class AdmissionControl:
     def context(self) -> int:
         """The longest sequence that both the model and some ring's KV cache can hold."""
         return min(self._most_context, max(self.cluster.cache_slots, default=self._most_context))
+
+    @property
+    def is_idle(self) -> bool:
+        return self._choices.is_empty
 
     def check_share(self, request: ParsedRequest) -> None:
         rings = max(1, self.cluster.ring_count)

@@ -17,7 +17,7 @@ from relay.backend.interface import Logprobs
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.detokenizer import Detokenizer, FinishReason
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt
-from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.served_model import ModelFacts
 from relay.gateway.api.text_tokens import TextTokens
 from relay.gateway.api.tools.checks import SchemaCheck, flaw_in_form, schema_question
 from relay.gateway.api.tools.parser import OutputParser
@@ -47,7 +47,7 @@ class Piece(NamedTuple):
 
 class Choice:
     def __init__(
-        self, index: int, seed: int, prompt: Prompt, request: ParsedRequest, model: ServedModel
+        self, index: int, seed: int, prompt: Prompt, request: ParsedRequest, model: ModelFacts
     ) -> None:
         self.index = index
         self.seed = seed  # A request for one choice with this seed gives the same output.
@@ -252,6 +252,6 @@ def _offsets_in(text: str, pieces: Iterable[bytes]) -> Iterator[int]:
             offset = min(offset + len(chars), len(text))
 
 
-def make_choices(request: ParsedRequest, model: ServedModel) -> list[Choice]:
+def make_choices(request: ParsedRequest, model: ModelFacts) -> list[Choice]:
     pairs = product(request.prompts, request.seeds)
     return [Choice(index, seed, prompt, request, model) for index, (prompt, seed) in enumerate(pairs)]

@@ -21,6 +21,10 @@ class Ledger:
     def __init__(self) -> None:
         self._held: dict[Hashable, int] = {}
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._held
+
     def held(self, owner: Hashable) -> int:
         return self._held.get(owner, 0)
 

@@ -120,7 +120,7 @@ class Body(BaseModel):
 
     @classmethod
     def parse(cls, content: bytes) -> Self:
-        fields, is_damaged = _read_json(content)
+        fields, is_damaged = read_json(content)
         if not isinstance(fields, dict):
             raise ApiError(400, "invalid_json", "The body must be a JSON object.")
         return cls.of(fields).ignoring(*["invalid_unicode"] * is_damaged)
@@ -227,7 +227,7 @@ def _ignored_within(value: object) -> Iterator[str]:
             yield from _ignored_within(member)
 
 
-def _read_json(content: bytes) -> tuple[object, bool]:
+def read_json(content: bytes) -> tuple[object, bool]:
     """Also whether it had half a character, as a client leaves that cuts a text. That is read as U+FFFD."""
     try:
         return pydantic_core.from_json(content), False

@@ -5,19 +5,25 @@ What must always hold: the event loop never parses a body, so no body can stall 
 
 import asyncio
 import re
-from collections.abc import Callable, Container, Mapping
-from functools import partial
+from collections.abc import AsyncIterator, Callable, Container, Mapping
+from contextlib import asynccontextmanager
+from dataclasses import fields
+from functools import cache, partial
 from typing import NamedTuple
 
 import msgspec
 import structlog
 from starlette.requests import ClientDisconnect, Request
 
+from relay.errors import UserError
+from relay.gateway.api.addressee import Addressee, addressee_of
 from relay.gateway.api.fairness import Ledger, Turns
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
-from relay.gateway.api.process_pool import ProcessPool, TooCostly
-from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.process_pool import ProcessPool, TooCostly, longest_s
+from relay.gateway.api.served_model import ModelFacts, ServedModel
 from relay.gateway.errors import ApiError
+from relay.grammar.lark.grammars import grammars_of
+from relay.processes import return_freed_memory
 
 # Tokenizing takes nearly 200 times a text's size in memory, so a body gets only what the context can use.
 BODY_BYTES_PER_POSITION = 32
@@ -28,6 +34,7 @@ ALL_BODIES_BYTES = 128 * 2**20  # Arriving, or waiting for a helper. A tenant al
 REQUEST_OVERHEAD_BYTES = 16 * 2**10  # So that empty bodies count too.
 SHORT_BODY_BYTES = 64 * 2**10
 HELPERS_FOR_A_LANE = 2  # A long body takes both, for the memory that it needs.
+SCHEMA_CHECK, ECHOES = "schema check", "echoes"  # Work for the helpers that is no route, and has no body.
 
 _BASE64 = re.compile(rb'[",][A-Za-z0-9+/=\\]{256,}+')  # All of a string, or the rest of a `data:` URL.
 _USER = re.compile(rb'"user"\s{0,8}:\s{0,8}"([^"]{0,256})"')
@@ -52,38 +59,46 @@ class _Refusal(msgspec.Struct, tag=True):
     param: str | None = None
 
 
-_decode_question = msgspec.msgpack.Decoder(tuple[str, str | None, bytes]).decode
-_decode_answer = msgspec.msgpack.Decoder(ParsedRequest | DirectReply | _Refusal).decode
+class Label(NamedTuple):
+    """What a helper is told with each body, since it may have changed after the helper was forked."""
+
+    names: tuple[str, ...]
+    fingerprint: str
+    guess: Addressee | None = None  # If the body has another, the helper answers with that alone.
 
 
-class Preprocessor:
-    def __init__(self, model: ServedModel, routes: Mapping[str, Prepare], with_media: Container[str]) -> None:
-        self._limit_bytes, self._with_media = _limit_bytes(model), with_media
-        self._pool = ProcessPool(partial(_work, model, routes, with_media), self._limit_bytes)
+_decode_question = msgspec.msgpack.Decoder(tuple[str, str | None, Label, bytes]).decode
+_decode_answer = msgspec.msgpack.Decoder(ParsedRequest | DirectReply | Addressee | _Refusal).decode
+_decode_loaded = msgspec.msgpack.Decoder(ModelFacts | str).decode
+
+
+class Uploads:
+    """The bodies that a front holds, for whichever model."""
+
+    def __init__(self) -> None:
         self._bodies = Ledger()
-        self._turns = Turns(HELPERS_FOR_A_LANE)
 
-    async def take(self, route: str, request: Request) -> ParsedRequest | DirectReply:
-        tenant: str | None = request.scope.get("tenant")
-        declared_bytes = int(request.headers.get("content-length", self._limit_bytes))
-        lane = _Lane(tenant, declared_bytes > SHORT_BODY_BYTES)
+    @asynccontextmanager
+    async def taken(self, request: Request, limit_bytes: int) -> AsyncIterator[bytearray]:
+        declared_bytes = int(request.headers.get("content-length", limit_bytes))
+        lane = _Lane(request.scope.get("tenant"), declared_bytes > SHORT_BODY_BYTES)
         content = bytearray()
         try:
             with self._bodies.holding(lane, REQUEST_OVERHEAD_BYTES):
-                await self._read(request, lane, content, MAX_MEDIA_BYTES * (route in self._with_media))
-                return await self.prepare(route, tenant, content)
+                await self._read(request, lane, content, limit_bytes)
+                yield content
         finally:
             self._bodies.add(lane, -len(content))
             content.clear()  # A refusal's traceback would keep it until the next collection.
 
-    async def _read(self, request: Request, lane: _Lane, content: bytearray, media_bytes: int) -> None:
+    async def _read(self, request: Request, lane: _Lane, content: bytearray, limit_bytes: int) -> None:
         try:
             async with asyncio.timeout(MAX_UPLOAD_S):
                 self._check_share(lane)
                 async for part in request.stream():
                     content += part
                     self._bodies.add(lane, len(part))
-                    _check_size(len(content), self._limit_bytes + media_bytes)
+                    _check_size(len(content), limit_bytes)
                     self._check_share(lane)
         except (TimeoutError, ClientDisconnect):
             raise ApiError(408, "body_incomplete", f"A body must arrive within {MAX_UPLOAD_S:g} s.") from None
@@ -92,20 +107,46 @@ class Preprocessor:
         if self._bodies.is_over_share(lane, ALL_BODIES_BYTES):
             raise ApiError(429, "full", "Too many of your requests are arriving at once. Try again shortly.")
 
+
+class Preprocessor:
+    """One model's. Its pool loads the model, so that the event loop goes on meanwhile."""
+
+    def __init__(
+        self, load: Callable[[], ServedModel], routes: Mapping[str, Prepare], with_media: Container[str]
+    ) -> None:
+        load = cache(load)
+        self._pool = ProcessPool(partial(_work, load, routes, with_media), partial(_load, load))
+        self._turns = Turns(HELPERS_FOR_A_LANE)
+        self._limit_bytes = MIN_BODY_LIMIT_BYTES
+
+    async def loaded(self) -> ModelFacts:
+        """Raises UserError, and is then closed."""
+        said = await self._pool.loaded()
+        facts: ModelFacts | str = _decode_loaded(said) if said else "the process that was loading it is lost"
+        if isinstance(facts, str):
+            self.close()
+            raise UserError(facts)
+        self._limit_bytes = body_limit_bytes(facts.context)
+        return facts
+
+    def close(self) -> None:
+        self._pool.close()
+
     async def prepare(
-        self, route: str, tenant: str | None, content: bytearray
-    ) -> ParsedRequest | DirectReply:
+        self, route: str, tenant: str | None, label: Label, content: bytearray
+    ) -> ParsedRequest | DirectReply | Addressee:
         is_long = len(content) > SHORT_BODY_BYTES
         lane = _Lane(tenant if tenant is not None or is_long else _claimed_user(content), is_long)
         turn = self._turns.take(lane, HELPERS_FOR_A_LANE if is_long else 1)
         try:
-            async with asyncio.timeout(self._pool.longest_s(len(content))), turn:
-                reply = await self._pool.run(msgspec.msgpack.encode((route, tenant, content)))
+            async with asyncio.timeout(longest_s(len(content), self._limit_bytes)), turn:
+                question = msgspec.msgpack.encode((route, tenant, label, content))
+                reply = await self._pool.run(question, self._limit_bytes)
         except TooCostly:
             raise ApiError(*_TOO_COSTLY) from None
         except TimeoutError:
             raise ApiError(503, "unavailable", "This gateway is too slow just now. Try again.") from None
-        answer: ParsedRequest | DirectReply | _Refusal = _decode_answer(reply)
+        answer: ParsedRequest | DirectReply | Addressee | _Refusal = _decode_answer(reply)
         if isinstance(answer, _Refusal):
             raise ApiError(answer.status, answer.code, answer.message, answer.param)
         return answer
@@ -115,8 +156,8 @@ _BESIDES_MEDIA = ", besides pictures and files"
 _TOO_COSTLY = (400, "too_costly", "This request takes too much time or memory to prepare. Simplify it.")
 
 
-def _limit_bytes(model: ServedModel) -> int:
-    return max(MIN_BODY_LIMIT_BYTES, model.context * BODY_BYTES_PER_POSITION)
+def body_limit_bytes(context: int, *, with_media: bool = False) -> int:
+    return max(MIN_BODY_LIMIT_BYTES, context * BODY_BYTES_PER_POSITION) + MAX_MEDIA_BYTES * with_media
 
 
 def _check_size(body_bytes: int, limit_bytes: int, but: str = "") -> None:
@@ -134,7 +175,7 @@ def _with_media(
     prepare: Prepare, content: bytes, model: ServedModel, tenant: str | None
 ) -> ParsedRequest | DirectReply:
     """Holds a body to its limit, but for the base64 that is thrown away."""
-    if len(content) <= (limit_bytes := _limit_bytes(model)):
+    if len(content) <= (limit_bytes := body_limit_bytes(model.context)):
         return prepare(content, model, tenant)
     media_bytes = sum(found.end() - found.start() for found in _BASE64.finditer(content))
     _check_size(len(content) - media_bytes, limit_bytes, _BESIDES_MEDIA)
@@ -143,13 +184,31 @@ def _with_media(
     return answer
 
 
+def _load(load: Callable[[], ServedModel]) -> bytes:
+    """Runs in the helpers' parent."""
+    try:
+        grammars_of((model := load()).checkpoint)  # Other models may have pushed it out of that cache.
+    except Exception as error:  # Whatever it is, the other models go on.
+        return msgspec.msgpack.encode(str(error) or repr(error))
+    return_freed_memory()
+    return msgspec.msgpack.encode({each.name: getattr(model, each.name) for each in fields(ModelFacts)})
+
+
 def _work(
-    model: ServedModel, routes: Mapping[str, Prepare], with_media: Container[str], question: bytes
+    load: Callable[[], ServedModel],
+    routes: Mapping[str, Prepare],
+    with_media: Container[str],
+    question: bytes,
 ) -> bytes:
     """Runs in the process pool."""
-    route, tenant, content = _decode_question(question)
+    route, tenant, label, content = _decode_question(question)
     answer: ParsedRequest | DirectReply | _Refusal
     try:
+        if label.guess and (addressee := addressee_of(content)) != label.guess:
+            return msgspec.msgpack.encode(addressee)
+        (model := load()).relabel(label.names, label.fingerprint)
+        if route not in (SCHEMA_CHECK, ECHOES):
+            _check_size(len(content), body_limit_bytes(model.context, with_media=route in with_media))
         prepare = partial(_with_media, routes[route]) if route in with_media else routes[route]
         answer = prepare(content, model, tenant)
     except ApiError as error:

@@ -4,7 +4,7 @@ A thread would share the GIL with every stream, and could not be stopped. A help
 time and memory, and the kernel ends it if it passes one. One that is stopped or starved passes none, so the
 gateway also gives it a deadline, and then asks a new one.
 
-Helpers are forked from one idle parent, itself forked as the gateway starts. So a new one takes milliseconds,
+Helpers are forked from one idle parent, which first loads what they need. So a new one takes milliseconds,
 and shares the tokenizer's memory. Each of these processes exits when its socket to the gateway closes.
 """
 
@@ -18,7 +18,7 @@ import signal
 import socket
 import traceback
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -34,6 +34,8 @@ SKIPPED_BYTE_PRICE = 1 / 16  # Of a byte that is only read, as a picture's is, a
 MAX_GROWTH_BYTES = 32 * 2**20  # A helper that has grown by more is replaced, which gives its memory back.
 PATIENCE = 5.0  # A helper is waited for this many times as long as it may compute.
 MAX_WAIT_S = 60.0  # For a turn. It is added to the time that the work itself may take.
+MAX_LOAD_S = 120.0
+REAP_PAUSE_S = 0.5
 
 _LENGTH_BYTES = _PID_BYTES = 4
 
@@ -57,9 +59,11 @@ class _Helper:
     writer: asyncio.StreamWriter
     pid: int | None = None  # It is the first thing that a helper says.
 
-    async def ask(self, question: bytes) -> tuple[bytes, bool]:
+    async def ask(self, question: bytes, priced_bytes: int) -> tuple[bytes, bool]:
         """Also returns whether it stays for another. Raises TooCostly."""
-        self.writer.writelines([len(question).to_bytes(_LENGTH_BYTES), question])
+        self.writer.writelines(
+            [len(question).to_bytes(_LENGTH_BYTES), priced_bytes.to_bytes(_LENGTH_BYTES), question]
+        )
         self.pid = self.pid or int.from_bytes(await self.reader.readexactly(_PID_BYTES))
         stays, *length = await self.reader.readexactly(1 + _LENGTH_BYTES)
         if stays not in (False, True):  # These are its last words.
@@ -80,35 +84,56 @@ class _Allowance(NamedTuple):
     memory_bytes: int
 
 
-def _allowance(max_text_bytes: float, question_bytes: int) -> _Allowance:
+def _priced_bytes(question_bytes: int, max_text_bytes: float) -> int:
     text_bytes = min(question_bytes, max_text_bytes)
-    priced = text_bytes + SKIPPED_BYTE_PRICE * (question_bytes - text_bytes)
-    return _Allowance(BASE_CPU_S + CPU_S_PER_BYTE * priced, int(BASE_MEMORY_BYTES + MEMORY_PER_BYTE * priced))
+    return int(text_bytes + SKIPPED_BYTE_PRICE * (question_bytes - text_bytes))
+
+
+def _allowance(priced_bytes: int) -> _Allowance:
+    return _Allowance(
+        BASE_CPU_S + CPU_S_PER_BYTE * priced_bytes, BASE_MEMORY_BYTES + MEMORY_PER_BYTE * priced_bytes
+    )
+
+
+def longest_s(question_bytes: int, max_text_bytes: float) -> float:
+    """A deadline for a wait for a turn, and then for both tries of `ProcessPool.run`."""
+    return MAX_WAIT_S + 2 * PATIENCE * _allowance(_priced_bytes(question_bytes, max_text_bytes)).cpu_s
 
 
 class ProcessPool:
-    def __init__(self, work: Work, max_text_bytes: float = math.inf) -> None:
-        self._allowance = partial(_allowance, max_text_bytes)
-        self._be_helper = partial(_be_helper, work, self._allowance)
-        self._parent = _fork_parent(self._be_helper)
+    def __init__(self, work: Work, load: Callable[[], bytes] = bytes) -> None:
+        """Each parent calls `load`, under no limit, before it forks a helper."""
+        self._be_parent = partial(_be_parent, load, partial(_be_helper, work))
+        self._parent = _fork_parent(self._be_parent)
+        self._loading: asyncio.Task[bytes] | None = None
         self._idle: list[_Helper] = []
         self._vacancies = asyncio.Semaphore(HELPERS)
 
-    def longest_s(self, question_bytes: int) -> float:
-        """A deadline for a wait for a turn, and then for both tries of `run`."""
-        return MAX_WAIT_S + 2 * PATIENCE * self._allowance(question_bytes).cpu_s
+    async def loaded(self) -> bytes:
+        """What `load` returned, or nothing if the parent died or took too long."""
+        self._loading = self._loading or asyncio.create_task(_greeting(self._parent.connection.dup()))
+        return await asyncio.shield(self._loading)
 
-    async def run(self, question: bytes) -> bytes:
+    def close(self) -> None:
+        """Call once no question is open."""
+        while self._idle:
+            self._idle.pop().writer.close()
+        self._end_parent()
+
+    async def run(self, question: bytes, max_text_bytes: float = math.inf) -> bytes:
         """Raises TooCostly or TimeoutError if a second helper fails too. One death may be another's doing."""
+        priced_bytes = _priced_bytes(len(question), max_text_bytes)
         async with self._vacancies:
             with suppress(TimeoutError, TooCostly):
-                return await self._ask(self._find_idle() or await self._fork_helper(), question)
-            return await self._ask(await self._fork_helper(), question)
+                return await self._ask(self._find_idle() or await self._fork_helper(), question, priced_bytes)
+            return await self._ask(await self._fork_helper(), question, priced_bytes)
 
-    async def _ask(self, helper: _Helper, question: bytes) -> bytes:
+    async def _ask(self, helper: _Helper, question: bytes, priced_bytes: int) -> bytes:
         try:
-            async with asyncio.timeout(PATIENCE * self._allowance(len(question)).cpu_s):
-                answer, stays = await helper.ask(question)
+            if helper.pid is None:
+                await self.loaded()
+            async with asyncio.timeout(PATIENCE * _allowance(priced_bytes).cpu_s):
+                answer, stays = await helper.ask(question, priced_bytes)
         except (asyncio.IncompleteReadError, ConnectionError):
             helper.writer.close()
             raise TimeoutError from None  # It was killed, or never born. That is not the question's doing.
@@ -143,17 +168,34 @@ class ProcessPool:
 
     def _replace_parent(self) -> None:
         """Its helpers live on."""
+        self._end_parent()
+        self._parent, self._loading = _fork_parent(self._be_parent), None
+
+    def _end_parent(self) -> None:
         with suppress(ProcessLookupError):
             os.kill(self._parent.pid, signal.SIGKILL)
         self._parent.connection.close()
-        self._parent = _fork_parent(self._be_helper)
+        _reap(self._parent.pid)
 
 
-def _fork_parent(be_helper: Life) -> _Parent:
+def _reap(pid: int) -> None:
+    with suppress(ChildProcessError):
+        if not os.waitpid(pid, os.WNOHANG)[0]:
+            asyncio.get_running_loop().call_later(REAP_PAUSE_S, _reap, pid)
+
+
+async def _greeting(parent: socket.socket) -> bytes:
+    reader, writer = await asyncio.open_connection(sock=parent, limit=2**20)
+    with closing(writer), suppress(TimeoutError, ConnectionError):
+        return await asyncio.wait_for(reader.read(), MAX_LOAD_S)
+    return b""
+
+
+def _fork_parent(be_parent: Life) -> _Parent:
     ours, theirs = socket.socketpair()
     ours.setblocking(False)
     with theirs:
-        return _Parent(_fork(partial(_be_parent, be_helper), theirs), ours)
+        return _Parent(_fork(be_parent, theirs), ours)
 
 
 def _fork(life: Life, connection: socket.socket) -> int:
@@ -174,17 +216,19 @@ def _fork(life: Life, connection: socket.socket) -> int:
         os._exit(0)
 
 
-def _be_parent(be_helper: Life, gateway: socket.socket) -> None:
+def _be_parent(load: Callable[[], bytes], be_helper: Life, gateway: socket.socket) -> None:
     os.environ["TOKENIZERS_PARALLELISM"] = "false"
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGCHLD):  # Ignoring the last leaves no zombies.
         signal.signal(number, signal.SIG_IGN)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    gateway.sendall(load())
+    gateway.shutdown(socket.SHUT_WR)
     while descriptors := socket.recv_fds(gateway, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as connection:
             _fork(be_helper, connection)
 
 
-def _be_helper(work: Work, allowance: Callable[[int], _Allowance], gateway: socket.socket) -> None:
+def _be_helper(work: Work, gateway: socket.socket) -> None:
     memory = psutil.Process().memory_info
     at_birth, stays = memory(), True
     gateway.sendall(os.getpid().to_bytes(_PID_BYTES))
@@ -193,9 +237,10 @@ def _be_helper(work: Work, allowance: Callable[[int], _Allowance], gateway: sock
     faulthandler.register(signal.SIGPROF, gateway.fileno(), all_threads=False, chain=True)
     with gateway.makefile("rb") as questions:
         while stays and (length := int.from_bytes(questions.read(_LENGTH_BYTES))):
-            _limit_memory(at_birth.vms + allowance(length).memory_bytes)
+            allowance = _allowance(int.from_bytes(questions.read(_LENGTH_BYTES)))
+            _limit_memory(at_birth.vms + allowance.memory_bytes)
             # Processor time, so that a busy machine does not make a request look costly. Its signal is fatal.
-            signal.setitimer(signal.ITIMER_PROF, allowance(length).cpu_s)
+            signal.setitimer(signal.ITIMER_PROF, allowance.cpu_s)
             answer = work(questions.read(length))
             signal.setitimer(signal.ITIMER_PROF, 0)  # That text must not fall within an answer.
             stays = _private_bytes(memory()) - _private_bytes(at_birth) < MAX_GROWTH_BYTES

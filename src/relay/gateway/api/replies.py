@@ -12,7 +12,7 @@ from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.parsed_request import ParsedRequest, ignored_header
-from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.served_model import ModelFacts
 from relay.gateway.api.truncation import fingerprint_with_cut
 from relay.gateway.errors import ApiError
 
@@ -33,7 +33,7 @@ class Reply(ABC):
     id_prefix: ClassVar[str]
     call_prefix: ClassVar[str] = "call_"
 
-    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ModelFacts) -> None:
         self.id = f"{self.id_prefix}{secrets.token_hex(12)}"
         self.headers = {"x-request-id": self.id, "request-id": self.id} | ignored_header(
             request.options.ignored

@@ -1,4 +1,4 @@
-"""The routes for clients. A body goes through the `Preprocessor`, and then to a `RequestHandler`."""
+"""The routes for clients. A body goes through its model's `Preprocessor`, then to a `RequestHandler`."""
 
 import time
 from collections.abc import Awaitable, Callable
@@ -9,9 +9,8 @@ from typing import Any, NamedTuple
 import msgspec
 from fastapi import APIRouter, Request, Response
 from fastapi.responses import JSONResponse
-from msgspec.structs import replace
 
-from relay.gateway.api.admission import AdmissionControl
+from relay.gateway.api.addressee import Addressee
 from relay.gateway.api.bodies import SamplingBody
 from relay.gateway.api.choice import make_choices
 from relay.gateway.api.dialects import (
@@ -23,20 +22,20 @@ from relay.gateway.api.dialects import (
     responses,
     tokens,
 )
-from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.fields import Body
+from relay.gateway.api.models import Models
+from relay.gateway.api.open_model import OpenModel
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest, ignored_header
-from relay.gateway.api.preprocessor import Preprocessor
+from relay.gateway.api.preprocessor import ECHOES, SCHEMA_CHECK, Preprocessor, Uploads, body_limit_bytes
 from relay.gateway.api.replies import Json, Reply, encode
 from relay.gateway.api.request_handler import RequestHandler
 from relay.gateway.api.send_buffer import DirectResponse
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import flaw_under_schema
 from relay.gateway.api.truncation import ClustersHistory, fitted
-from relay.gateway.errors import ApiError
-from relay.gateway.monitoring.request_metrics import RequestMetrics
-
-_SCHEMA_CHECK = "schema check"  # Work for the preprocessor's helpers that is no route.
+from relay.gateway.errors import not_serving
+from relay.gateway.interface import DRAINING
+from relay.gateway.protocol.messages import Ask
 
 
 class Route(NamedTuple):
@@ -72,11 +71,14 @@ ROUTES = {
 }
 
 
-def open_preprocessor(model: ServedModel) -> Preprocessor:
-    """It forks, so call this before the process has threads or much memory."""
+def open_preprocessor(load: Callable[[], ServedModel]) -> Preprocessor:
     routes = {path: route.prepare for path, route in ROUTES.items()}
     with_media = {path for path, route in ROUTES.items() if route.has_history}
-    return Preprocessor(model, {**routes, _SCHEMA_CHECK: _answer_schema_question}, with_media)
+    return Preprocessor(load, {**routes, SCHEMA_CHECK: _answer_schema_question, ECHOES: _echoes}, with_media)
+
+
+def _echoes(prompts: bytes, model: ServedModel, _tenant: str | None) -> DirectReply:
+    return DirectReply(encode([model.decode(each) for each in msgspec.msgpack.decode(prompts)]))
 
 
 def _answer_schema_question(question: bytes, _model: ServedModel, _tenant: str | None) -> DirectReply:
@@ -84,19 +86,12 @@ def _answer_schema_question(question: bytes, _model: ServedModel, _tenant: str |
 
 
 class Api:
-    def __init__(
-        self,
-        model: ServedModel,
-        preprocessor: Preprocessor,
-        admissions: AdmissionControl,
-        metrics: RequestMetrics,
-    ) -> None:
-        self._model, self._preprocessor, self._metrics = model, preprocessor, metrics
-        self._admissions = admissions
-        self._started = int(time.time())
+    def __init__(self, models: Models) -> None:
+        self._models, self._uploads = models, Uploads()
 
     def router(self) -> APIRouter:
         router = APIRouter()
+        router.get("/health")(self.health)
         router.get("/v1/models")(self.models)
         router.get("/v1/models/{name:path}")(self.model)
         router.get("/props")(self.properties)
@@ -106,80 +101,64 @@ class Api:
             router.post(path, name=name, openapi_extra=_takes(route.body))(self._handler(path, route))
         return router
 
+    async def health(self, request: Request, model: str | None = None) -> Response:
+        """Of that model, or else of any. A load balancer must not give up the others for one that is down."""
+        if self._models.cores.is_stopping:
+            raise not_serving(DRAINING, to_operator=False)
+        chosen = await self._models.named(model or self._models.first_that_is_up)
+        answer = await chosen.admissions.cluster.ask(Ask(0, request.scope["keys"], "/health"))
+        return Response(answer.body, media_type=answer.content_type)
+
     async def models(self) -> Response:
-        cards = [self._card(name) for name in self._model.names]
+        cards = [_card(name, model) for model in await self._models.listed() for name in model.facts.names]
         paging = {"has_more": False, "first_id": cards[0]["id"], "last_id": cards[-1]["id"]}
         return JSONResponse({"object": "list", "data": cards, **paging})
 
     async def model(self, name: str) -> Response:
-        self._model.check_name(name)
-        return JSONResponse(self._card(name))
+        return JSONResponse(_card(name, await self._models.named(name)))
 
-    async def properties(self) -> Response:
-        return JSONResponse(llama_cpp.properties(self._model, self._admissions.context))
+    async def properties(self, model: str | None = None) -> Response:
+        chosen = await self._models.choose(Addressee(model))
+        return JSONResponse(llama_cpp.properties(chosen.facts, chosen.admissions.context))
 
-    async def tokenizer_info(self) -> Response:
-        limits = {"model_max_length": self._admissions.context, "chat_template": self._model.template_source}
-        return JSONResponse({"eos_token": None} | self._model.special_tokens | limits)
-
-    def _card(self, name: str) -> Json:
-        card = {"id": name, "object": "model", "created": self._started, "owned_by": "relay"}
-        created_at = datetime.fromtimestamp(self._started, UTC).isoformat()
-        for_anthropic = {
-            "type": "model",
-            "display_name": name,
-            "created_at": created_at,
-            "lifecycle": "active",
-        }
-        return card | for_anthropic | {"max_model_len": self._admissions.context}
+    async def tokenizer_info(self, model: str | None = None) -> Response:
+        facts = (chosen := await self._models.choose(Addressee(model))).facts
+        limits = {"model_max_length": chosen.admissions.context, "chat_template": facts.template_source}
+        return JSONResponse({"eos_token": None} | facts.special_tokens | limits)
 
     def _handler(self, path: str, route: Route) -> Callable[[Request], Awaitable[Response]]:
         async def handle(request: Request) -> Response:
-            arrived_s = time.monotonic()
-            parsed = await self._preprocessor.take(path, request)
+            arrived_s, tenant = time.monotonic(), request.scope.get("tenant")
+            limit_bytes = body_limit_bytes(self._models.longest_context, with_media=route.has_history)
+            async with self._uploads.taken(request, limit_bytes) as content:
+                model, parsed = await self._models.prepare(path, tenant, content)
+            admissions = model.admissions
             if isinstance(parsed, DirectReply):
-                json = parsed.completed(self._admissions.context)
-                whole = DirectResponse(json, self._admissions.unsent_bytes, request.scope.get("tenant", ""))
+                json = parsed.completed(admissions.context)
+                whole = DirectResponse(json, admissions.unsent_bytes, tenant or "")
                 whole.headers.update(ignored_header(parsed.ignored))
                 return whole
             assert route.reply is not None
             if parsed.truncation:
-                self._admissions.check_share(parsed)
-                with self._admissions.counting(parsed):  # It may wait for the other gateways.
-                    history = ClustersHistory(self._admissions.cluster, request.scope["keys"])
-                    parsed = await self._with_echoes_cut(
-                        await fitted(parsed, self._admissions.context, history)
-                    )
-            self._admissions.check_share(parsed)
-            self._admissions.check_room(parsed)
-            choices = make_choices(parsed, self._model)
-            reply = route.reply(parsed, choices, self._model)
-            check = partial(self._check_schema, parsed.tenant)
-            return RequestHandler(parsed, choices, reply, check, self._admissions, self._metrics, arrived_s)
+                admissions.check_share(parsed)
+                with model.in_use(), admissions.counting(parsed):  # It may wait for the other gateways.
+                    history = ClustersHistory(admissions.cluster, request.scope["keys"])
+                    parsed = await model.with_echoes_cut(await fitted(parsed, admissions.context, history))
+            admissions.check_share(parsed)
+            admissions.check_room(parsed)
+            choices = make_choices(parsed, model.facts)
+            reply = route.reply(parsed, choices, model.facts)
+            check = partial(model.check_schema, parsed.tenant)
+            return RequestHandler(parsed, choices, reply, check, admissions, model.metrics, arrived_s)
 
         return handle
 
-    async def _with_echoes_cut(self, request: ParsedRequest) -> ParsedRequest:
-        if not (request.cut_to and request.options.echoes_prompt):
-            return request
-        prompts = [
-            replace(prompt, echo=self._model.decode(prompt.job.prompt))
-            async for prompt in time_sliced(request.prompts, request.tenant)
-        ]
-        return replace(request, prompts=tuple(prompts))
 
-    async def _check_schema(self, tenant: str, question: bytes) -> str | None:
-        try:
-            answer = await self._preprocessor.prepare(_SCHEMA_CHECK, tenant, bytearray(question))
-        except ApiError as error:
-            if error.code == "too_costly":  # It would be so on every gateway.
-                problem = "The output takes too much time or memory to check against its schema. Simplify it."
-                raise ApiError(400, error.code, problem) from None
-            problem = f"This gateway could not check the output against its schema ({error.code})."
-            raise ApiError(503, "unavailable", f"{problem} It can be resumed.") from None
-        assert isinstance(answer, DirectReply)
-        flaw: str | None = msgspec.json.decode(answer.json)
-        return flaw
+def _card(name: str, model: OpenModel) -> Json:
+    card = {"id": name, "object": "model", "created": model.opened, "owned_by": "relay"}
+    created_at = datetime.fromtimestamp(model.opened, UTC).isoformat()
+    for_anthropic = {"type": "model", "display_name": name, "created_at": created_at, "lifecycle": "active"}
+    return card | for_anthropic | {"max_model_len": model.admissions.context}
 
 
 def _takes(body: type[Body]) -> dict[str, object]:

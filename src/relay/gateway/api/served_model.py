@@ -1,14 +1,16 @@
 """The model as a front knows it: its names, limits, tokenizer and chat template, but no weights."""
 
 from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-from relay.control.fingerprint import front_fingerprint, system_fingerprint
+from relay.control.fingerprint import differences, front_fingerprint, system_fingerprint
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.prompt_encoder import PromptEncoder
 from relay.gateway.api.sampling_defaults import generation_defaults
 from relay.gateway.api.special_tokens import SpecialTokens
-from relay.gateway.errors import ApiError, bad_field, context_exceeded
+from relay.gateway.errors import ApiError, bad_field, context_exceeded, model_not_found
 from relay.grammar.engines import engines_of
 from relay.grammar.lark.grammars import grammars_of
 from relay.model.chat_templates import DEFAULT, TOOL_USE, templates_in
@@ -30,7 +32,27 @@ def fingerprint_of(
     )
 
 
-class ServedModel:
+@dataclass(eq=False, repr=False)
+class ModelFacts:
+    """All that the event loop needs of a model. It is plain data, so another process can load it."""
+
+    names: Sequence[str]
+    fingerprint: str
+    system_fingerprint: str
+    context: int
+    end_tokens: frozenset[int]
+    token_bytes: Sequence[bytes]
+    plain_token_bytes: Sequence[bytes]
+    template_source: str | None
+    special_tokens: dict[str, str]
+    sampling_defaults: dict[str, Any]
+
+    @property
+    def name(self) -> str:
+        return self.names[0]
+
+
+class ServedModel(ModelFacts):
     def __init__(
         self,
         checkpoint: Checkpoint,
@@ -40,11 +62,10 @@ class ServedModel:
         sampling_override: str | None = None,
     ) -> None:
         self.names = names or [checkpoint.name]
-        self.name = self.names[0]
         self.context = context or checkpoint.config.context
         self._most_tokens = max(2 * self.context, MIN_TOKENIZED_LIMIT)
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
-        self._tokenizer = checkpoint.tokenizer()
+        self.checkpoint, self._tokenizer = checkpoint, checkpoint.tokenizer()
         self.token_bytes = token_table_of(checkpoint).texts
         sources = templates_in(template) if template else checkpoint.chat_templates
         templates = {name: ChatTemplate(each, checkpoint.special_tokens) for name, each in sources.items()}
@@ -62,15 +83,22 @@ class ServedModel:
         self.template_source, self.special_tokens = sources.get(DEFAULT), checkpoint.special_tokens
         defaults = generation_defaults(checkpoint, sampling_override)
         self.sampling_defaults, self.default_max_tokens = defaults.sampling, defaults.max_tokens
-        self.adopt(fingerprint_of(checkpoint, template, context, sampling_override))
+        self.fingerprint = fingerprint_of(checkpoint, template, context, sampling_override)
+        self.system_fingerprint = system_fingerprint(self.fingerprint)
 
-    def adopt(self, fingerprint: str) -> None:
-        """A front's own lacks the arithmetic, so it adopts that of its first core."""
-        self.fingerprint, self.system_fingerprint = fingerprint, system_fingerprint(fingerprint)
+    def relabel(self, names: Sequence[str], fingerprint: str) -> None:
+        """A front's own fingerprint lacks the arithmetic, so it adopts that of its first core."""
+        self.names = names
+        if fingerprint != self.fingerprint:
+            if differences(self.fingerprint, [fingerprint]):  # Only if it has had to be loaded again.
+                raise ApiError(
+                    503, "unavailable", "This front's files of the model have changed. Restart it."
+                )
+            self.fingerprint, self.system_fingerprint = fingerprint, system_fingerprint(fingerprint)
 
     def check_name(self, name: str | None) -> None:
         if name not in (None, *self.names):
-            raise ApiError(404, "model_not_found", f"model: this cluster serves only '{self.name}'", "model")
+            raise model_not_found([self.name])
 
     def check_tokens(self, field: str, tokens: Iterable[int]) -> None:
         if max(tokens, default=0) >= len(self.token_bytes):

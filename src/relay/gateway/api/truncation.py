@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt
-from relay.gateway.cores import Cores
+from relay.gateway.cores import Cells
 from relay.gateway.errors import bad_field
 from relay.gateway.interface import CONTEXTS_PATH
 from relay.gateway.protocol.messages import Ask, Keys
@@ -22,6 +22,10 @@ _BEFORE_SIZE = "_cut"
 
 def fingerprint_with_cut(fingerprint: str, cut_to: int | None) -> str:
     return f"{fingerprint}{_BEFORE_SIZE}{cut_to}" if cut_to else fingerprint
+
+
+def without_cut(fingerprint: str) -> str:
+    return fingerprint.partition(_BEFORE_SIZE)[0]
 
 
 def cut_in_fingerprint(fingerprint: str) -> int | None:
@@ -40,14 +44,14 @@ class ContextHistory(Protocol):
 class ClustersHistory:
     """Implements `ContextHistory`, by asking a core in the name of one client."""
 
-    def __init__(self, cores: Cores, keys: Keys) -> None:
-        self._cores, self._keys = cores, keys
+    def __init__(self, cells: Cells, keys: Keys) -> None:
+        self._cells, self._keys = cells, keys
 
     async def record_context(self, context: int) -> None:
-        await self._cores.ask(Ask(0, self._keys, CONTEXTS_PATH, "PUT", body=b"%d" % context))
+        await self._cells.ask(Ask(0, self._keys, CONTEXTS_PATH, "PUT", body=b"%d" % context))
 
     async def past_contexts(self) -> Set[int]:
-        answer = await self._cores.ask(Ask(0, self._keys, CONTEXTS_PATH))
+        answer = await self._cells.ask(Ask(0, self._keys, CONTEXTS_PATH))
         return msgspec.json.decode(answer.body, type=frozenset[int])
 
 

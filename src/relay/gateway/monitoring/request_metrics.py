@@ -4,6 +4,7 @@ Each choice counts as one request.
 """
 
 from collections.abc import Iterator
+from hashlib import sha256
 
 from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -29,15 +30,18 @@ _COUNTERS = {  # Each one's meaning, and its label if it has one.
 }
 
 
-class RequestMetrics(Collector):
+class RequestMetrics:
+    """Those of one model's name."""
+
     def __init__(self, counts: SharedCounts, model_name: str) -> None:
         def histogram(name: str, meaning: str, buckets: tuple[float, ...]) -> SharedHistogram:
-            self._histograms.append(SharedHistogram(counts, name, meaning, buckets))
-            return self._histograms[-1]
+            self.histograms[name] = SharedHistogram(counts, self.prefix + name, meaning, buckets)
+            return self.histograms[name]
 
-        self.counts, self._model_name, self._histograms = counts, model_name, list[SharedHistogram]()
+        self._counts, self.histograms = counts, dict[str, SharedHistogram]()
+        self.prefix = sha256(model_name.encode()).hexdigest()[:16] + "/"  # Of its cells' names.
         for name in (PROMPT_TOKENS, OUTPUT_TOKENS, CARRIED):
-            counts.add(name, 0)
+            self.add(name, 0)
         self.first_token_s = histogram(
             "vllm:time_to_first_token_seconds", "Wait for the first token.", _SECONDS
         )
@@ -48,30 +52,49 @@ class RequestMetrics(Collector):
         self.duration_s = histogram("vllm:e2e_request_latency_seconds", "Time to the last token.", _SECONDS)
         self.prompt_length = histogram("vllm:request_prompt_tokens", "Tokens in a prompt.", _TOKENS)
         self.output_length = histogram("vllm:request_generation_tokens", "Tokens in an output.", _TOKENS)
-        self.lag_s = histogram("relay:event_loop_lag_seconds", "How late a timer ran.", LAG_SECONDS)
+
+    def add(self, counter: str, amount: float = 1) -> None:
+        self._counts.add(self.prefix + counter, amount)
 
     def count_outcome(self, outcome: str) -> None:
-        self.counts.add(f"{_OUTCOMES}/{outcome}")
+        self.add(f"{_OUTCOMES}/{outcome}")
 
     def count_success(self, finish_reason: str) -> None:
-        self.counts.add(f"{_SUCCESSES}/{finish_reason}")
+        self.add(f"{_SUCCESSES}/{finish_reason}")
+
+
+class FrontMetrics(Collector):
+    def __init__(self, counts: SharedCounts) -> None:
+        self._counts, self._models = counts, dict[str, RequestMetrics]()
+        self.lag_s = SharedHistogram(
+            counts, "relay:event_loop_lag_seconds", "How late a timer ran.", LAG_SECONDS
+        )
+
+    def of(self, model_name: str) -> RequestMetrics:
+        """A name's counts go on when its model is replaced."""
+        if model_name not in self._models:
+            self._models[model_name] = RequestMetrics(self._counts, model_name)
+        return self._models[model_name]
 
     def collect(self) -> Iterator[Metric]:
-        totals = self.counts.totals()
+        totals, lag_s = self._counts.totals(), self.lag_s
         counters = {
             name: CounterMetricFamily(name, meaning, labels=["model_name", *label])
             for name, (meaning, *label) in _COUNTERS.items()
         }
-        for cell, total in totals.items():
-            name, *label = cell.split("/")
-            if name in counters:
-                counters[name].add_metric([self._model_name, *label], total)
-        yield from counters.values()
-        for each in self._histograms:
-            labels = {} if each is self.lag_s else {"model_name": self._model_name}
-            family = HistogramMetricFamily(each.name, each.meaning, labels=list(labels))
-            family.add_metric(list(labels.values()), each.buckets(totals), totals[each.name])
-            yield family
+        histograms: dict[str, HistogramMetricFamily] = {}
+        for model_name, model in self._models.items():
+            for cell, total in totals.items():
+                name, *label = cell.removeprefix(model.prefix).split("/")
+                if name in counters:
+                    counters[name].add_metric([model_name, *label], total)
+            for name, each in model.histograms.items():
+                family = HistogramMetricFamily(name, each.meaning, labels=["model_name"])
+                histograms.setdefault(name, family).add_metric(
+                    [model_name], each.buckets(totals), totals[each.name]
+                )
+        yield from (*counters.values(), *histograms.values())
+        yield HistogramMetricFamily(lag_s.name, lag_s.meaning, lag_s.buckets(totals), totals[lag_s.name])
 
 
 class ChoiceTimer:
@@ -89,12 +112,12 @@ class ChoiceTimer:
         if self._tokens == 0:
             self._first_s = now_s
             self._metrics.first_token_s.observe(now_s - self._arrived_s)
-            self._metrics.counts.add(PROMPT_TOKENS, self._prompt_tokens)
+            self._metrics.add(PROMPT_TOKENS, self._prompt_tokens)
         else:
             self._metrics.gap_s.observe(now_s - self._latest_s)
         self._latest_s = now_s
         self._tokens += tokens
-        self._metrics.counts.add(OUTPUT_TOKENS, tokens)
+        self._metrics.add(OUTPUT_TOKENS, tokens)
         if finish_reason is not None:
             self._stop(finish_reason)
 

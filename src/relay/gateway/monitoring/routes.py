@@ -1,4 +1,4 @@
-"""A front's routes for operators: health, status, metrics and the live page. A core answers most."""
+"""A front's routes for operators: status, metrics and the live page. A core answers most."""
 
 import asyncio
 from subprocess import DEVNULL
@@ -9,26 +9,18 @@ from fastapi.responses import HTMLResponse
 from prometheus_client import generate_latest
 
 from relay.gateway.cores import Cores
-from relay.gateway.errors import ApiError, not_serving
-from relay.gateway.interface import DRAINING
+from relay.gateway.errors import ApiError
 from relay.gateway.live_page import live_page
-from relay.gateway.monitoring.request_metrics import RequestMetrics
+from relay.gateway.monitoring.request_metrics import FrontMetrics
 from relay.gateway.monitoring.status import Status
 from relay.gateway.protocol.messages import Answer, Ask
 from relay.processes import LOOPBACK, RELAY
 from relay.transport.tcp import is_own
 
 
-def monitoring_router(cores: Cores, own_metrics: RequestMetrics) -> APIRouter:
+def monitoring_router(cores: Cores, own_metrics: FrontMetrics) -> APIRouter:
     # Each route is a coroutine because FastAPI would run a function on a thread, and `cores` is the loop's.
     router = APIRouter()
-
-    @router.get("/health")
-    async def health(request: Request) -> Response:
-        if cores.is_stopping:
-            raise not_serving(DRAINING, to_operator=False)
-        answer = await _ask(cores, request, "/health")
-        return Response(answer.body, media_type=answer.content_type)
 
     @router.get("/status")
     async def status(request: Request) -> Response:
@@ -44,13 +36,13 @@ def monitoring_router(cores: Cores, own_metrics: RequestMetrics) -> APIRouter:
     async def page() -> Response:
         return HTMLResponse(live_page())
 
-    if cores.standing.is_emulated:
+    if cores.is_emulated:
         router.include_router(_kill_router(cores))
     return router
 
 
 async def _ask(cores: Cores, request: Request, path: str) -> Answer:
-    return await cores.ask(Ask(0, request.scope["keys"], path), own_core=path != "/health")
+    return await cores.ask(Ask(0, request.scope["keys"], path), own_core=True)
 
 
 def _kill_router(cores: Cores) -> APIRouter:

@@ -12,7 +12,7 @@ from itertools import accumulate
 
 from prometheus_client.utils import floatToGoString
 
-MAX_CELLS, NAME_BYTES = 512, 128
+MAX_CELLS, NAME_BYTES = 2**15, 128  # Enough for 200 models' names. Any beyond those go uncounted.
 
 
 class SharedCounts:
@@ -29,6 +29,8 @@ class SharedCounts:
     def cell(self, name: str) -> int:
         """Its index in `values`."""
         if (cell := self._cells.get(name)) is None:
+            if len(self._cells) == MAX_CELLS - 1:
+                return MAX_CELLS - 1
             cell = self._cells[name] = len(self._cells)
             self._own_names[cell * NAME_BYTES : (cell + 1) * NAME_BYTES] = name.encode().ljust(NAME_BYTES)
         return cell
@@ -44,7 +46,7 @@ class SharedCounts:
 
 
 def _names_in(row: mmap.mmap) -> list[str]:
-    return row[:].rstrip(b"\0").decode().split()
+    return row[: row.find(b"\0")].decode().split()
 
 
 class SharedHistogram:

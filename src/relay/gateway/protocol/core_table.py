@@ -1,20 +1,23 @@
-"""What a front knows of each core, and which of them it should use.
+"""What a front knows of each core of one pool, and which of them it should use.
 
-What must always hold: every core that one front uses has the same fingerprint, so no stream mixes the tokens
-of two models. A gateway's own front uses only cores that take the same keys as its own.
+What must always hold: every core that is used for one spec has the same fingerprint, so no stream mixes the
+tokens of two models. A gateway's own front uses only cores that take the same keys as its own.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from relay.control.fingerprint import differences
+from relay.control.orders import PoolOrder
+from relay.control.protocols import SPOKEN
 from relay.gateway.protocol.messages import Standing
 from relay.options import ApiOptions, ServingOptions
+from relay.placement.pool_load import PoolLoad
 from relay.placement.timing import HeartbeatTimer
 
-LINKED_CORES = 3  # The first are at different sites, if there are any.
+LINKED_CORES = 4  # So three share the streams of one that is lost. The first are at different sites.
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,14 +30,40 @@ class FrontTiming:
     hello_s: float = 0.35  # ...and between a front's.
     lag_s: float = 1.0  # A core that does worse than another for this long is left for it.
     dial_s: float = 2.0  # A core that has not answered by then is not counted on.
+    leave_s: float = (
+        2.0  # A stream leaves a cell that is down or full, after at least this long with no token.
+    )
     redial_s: float = 5.0  # Beyond `silent_s`. A new connection is then quicker than TCP's retransmission.
     forget_s: float = 10.0  # A core frees the streams of a front that is silent this long.
     hold_s: float = 15.0  # After a core's loss, new requests wait this long for one to be ready.
+    idle_s: float = 30.0  # A front that has had no stream for this long drops its links to most cells.
 
     def __post_init__(self) -> None:
         # Cores hear of a ring's repair at different moments, which must not count as lagging.
         assert 2 * max(self.standing_s, self.hello_s) < self.lag_s < self.dial_s < self.redial_s
-        assert self.redial_s < self.forget_s < self.hold_s
+        assert self.redial_s < self.forget_s < self.hold_s < self.idle_s
+        assert self.lag_s < self.leave_s < self.hold_s
+
+
+@dataclass(slots=True, eq=False)
+class Home:
+    """What a front's links to all its pools have in common."""
+
+    timing: FrontTiming
+    address: str | None = None  # Of the core on its own machine.
+    key: str | None = None  # Only that core takes it. By it, commands there need no key of the cluster's.
+    keys_file: bytes | None = None  # That core's.
+
+
+@dataclass(slots=True, eq=False)
+class Spec:
+    """What the cells of one spec have in common."""
+
+    fingerprint: str  # A front does no arithmetic, so it takes that part from the spec's first core...
+    vocabulary: int
+    is_settled: bool = False  # ...and then this is set.
+    names: tuple[str, ...] = ()  # The last that it had.
+    on_carried: Callable[[], None] = lambda: None  # For each stream that loses or leaves a core, and goes on.
 
 
 class Fitness(NamedTuple):
@@ -54,6 +83,7 @@ class Drawbacks(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class Core:
+    cell: "CoreTable"
     address: str
     silence: HeartbeatTimer
     standing: Standing | None = None  # None while there is no link.
@@ -68,39 +98,66 @@ class Core:
 
 
 class CoreTable:
-    def __init__(
-        self, fingerprint: str, home: str | None, timing: FrontTiming, home_key: str | None = None
-    ) -> None:
-        """A front does no arithmetic, so it takes that part of its `fingerprint` from its first core.
-
-        `home` is the address of the core on its own machine, which is then that first core. No other core
-        takes `home_key`, by which commands on that machine need no key of the cluster's.
-        """
-        self.fingerprint, self.home, self.timing = fingerprint, home, timing
-        self.home_key = home_key
+    def __init__(self, order: PoolOrder, spec: Spec, home: Home) -> None:
+        self.order, self.spec, self._home = order, spec, home
         self.cores: dict[str, Core] = {}  # Those to have links to, in the order of preference.
         self.standing: Standing | None = None  # The latest from a core that was the best at the time.
+        self.load = PoolLoad()  # Likewise, while there are links.
+        self.unreported = 0  # Streams that we have sent since then.
         self.lost_s = -math.inf  # When a core last closed its link, or fell silent.
-        self._keys_file: bytes | None = None  # The home core's.
+        self.named_s = -math.inf  # When a change of orders gave it a name, unless it has served since.
+        self._up_s = -math.inf  # When it last had a ring that was heard.
+        self._dialled_s = math.inf  # When we began to dial it. Minus infinity once a core has answered.
 
-    def choose_links(self, addresses: Sequence[str], now_s: float) -> None:
+    @property
+    def timing(self) -> FrontTiming:
+        return self._home.timing
+
+    def _choose_links(self, now_s: float) -> None:
         """Those before the last that is needed stay too, so that they are used again once they are back."""
         known, self.cores, hopeful = self.cores, {}, 0
-        for address in dict.fromkeys([*filter(None, [self.home]), *addresses]):
+        self._dialled_s = min(self._dialled_s, now_s)
+        for address in self.order.cores:
             if hopeful == LINKED_CORES:
                 break
-            core = self.cores[address] = known.get(address) or Core(address, HeartbeatTimer(now_s))
+            core = self.cores[address] = known.get(address) or Core(self, address, HeartbeatTimer(now_s))
             hopeful += not core.is_silent if core.standing else core.silence.seconds < self.timing.dial_s
 
+    def unlink(self) -> None:
+        """Until the next `tick`."""
+        self.cores, self.load, self._dialled_s = {}, PoolLoad(), math.inf
+
+    def is_dialling(self, now_s: float) -> bool:
+        """Or it has no links, and will be dialled when it is wanted."""
+        return now_s - self._dialled_s < self.timing.dial_s
+
+    def is_up(self, now_s: float) -> bool:
+        return now_s - self._up_s <= self.timing.lag_s
+
+    def is_awaited(self, now_s: float) -> bool:
+        """A core may be restarting, the others repairing a lost city's rings, or new workers loading."""
+        return now_s - self.lost_s < self.timing.hold_s or self.is_coming_up(now_s)
+
+    def is_coming_up(self, now_s: float) -> bool:
+        return now_s - self.named_s < self.timing.stall_s
+
+    @property
+    def most_slots(self) -> int:
+        return max(self.standing.cache_slots, default=0) if self.standing else 0
+
     def on_standing(self, core: Core, standing: Standing, now_s: float) -> None:
-        core.standing = standing
-        if core.address == self.home and not differences(self.fingerprint, [standing.fingerprint]):
-            self._keys_file = standing.keys_file
+        core.standing, spec = standing, self.spec
+        if core.address == self._home.address and not differences(spec.fingerprint, [standing.fingerprint]):
+            self._home.keys_file = standing.keys_file
         if not self.objections(core):
-            self.fingerprint = standing.fingerprint
+            spec.fingerprint, spec.is_settled, self._dialled_s = standing.fingerprint, True, -math.inf
             self._compare(now_s)
         if core is self.best(now_s):
-            self.standing = standing
+            self.standing, self.load, self.unreported = standing, standing.load, 0
+            if not standing.is_ready:
+                self._up_s = -math.inf
+            elif standing.hears_a_ring and standing.hears_us:
+                self._up_s, self.named_s = now_s, -math.inf
 
     def hear(self, core: Core, now_s: float) -> None:
         core.silence.hear(now_s)
@@ -112,6 +169,7 @@ class CoreTable:
         core.standing, core.fit_s = None, -math.inf
 
     def tick(self, now_s: float) -> None:
+        self._choose_links(now_s)
         for core in self.cores.values():
             if core.silence.tick(now_s) > self._silent_s and not core.is_silent:
                 core.is_silent, self.lost_s = True, now_s if core.standing else self.lost_s
@@ -128,16 +186,13 @@ class CoreTable:
         """Why it may not be used, in words."""
         if core.standing is None:
             return ["link"]
-        is_same = core.standing.fingerprint == self.fingerprint
-        found = [] if is_same else differences(self.fingerprint, [core.standing.fingerprint])
-        if not (is_same or found) and self.standing:  # It has a part that the first core lacked.
+        standing, ours = core.standing, self.spec.fingerprint
+        is_same = standing.fingerprint == ours
+        found = [] if is_same else differences(ours, [standing.fingerprint])
+        if not (is_same or found) and self.spec.is_settled:  # It has a part that the first core lacked.
             found = ["fingerprint"]
-        return found + ["--api-keys"] * (self.home is not None and core.standing.keys_file != self._keys_file)
-
-    @property
-    def is_home_retired(self) -> bool:
-        home = self.cores.get(self.home or "")
-        return bool(home and home.standing and home.standing.is_retired)
+        has_other_keys = self._home.address is not None and standing.keys_file != self._home.keys_file
+        return SPOKEN.differences(standing.protocols) + found + ["--api-keys"] * has_other_keys
 
     @property
     def usable(self) -> list[Core]:
@@ -158,4 +213,4 @@ class CoreTable:
 
     @property
     def own(self) -> Core | None:
-        return next((core for core in self.usable if core.address == self.home), None)
+        return next((core for core in self.usable if core.address == self._home.address), None)

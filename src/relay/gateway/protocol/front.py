@@ -1,42 +1,42 @@
 """A front's streams and questions: takes cores' messages and the time, and says what to send to which core.
 
-Whatever goes wrong with a core, the remedy is to start the stream again on the best one, from its tokens.
+Whatever goes wrong with a core or a cell, the remedy is to start the stream again elsewhere, from its tokens.
 
 What must always hold: a stream's tokens only grow, each from its own offset. An open errand is with one core
 or is waiting for one, and no wait is without end.
 """
 
 import itertools
-from collections import defaultdict
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from relay.backend.interface import Logprobs
-from relay.gateway.protocol.core_table import Core, CoreTable
+from relay.gateway.protocol.cell_table import CellTable, Wish, prefill_s
+from relay.gateway.protocol.core_table import Core, CoreTable, FrontTiming, Home
+from relay.gateway.protocol.errands import Errand, HeldStream, Question
 from relay.gateway.protocol.messages import (
     Accepted,
     Answer,
-    Ask,
     Close,
     Ended,
-    Identify,
     Identity,
-    Keys,
     Refusal,
     Standing,
-    Start,
     ToCore,
     ToFront,
     Update,
 )
+from relay.placement.affinity import conversation_of
 from relay.placement.record import Reason
-from relay.ring.messages import Job, ProtocolError, TraceEvent
+from relay.ring.messages import ProtocolError
 
 MAX_LOSSES = 8  # Of links, with no token between. Perhaps the request is what ends each core.
 MIN_RETRY_S, MAX_RETRY_S, RETRY_SHARE = 0.1, 1.0, 0.1  # A pause is that share of the wait so far.
+MAX_CELLS_TRIED = 3  # With no token between. Perhaps the request is what stops each.
+POPULAR_STREAMS = 3  # Open at one front, with the same opening.
+MOVES_A_TICK = 8  # Out of a cell that is only full. Its news, and the others', must keep up.
 
 NO_CORE = "no gateway's core answers this front; try again shortly"
 UNCONFIRMED = "The gateway was lost before it answered, so nothing is confirmed. Try again."
@@ -47,131 +47,102 @@ _IF_IT_LASTS = {
     Reason.UNAVAILABLE: Reason.STALLED,
     Reason.TOO_LARGE: Reason.CACHE_TOO_SMALL,
 }
-
-
-@dataclass(slots=True, eq=False, kw_only=True)
-class _Errand:
-    since_s: float  # When it arrived, or lost the last core that had taken it.
-    core: Core | None = None
-    ticket: int = 0
-    retry_s: float = 0
-    losses: int = 0
-    refusal: Ended | Refusal | None = None  # What it ends with, if its present wait runs out.
-    failure: Ended | Refusal | None = None
-
-
-@dataclass(slots=True, eq=False)
-class HeldStream(_Errand):
-    keys: Keys
-    job: Job
-    tokens: list[int]  # Committed.
-    is_accepted: bool = False  # By any core.
-    is_running: bool = False  # Accepted by its present core.
-    has_advanced: bool = False  # Beyond the tokens that it came with.
-    is_out_of_room: bool = False
-    cached_tokens: int = 0  # Prefix-cache hits, when it began.
-    # These three are kept until the reader takes them.
-    logprobs: list[Logprobs] = field(default_factory=list)
-    trace: list[TraceEvent] = field(default_factory=list)
-    prompt_logprobs: Sequence[Logprobs] = ()
-
-    @property
-    def is_complete(self) -> bool:
-        return self.is_out_of_room or (self.has_advanced and len(self.tokens) >= self.job.max_tokens)
-
-    def message(self) -> Start:
-        job = self.job
-        if self.has_advanced:  # The prompt's scores came with the first token.
-            job = replace(job, sampling=replace(job.sampling, prompt_logprobs=None))
-        return Start(self.ticket, self.keys, job, tuple(self.tokens))
-
-
-@dataclass(slots=True, eq=False)
-class Question(_Errand):
-    asked: Identify | Ask
-    is_for_own_core: bool = False
-    parts: list[bytes] = field(default_factory=list)
-    answer: Identity | Answer | None = None
-
-    @property
-    def may_be_repeated(self) -> bool:
-        return isinstance(self.asked, Identify) or self.asked.method in ("GET", "PUT")
-
-    @property
-    def keys(self) -> Keys:
-        return self.asked.keys
-
-    def message(self) -> Identify | Ask:
-        self.parts.clear()
-        return replace(self.asked, ticket=self.ticket)
-
-
-Errand = HeldStream | Question
+_OF_ONE_CELL = {*_IF_IT_LASTS, *_IF_IT_LASTS.values()}  # Another might say otherwise.
+_OUTGROWN = Ended(0, Reason.CACHE_TOO_SMALL)
 
 
 class Send(NamedTuple):
-    address: str
+    core: Core
     message: ToCore
 
 
 class Redial(NamedTuple):
-    address: str
+    core: Core
 
 
 Effect = Send | Redial | Errand  # An errand is an effect when it has news for its reader.
 
 
 class Front:
-    def __init__(self, table: CoreTable, vocabulary: int, on_carried: Callable[[], None]) -> None:
-        """`on_carried` counts each stream that goes on through another core, or the same one back."""
-        self.table, self._timing, self._vocabulary = table, table.timing, vocabulary
-        self._on_carried = on_carried
+    def __init__(self, home: Home) -> None:
+        self.home, self.table = home, CellTable(home)
         self._tickets = itertools.count(1)
         self._placed: dict[Core, dict[int, Errand]] = defaultdict(dict)
         self._waiting: dict[Errand, None] = {}
+        self._streams: set[HeldStream] = set()
+        self._conversations: Counter[bytes] = Counter()
+
+    @property
+    def _timing(self) -> FrontTiming:
+        return self.home.timing
 
     def open(self, errand: Errand, now_s: float) -> list[Effect]:
         self._waiting[errand] = None
+        if isinstance(errand, HeldStream):
+            self._streams.add(errand)
+            self.table.wake(now_s)
         return self._place(errand, now_s) or self._end_if_hopeless(errand, now_s)
 
     def close(self, errand: Errand, *, is_answered: bool = False) -> list[Effect]:
         """Must be called, however it ends."""
         self._waiting.pop(errand, None)
+        if isinstance(errand, HeldStream) and errand in self._streams:
+            self._streams.remove(errand)
+            if (others := self._conversations.pop(errand.conversation, 1) - 1) > 0:
+                self._conversations[errand.conversation] = others
         core = self._withdraw(errand)
-        return [Send(core.address, Close(errand.ticket, is_answered))] if core else []
+        return [Send(core, Close(errand.ticket, is_answered))] if core else []
 
-    def receive(self, address: str, messages: Sequence[ToFront], now_s: float) -> list[Effect]:
+    def has_streams_for(self, cell: CoreTable) -> bool:
+        """Any that is there, or is waiting and may go there."""
+        placed = (errand for core in cell.cores.values() for errand in self._placed[core].values())
+        waiting = (errand for errand in self._waiting if errand.spec is cell.spec)
+        return any(isinstance(each, HeldStream) for each in itertools.chain(placed, waiting))
+
+    def receive(self, core: Core, messages: Sequence[ToFront], now_s: float) -> list[Effect]:
         """Raises ProtocolError, having changed nothing."""
-        placed, effects = self._placed[core := self.table.cores[address]], list[Effect]()
-        self._check(messages, placed)
-        self.table.hear(core, now_s)
+        placed, effects = self._placed[core], list[Effect]()
+        self._check(messages, placed, core.cell.spec.vocabulary)
+        core.cell.hear(core, now_s)
         for message in messages:
             if isinstance(message, Standing):
-                self.table.on_standing(core, message, now_s)
+                self._on_standing(core, message, now_s)
             elif (errand := placed.get(message.ticket)) is None:
                 continue
-            elif isinstance(message, Update) and isinstance(errand, HeldStream):
-                _extend(errand, message)
-                effects.append(errand)
-            else:
+            elif not (isinstance(message, Update) and isinstance(errand, HeldStream)):
                 effects += self._on_reply(errand, message, now_s)
+            elif message.is_out_of_room and self._has_larger_cell(errand, core.cell):
+                effects += self._leave_cell(errand, core, now_s) or self.fail(errand, _OUTGROWN)
+            else:
+                errand.extend(message, now_s)
+                effects.append(errand)
         return effects
 
-    def _check(self, messages: Sequence[ToFront], placed: dict[int, Errand]) -> None:
+    def _on_standing(self, core: Core, standing: Standing, now_s: float) -> None:
+        was_settled = core.cell.spec.is_settled
+        core.cell.on_standing(core, standing, now_s)
+        if core.cell.spec.is_settled != was_settled:
+            self.table.regroup()
+
+    def _has_larger_cell(self, stream: HeldStream, cell: CoreTable) -> bool:
+        """An answer is finished only on filling the largest cache, wherever it happened to run."""
+        return any(each.most_slots > cell.most_slots for each in self.table.serving(stream.spec))
+
+    def _check(self, messages: Sequence[ToFront], placed: dict[int, Errand], vocabulary: int) -> None:
         lengths: dict[int, int] = {}
         for each in messages:
             if isinstance(each, Update) and isinstance(stream := placed.get(each.ticket), HeldStream):
                 if each.offset != lengths.get(each.ticket, len(stream.tokens)):
                     raise ProtocolError("tokens that do not follow the last")
-                if each.tokens and not 0 <= min(each.tokens) <= max(each.tokens) < self._vocabulary:
+                if each.tokens and not 0 <= min(each.tokens) <= max(each.tokens) < vocabulary:
                     raise ProtocolError("no such token")
                 lengths[each.ticket] = each.offset + len(each.tokens)
 
     def _on_reply(self, errand: Errand, message: ToFront, now_s: float) -> list[Effect]:
         match errand, message:
             case HeldStream() as stream, Accepted(cached_tokens=cached_tokens):
-                if stream.is_accepted:
-                    self._on_carried()
+                if stream.is_accepted and stream.spec:
+                    stream.spec.on_carried()
                 stream.cached_tokens = stream.cached_tokens if stream.has_advanced else cached_tokens
                 stream.is_accepted, stream.is_running, stream.refusal = True, True, None
             case HeldStream() as stream, (Ended() | Refusal()) as refusal:
@@ -190,7 +161,11 @@ class Front:
         return [errand]
 
     def _on_refusal(self, stream: HeldStream, refusal: Ended | Refusal, now_s: float) -> list[Effect]:
-        """A core that has accepted a stream has the last word on it."""
+        """Within its cell, a core that has accepted a stream has the last word on it."""
+        assert stream.core
+        is_of_one_cell = isinstance(refusal, Ended) and refusal.reason in _OF_ONE_CELL
+        if is_of_one_cell and (effects := self._leave_cell(stream, stream.core, now_s)):
+            return effects
         if stream.is_running:
             return self.fail(stream, refusal)
         if isinstance(
@@ -201,9 +176,7 @@ class Front:
             may_wait = refusal.reason in _IF_IT_LASTS
             refusal = Ended(0, _IF_IT_LASTS[refusal.reason]) if may_wait else refusal
         else:
-            others = (core for core in self.table.usable if core is not stream.core)
-            has_hope = self._is_after_a_loss(now_s) or any(core.fitness.is_ready for core in others)
-            may_wait = refusal.reason is Reason.UNAVAILABLE and has_hope
+            may_wait = refusal.reason is Reason.UNAVAILABLE and self._may_yet_begin(stream, now_s)
         if not may_wait:
             return self.fail(stream, refusal)
         self._withdraw(stream)
@@ -215,23 +188,23 @@ class Front:
         errand.failure = errand.failure or failure
         return [*self.close(errand), errand]
 
-    def on_link_lost(self, address: str, now_s: float) -> list[Effect]:
+    def on_link_lost(self, core: Core, now_s: float) -> list[Effect]:
         """A core frees the streams of a link that it has lost."""
-        self.table.on_link_lost(core := self.table.cores[address], now_s)
+        core.cell.on_link_lost(core, now_s)
         return self._lose(core, now_s) + self._place_waiting(now_s)
 
-    def tick(self, addresses: Sequence[str], now_s: float) -> list[Effect]:
-        """Call at every heartbeat, with the cores that there are. Afterwards, link to those of the table."""
+    def tick(self, now_s: float) -> list[Effect]:
+        """Call at every heartbeat, and after new orders. Then link to the cores of the `linked` cells."""
         table, effects = self.table, list[Effect]()
-        table.choose_links(addresses, now_s)
-        table.tick(now_s)
-        best = table.best(now_s)
+        if self._streams:
+            table.wake(now_s)
+        table.tick({core.cell for core, errands in self._placed.items() if errands}, now_s)
         for core in list(self._placed):
-            if table.cores.get(core.address) is not core:
+            if core.cell.cores.get(core.address) is not core:
                 effects += self._lose(core, now_s)
-            elif best and table.drawbacks(best, now_s) < table.drawbacks(core, now_s):
-                effects += self._leave(core, best, now_s)
-        dead = [Redial(core.address) for core in table.cores.values() if table.is_dead(core)]
+            elif self._placed[core]:
+                effects += self._leave_core(core, now_s) + self._move_stuck(core, now_s)
+        dead = [Redial(core) for cell in table.linked for core in cell.cores.values() if cell.is_dead(core)]
         return [*effects, *self._place_waiting(now_s), *dead]
 
     def _lose(self, core: Core, now_s: float) -> list[Effect]:
@@ -246,14 +219,47 @@ class Front:
         del self._placed[core]
         return effects
 
-    def _leave(self, core: Core, best: Core, now_s: float) -> list[Effect]:
-        effects: list[Effect] = []
+    def _leave_core(self, core: Core, now_s: float) -> list[Effect]:
+        """If another of its cell does better."""
+        cell, effects = core.cell, list[Effect]()
+        if not ((best := cell.best(now_s)) and cell.drawbacks(best, now_s) < cell.drawbacks(core, now_s)):
+            return []
         for ticket, errand in list(self._placed[core].items()):
             may_move = isinstance(errand, HeldStream) or errand.may_be_repeated
-            if may_move and self._choose(errand, best) is not core:
+            if may_move and self._choose(errand, now_s) is not core:
                 self._take_back(errand, now_s)
-                effects.append(Send(core.address, Close(ticket)))
+                effects.append(Send(core, Close(ticket)))
         return effects
+
+    def _move_stuck(self, core: Core, now_s: float) -> list[Effect]:
+        """Those that wait in a cell which is down or full, once leaving costs less than they have waited."""
+        cell, timing, effects = core.cell, self._timing, list[Effect]()
+        others = (each for each in self.table.serving(cell.spec) if each is not cell)
+        if _is_well(cell, now_s) or not any(_is_well(each, now_s) for each in others):
+            return []
+        stuck = (
+            each
+            for each in list(self._placed[core].values())
+            if isinstance(each, HeldStream) and not each.is_complete
+            if now_s - each.advanced_s > timing.leave_s + prefill_s(cell, each.length)
+            if not self.table.drawbacks(cell, self._wish(each), now_s).has_room
+        )
+        for stream in itertools.islice(stuck, MOVES_A_TICK if cell.is_up(now_s) else None):
+            effects += self._leave_cell(stream, core, now_s)
+        return effects
+
+    def _leave_cell(self, stream: HeldStream, core: Core, now_s: float) -> list[Effect]:
+        """Nothing changes unless another has room for it."""
+        others = [each for each in self._cells_for(stream) if each is not core.cell]
+        if not others or len(stream.tried) + 1 >= MAX_CELLS_TRIED:
+            return []
+        refuge = self.table.choose(others, wish := self._wish(stream), now_s)
+        if not self.table.drawbacks(refuge, wish, now_s).has_room:
+            return []
+        farewell = Send(core, Close(stream.ticket))
+        self._take_back(stream, now_s)
+        stream.tried, stream.cell = (*stream.tried, core.cell), None
+        return [farewell, *self._place(stream, now_s)]
 
     def _take_back(self, errand: Errand, now_s: float) -> None:
         self._withdraw(errand)
@@ -280,32 +286,82 @@ class Front:
         return effects
 
     def _place(self, errand: Errand, now_s: float) -> list[Effect]:
-        if now_s < errand.retry_s or (core := self._choose(errand, self.table.best(now_s))) is None:
+        if now_s < errand.retry_s or (core := self._choose(errand, now_s)) is None:
             return []
         del self._waiting[errand]
         errand.core, errand.ticket = core, next(self._tickets)
         self._placed[core][errand.ticket] = errand
-        return [Send(core.address, errand.message())]
+        if isinstance(errand, HeldStream) and errand.cell is not core.cell:
+            errand.cell, errand.advanced_s = core.cell, now_s
+            core.cell.unreported += 1
+        return [Send(core, errand.message())]
 
-    def _choose(self, errand: Errand, best: Core | None) -> Core | None:
-        if self.table.home_key in errand.keys:
-            return self.table.own
-        # An operator who asks a gateway how it is doing means that one, however badly it does.
-        own = self.table.own if isinstance(errand, Question) and errand.is_for_own_core else None
-        return own if own and not own.is_silent else best
+    def _choose(self, errand: Errand, now_s: float) -> Core | None:
+        if isinstance(errand, Question):
+            return self._core_for_question(errand, now_s)
+        if (cell := self._cell_for(errand, now_s)) is None:
+            return None
+        if self._is_homebound(errand):
+            return cell.own
+        best = cell.best(now_s)
+        if best is None or best.address == cell.order.cores[0]:
+            return best
+        # The rest share the streams of the first, so that none of them has twice its load.
+        equals = (each for each in cell.usable if cell.drawbacks(each, now_s) == cell.drawbacks(best, now_s))
+        return min(equals, key=lambda each: len(self._placed[each]))
 
-    def _is_after_a_loss(self, now_s: float) -> bool:
-        """The core may be restarting. Or its city has gone, and the others are repairing the rings."""
-        return now_s - self.table.lost_s < self._timing.hold_s
+    def _core_for_question(self, question: Question, now_s: float) -> Core | None:
+        is_homebound = self._is_homebound(question)
+        if is_homebound or question.is_for_own_core:
+            own = next(filter(None, (cell.own for cell in self.table.serving(question.spec))), None)
+            # An operator who asks a gateway how it is doing means that one, however badly it does.
+            if is_homebound or (own and not own.is_silent):
+                return own
+        return self.table.core_to_ask(question.spec, now_s)
+
+    def _is_homebound(self, errand: Errand) -> bool:
+        """Its key is good only at our own core, which can serve it."""
+        return self.home.key in errand.keys and any(map(self._is_at_home, self.table.serving(errand.spec)))
+
+    def _is_at_home(self, cell: CoreTable) -> bool:
+        return self.home.address in cell.order.cores
+
+    def _cells_for(self, stream: HeldStream) -> list[CoreTable]:
+        cells = self.table.serving(stream.spec)
+        return list(filter(self._is_at_home, cells)) if self._is_homebound(stream) else cells
+
+    def _cell_for(self, stream: HeldStream, now_s: float) -> CoreTable | None:
+        """One that has only lost its core stays with its pages."""
+        if len(cells := self._cells_for(stream)) < 2:
+            return next(iter(cells), None)
+        last = stream.cell
+        if last and last in cells and not stream.refusal and last.is_up(now_s) and last.usable:
+            return last
+        return self.table.choose(cells, self._wish(stream), now_s)
+
+    def _wish(self, stream: HeldStream) -> Wish:
+        if not stream.conversation:
+            stream.conversation = conversation_of(stream.job)
+            self._conversations[stream.conversation] += 1
+        is_popular = self._conversations[stream.conversation] >= POPULAR_STREAMS
+        return Wish(stream.conversation, stream.length, is_popular, stream.tried)
+
+    def _may_yet_begin(self, errand: Errand, now_s: float) -> bool:
+        cells = self.table.serving(errand.spec)
+        others = (core for cell in cells for core in cell.usable if core is not errand.core)
+        is_any_awaited = any(cell.is_awaited(now_s) or cell.is_dialling(now_s) for cell in cells)
+        is_between_pools = not cells  # The next is still being loaded.
+        return is_between_pools or is_any_awaited or any(core.fitness.is_ready for core in others)
 
     def _end_if_hopeless(self, errand: Errand, now_s: float) -> list[Effect]:
         waited_s = now_s - errand.since_s
         if _is_accepted(errand):
             is_key_refused = isinstance(errand.refusal, Refusal)
             has_hope = waited_s < (self._timing.hold_s if is_key_refused else self._timing.stall_s)
+        elif errand.spec and any(cell.is_coming_up(now_s) for cell in self.table.serving(errand.spec)):
+            has_hope, errand.since_s = True, now_s
         else:
-            is_any_ready = any(core.fitness.is_ready for core in self.table.usable)
-            has_hope = waited_s < self._timing.hold_s and (is_any_ready or self._is_after_a_loss(now_s))
+            has_hope = waited_s < self._timing.hold_s and self._may_yet_begin(errand, now_s)
         return [] if has_hope else self._give_up(errand)
 
     def _give_up(self, errand: Errand) -> list[Effect]:
@@ -313,15 +369,9 @@ class Front:
         return self.fail(errand, errand.refusal or unserved)
 
 
+def _is_well(cell: CoreTable, now_s: float) -> bool:
+    return cell.is_up(now_s) and cell.load.wait_s <= cell.timing.lag_s
+
+
 def _is_accepted(errand: Errand) -> bool:
     return isinstance(errand, HeldStream) and errand.is_accepted
-
-
-def _extend(stream: HeldStream, update: Update) -> None:
-    if not stream.has_advanced:
-        stream.cached_tokens, stream.prompt_logprobs = update.cached_tokens, update.prompt_logprobs
-        stream.has_advanced = bool(update.tokens)
-    stream.tokens += update.tokens
-    stream.logprobs += update.logprobs
-    stream.trace += update.trace
-    stream.is_out_of_room, stream.losses = update.is_out_of_room, 0

@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from relay.backend.interface import Logprobs
+from relay.control.protocols import SPOKEN, Protocols
 from relay.fields import Count, Id, Text, Tokens
 from relay.options import SITE_PATTERN
 from relay.placement.pool_load import PoolLoad
@@ -36,9 +37,10 @@ class Hello(_Message, frozen=True):
     pid: Count
     demands_keys: bool  # Even if the cluster has never had one.
     is_stopping: bool = False
-    is_drained: bool = False  # It has no stream, and will take none.
+    is_drained: bool = False  # It has no stream for this pool, and will have none.
     pool: Text = ""  # That this link is for.
     is_named: bool = True  # The front gives that pool new requests.
+    protocols: Protocols = SPOKEN
 
 
 class Standing(_Message, frozen=True):
@@ -55,9 +57,10 @@ class Standing(_Message, frozen=True):
     cache_slots: tuple[Id, ...] = ()  # Of each ring that sets the context.
     is_emulated: bool = False
     load: PoolLoad = PoolLoad()
+    protocols: Protocols = SPOKEN
 
 
-class Start(_Message, frozen=True):
+class Start(_Message, frozen=True, forbid_unknown_fields=True):
     """The core answers with `Accepted` and then `Update`s. `Ended` or `Refusal` may come in their place."""
 
     ticket: Id
@@ -78,7 +81,7 @@ class Accepted(_Message, frozen=True):
     cached_tokens: Count
 
 
-class Update(_Message, frozen=True):
+class Update(_Message, frozen=True, forbid_unknown_fields=True):
     ticket: Id
     offset: Count  # Of tokens[0] in the output.
     tokens: Sequence[int]

@@ -10,11 +10,11 @@ from relay.gateway.api.blocks import Block
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Json, Reply, named_event
-from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.served_model import ModelFacts
 
 
 class BlockReply(Reply):
-    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ModelFacts) -> None:
         super().__init__(request, choices, model)
         (self._choice,) = choices
 

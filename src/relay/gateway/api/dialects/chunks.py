@@ -13,7 +13,7 @@ from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.predicted_outputs import count_accepted
 from relay.gateway.api.replies import Json, Reply, encode, event
-from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.served_model import ModelFacts
 from relay.gateway.errors import ApiError
 
 _GAP = b"\0"  # No JSON has this byte.
@@ -40,7 +40,7 @@ class ChunkedReply(Reply):
     chunk_object: ClassVar[str]
     prompt_is_shared: ClassVar[bool] = False  # If so, the prompt's fields go beside the choices, as in vLLM.
 
-    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ModelFacts) -> None:
         super().__init__(request, choices, model)
         self._heading: Json = {
             "id": self.id,

@@ -17,7 +17,7 @@ from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json, Reply, encode, event
 from relay.gateway.api.sampling_defaults import SETTINGS
-from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.served_model import ModelFacts, ServedModel
 from relay.gateway.api.structured_output import constraint_of
 from relay.gateway.api.tools.syntax import Syntax
 
@@ -111,7 +111,7 @@ def _parse(
     return replace(request, syntax=syntax)
 
 
-def properties(model: ServedModel, context: int) -> Json:
+def properties(model: ModelFacts, context: int) -> Json:
     """For `/props`."""
     body = PlainBody(prompt="", **model.sampling_defaults)
     settings = body.model_dump(include={*SETTINGS, "n_predict"}) | {"repeat_penalty": body.repetition_penalty}
@@ -128,7 +128,7 @@ def properties(model: ServedModel, context: int) -> Json:
 class PlainReply(Reply):
     id_prefix = "cmpl-"
 
-    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ModelFacts) -> None:
         super().__init__(request, choices, model)
         (self._choice,) = choices
         self._kept = Blocks()

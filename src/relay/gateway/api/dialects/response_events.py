@@ -14,7 +14,7 @@ from relay.gateway.api.dialects.built_in_tools import OPENAIS
 from relay.gateway.api.dialects.chat import custom_input
 from relay.gateway.api.parsed_request import ParsedRequest, ToolAlias
 from relay.gateway.api.replies import Json, encode
-from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.served_model import ModelFacts
 from relay.gateway.errors import ApiError
 
 _ID_PREFIXES = {"reasoning": "rs", "text": "msg", "call": "fc"}
@@ -25,7 +25,7 @@ BYTES_FOR_A_LOGPROB = 512  # It is kept, and then each of the four last events r
 class ResponseReply(BlockReply):
     id_prefix = "resp_"
 
-    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ModelFacts) -> None:
         super().__init__(request, choices, model)
         self._echoed = msgspec.json.decode(request.options.echoed_fields, type=dict[str, msgspec.Raw])
         self._numbers = count()

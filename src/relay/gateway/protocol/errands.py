@@ -1,0 +1,99 @@
+"""What a front has open: each stream with its tokens, and each question for a core."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from relay.backend.interface import Logprobs
+from relay.gateway.protocol.core_table import Core, CoreTable, Spec
+from relay.gateway.protocol.messages import (
+    Answer,
+    Ask,
+    Ended,
+    Identify,
+    Identity,
+    Keys,
+    Refusal,
+    Start,
+    Update,
+)
+from relay.ring.messages import Job, TraceEvent
+
+
+@dataclass(slots=True, eq=False, kw_only=True)
+class _Errand:
+    since_s: float  # When it arrived, or lost the last core that had taken it.
+    spec: Spec | None = None  # With none, any core will do.
+    core: Core | None = None
+    ticket: int = 0
+    retry_s: float = 0
+    losses: int = 0
+    refusal: Ended | Refusal | None = None  # What it ends with, if its present wait runs out.
+    failure: Ended | Refusal | None = None
+
+
+@dataclass(slots=True, eq=False)
+class HeldStream(_Errand):
+    keys: Keys
+    job: Job
+    tokens: list[int]  # Committed.
+    is_accepted: bool = False  # By any core.
+    is_running: bool = False  # Accepted by its present core.
+    has_advanced: bool = False  # Beyond the tokens that it came with.
+    is_out_of_room: bool = False
+    cached_tokens: int = 0  # Prefix-cache hits, when it began.
+    conversation: bytes = b""  # Its hash, once there has been a choice of cells.
+    cell: CoreTable | None = None  # Where it last ran, or was sent.
+    tried: tuple[CoreTable, ...] = ()  # The cells that it has left, or that refused it, since its last token.
+    advanced_s: float = 0  # When it last had a token, or came to its cell.
+    # These three are kept until the reader takes them.
+    logprobs: list[Logprobs] = field(default_factory=list)
+    trace: list[TraceEvent] = field(default_factory=list)
+    prompt_logprobs: Sequence[Logprobs] = ()
+
+    @property
+    def length(self) -> int:
+        return len(self.job.prompt) + len(self.tokens)
+
+    @property
+    def is_complete(self) -> bool:
+        return self.is_out_of_room or (self.has_advanced and len(self.tokens) >= self.job.max_tokens)
+
+    def extend(self, update: Update, now_s: float) -> None:
+        if not self.has_advanced:
+            self.cached_tokens, self.prompt_logprobs = update.cached_tokens, update.prompt_logprobs
+            self.has_advanced = bool(update.tokens)
+        self.tokens += update.tokens
+        self.logprobs += update.logprobs
+        self.trace += update.trace
+        self.is_out_of_room, self.losses, self.tried, self.advanced_s = update.is_out_of_room, 0, (), now_s
+
+    def message(self) -> Start:
+        job = self.job
+        if self.has_advanced:  # The prompt's scores came with the first token.
+            job = replace(job, sampling=replace(job.sampling, prompt_logprobs=None))
+        return Start(self.ticket, self.keys, job, tuple(self.tokens))
+
+
+@dataclass(slots=True, eq=False)
+class Question(_Errand):
+    asked: Identify | Ask
+    is_for_own_core: bool = False
+    parts: list[bytes] = field(default_factory=list)
+    answer: Identity | Answer | None = None
+
+    @property
+    def may_be_repeated(self) -> bool:
+        return isinstance(self.asked, Identify) or self.asked.method in ("GET", "PUT")
+
+    @property
+    def keys(self) -> Keys:
+        return self.asked.keys
+
+    def message(self) -> Identify | Ask:
+        self.parts.clear()
+        return replace(self.asked, ticket=self.ticket)
+
+
+Errand = HeldStream | Question
