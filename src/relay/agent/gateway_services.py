@@ -9,6 +9,7 @@ from functools import partial
 
 from relay.agent import gossip
 from relay.agent.admin_api import AdminApi
+from relay.agent.cell_keeper import CellKeeper
 from relay.agent.child import Child
 from relay.agent.enrolment import note_gateways
 from relay.agent.etcd_connection import EtcdConnection
@@ -76,6 +77,7 @@ class GatewayServices:
             self._folder, self.gossiper, machine.identity.pin, outside_etcd, self.etcd_url
         )
         self.steward = Steward(self.gossiper, self._etcd_in_use, model_files, terminal.say)
+        self._cell_keeper = CellKeeper(self.gossiper, self.steward, terminal.say)
         self._readiness = Readiness(
             api.url(LOOPBACK), self.gossiper, self.etcd, self._etcd_in_use, terminal.say
         )
@@ -136,6 +138,7 @@ class GatewayServices:
             self.gossiper.run,
             self._readiness.watch,
             self.steward.run,
+            self._cell_keeper.run,
             folder.registrar.keep_fresh,
             partial(self._etcd_in_use.run, partial(self._own_member, peer_port), persist),
         ]

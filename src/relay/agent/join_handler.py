@@ -11,8 +11,7 @@ from msgspec.structs import replace
 
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.cells import pool_for_joiner
+from relay.control.changes.growth import admission
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import FRONT_SUFFIX, Roster, machine_of, rumour_of, site_of
 from relay.control.joining.token import parse_token
@@ -74,7 +73,7 @@ class JoinHandler:
             if join_request.token is None:
                 raise UserError("another machine has this one's name; join again with an empty --state-dir")
             vacancy = None if role == "front" else _vacant_site(sites, roster)
-            name = self._enter(digest, join_request.site or vacancy or join_request.hostname, role)
+            name = self._enter(digest, join_request.site or vacancy or join_request.hostname, role, sites)
             await self._gossiper.spread()
         if name in roster.removed:
             raise UserError(removal_notice(name))
@@ -132,12 +131,11 @@ class JoinHandler:
             raise NotYetError("this machine is not on the roster here")
         return Roster(), "front" if name in roster.fronts else "worker"
 
-    def _enter(self, digest: str, site: str, role: Role) -> str:
+    def _enter(self, digest: str, site: str, role: Role, sites: Sequence[str]) -> str:
         name, roster = name_for(site, digest, self._authority.secret), self._gossiper.roster
         if name in roster.machines or name in roster.fronts:
             raise UserError(f"by rare chance the name {name} is taken; run the same command again")
-        pool, catalog = pool_for_joiner(roster, name), roster.catalog
-        posting = catalog.post([name], pool) if pool and pool != catalog.pool_of(name) else Catalog()
+        posting = admission(roster, name, sites)
         entry = Roster(fronts={name: digest}) if role == "front" else Roster({name: digest}, catalog=posting)
         self._gossiper.record(entry)
         return name

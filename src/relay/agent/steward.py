@@ -16,7 +16,7 @@ from relay.agent.model_files import ModelFiles
 from relay.control.changes.sight import Sight
 from relay.control.changes.steps import Step, Steps
 from relay.control.etcd.bodies import EtcdError, under
-from relay.control.joining.cells import gateways_of
+from relay.control.joining.cell_gateways import gateways_of
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster
 from relay.control.keys import ROOT
@@ -67,11 +67,11 @@ class Steward:
             await asyncio.sleep(min(max(EVERY_S, len(roster.machines) / MACHINES_READ_PER_S), STALE_S))
 
     @property
-    def _rank(self) -> int:
+    def rank(self) -> int:
         return sum(each.standing.name < self._gossiper.name for each in self._gossiper.answering.values())
 
     def _has_a_turn(self) -> bool:
-        return self._rank < LOOKING_GATEWAYS or time.monotonic() - self._watched_s < STALE_S
+        return self.rank < LOOKING_GATEWAYS or time.monotonic() - self._watched_s < STALE_S
 
     async def look(self) -> Sight:
         """Raises EtcdError."""
@@ -100,7 +100,7 @@ class Steward:
         for id, step in self.steps.items():
             if id not in before or before[id].what != step.what:
                 self._tell(f"The pool {id}, of {sight.catalog.pools[id].names[0]}: {step.what}")
-            if step.change and id in self._due.past(self._rank * TURN_S):
+            if step.change and id in self._due.past(self.rank * TURN_S):
                 self._gossiper.record(Roster(catalog=step.change))
                 await self._gossiper.spread()
 

@@ -12,7 +12,7 @@ import structlog
 from msgspec.structs import replace
 
 from relay.control.host import Host
-from relay.control.orders import Orders
+from relay.control.orders import Orders, PoolOrder
 from relay.gateway.channel import FROM_CORE, Channel
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import DRAINING, Problem, Progress, StreamError
@@ -144,6 +144,11 @@ class Cores:
         self.out_of_time = asyncio.Event()  # The front is about to exit.
 
     @property
+    def pools(self) -> list[PoolOrder]:
+        """Those of our own core come first."""
+        return [cell.order for cell in self.front.table.cells.values()]
+
+    @property
     def is_emulated(self) -> bool:
         return any(cell.standing and cell.standing.is_emulated for cell in self.front.table.linked)
 
@@ -215,9 +220,11 @@ class Cores:
         question = Question(Identify(0, keys, path), since_s=self._host.now_s())
         return (await self._ask(question, Identity)).tenant
 
-    async def ask(self, ask: Ask, spec: Spec | None = None, *, own_core: bool = False) -> Answer:
+    async def ask(
+        self, ask: Ask, spec: Spec | None = None, *, own_core: bool = False, pool: str | None = None
+    ) -> Answer:
         """Raises ApiError."""
-        return await self._ask(Question(ask, own_core, since_s=self._host.now_s(), spec=spec), Answer)
+        return await self._ask(Question(ask, own_core, pool, since_s=self._host.now_s(), spec=spec), Answer)
 
     async def _ask(self, question: Question, kind: type[Reply]) -> Reply:
         answered = self._questions[question] = asyncio.Event()

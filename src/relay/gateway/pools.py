@@ -12,6 +12,7 @@ from pathlib import Path
 import structlog
 
 from relay.control.host import RealHost
+from relay.control.joining.cells import Shape
 from relay.control.joining.replica import Replica
 from relay.control.orders import CANNOT_OPEN, OrdersFile, PoolOrder
 from relay.control.plan import LEAST_HORIZON, Member, Peer
@@ -135,7 +136,10 @@ class Pools:
         serving = Replica.load(Path(order.replica)).serving
         (timing := Timing()).adopt(self._orders().settings)
         horizon = LEAST_HORIZON + time.time_ns() // 1000
-        planning = dataclasses.replace(facts.planning, timing=timing, version_horizon=horizon)
+        most_rings = Shape(facts.planning.stages, facts.planning.rings).rings_in(order.id)
+        planning = dataclasses.replace(
+            facts.planning, rings=most_rings, timing=timing, version_horizon=horizon
+        )
         peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
         me = Member(peer, "gateway", os.getpid(), facts.fingerprint, is_unnamed=not order.names)
         host = self._host.in_pool(order.id, datagrams=not serving.tcp_only)

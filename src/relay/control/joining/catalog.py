@@ -6,7 +6,7 @@ sends its machines on. No merge of two gateways' steps leaves a model without a 
 """
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from enum import IntEnum
 from functools import cached_property
 from typing import Annotated
@@ -51,22 +51,31 @@ class Posting(Struct, frozen=True, order=True):
     former: str = ""  # The pool that it was taken from, whose rings must not wait for it.
 
 
+class Holding(Struct, frozen=True, order=True):
+    stamp: int
+    gateways: tuple[str, ...]  # The machines whose cores hold a cell.
+
+
 class Catalog(Struct, frozen=True, dict=True):
     pools: dict[PoolId, Pool] = {}
     postings: dict[str, Posting] = {}  # By machine. See `pool_of`.
     settings: Settings = Settings()  # Of every pool.
+    holders: dict[PoolId, Holding] = {}  # See `cell_gateways`.
 
     def merge(self, other: "Catalog") -> "Catalog":
         if other == Catalog():
             return self
         pools = {id: max(each, self.pools.get(id, each)) for id, each in other.pools.items()}
         postings = {name: max(each, self.postings.get(name, each)) for name, each in other.postings.items()}
-        return Catalog(self.pools | pools, self.postings | postings, self.settings.merge(other.settings))
+        holders = {id: max(each, self.holders.get(id, each)) for id, each in other.holders.items()}
+        settings = self.settings.merge(other.settings)
+        return Catalog(self.pools | pools, self.postings | postings, settings, self.holders | holders)
 
     @cached_property
     def version(self) -> int:
-        """Any merge that changes a phase, a posting or a setting raises it."""
+        """Any merge that changes a phase, a posting, a holding or a setting raises it."""
         postings = sum(1 + each.stamp for each in self.postings.values())
+        postings += sum(1 + each.stamp for each in self.holders.values())
         return postings + sum(1 + each.phase for each in self.pools.values()) + self.settings.version
 
     @cached_property
@@ -110,6 +119,10 @@ class Catalog(Struct, frozen=True, dict=True):
         pool = self.current.get(id)
         return tuple(name for name in pool.names if self._lineages[name] == pool.lineage) if pool else ()
 
+    def cells_of(self, id: str) -> list[str]:
+        """That pool and its fellow cells. The first cell is first."""
+        return [each for each in self.live if each.partition(".")[0] == id.partition(".")[0]]
+
     def pool_of(self, machine: str) -> str | None:
         """If the one that it was posted to has ended, the oldest of that lineage, or else of all."""
         posting = self.postings.get(machine)
@@ -120,7 +133,7 @@ class Catalog(Struct, frozen=True, dict=True):
         return next(heirs, None) or next(iter(self.open or self.live), None)
 
     def advance(self, ids: Iterable[str], phase: Phase, failure: str = "") -> "Catalog":
-        """This and the next return a change, to be merged."""
+        """This and the next two return a change, to be merged."""
         return Catalog({id: replace(self.pools[id], phase=phase, failure=failure) for id in ids})
 
     def post(self, machines: Iterable[str], id: str) -> "Catalog":
@@ -129,3 +142,8 @@ class Catalog(Struct, frozen=True, dict=True):
             return Posting(last.stamp + 1 if last else 0, id, self.pool_of(machine) or "")
 
         return Catalog(postings={machine: posting(machine) for machine in machines})
+
+    def hold(self, gateways: Mapping[str, Iterable[str]]) -> "Catalog":
+        """One stamp for all, so that of two gateways' changes, one mostly wins whole."""
+        stamp = 1 + max((each.stamp for each in self.holders.values()), default=0)
+        return Catalog(holders={id: Holding(stamp, tuple(sorted(own))) for id, own in gateways.items()})

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 
-from relay.control.joining.cells import gateways_of
+from relay.control.joining.cell_gateways import gateways_of
 from relay.control.joining.messages import Duties, PoolDuty, SpecSource
 from relay.control.joining.roster import Roster
 

@@ -84,7 +84,7 @@ class CellTable:
         return self._serving.get(spec, []) if spec else self.linked
 
     def wake(self, now_s: float) -> None:
-        """Call while there are streams."""
+        """Call while any cell may be needed."""
         self._busy_s = now_s
 
     def tick(self, in_use: Container[CoreTable], now_s: float) -> None:
@@ -112,8 +112,8 @@ class CellTable:
         return _first_with_least(in_order, lambda cell: self.drawbacks(cell, wish, now_s))
 
     def drawbacks(self, cell: CoreTable, wish: Wish, now_s: float) -> CellDrawbacks:
-        """One that is only now being dialled is hoped to be well."""
-        is_known, load = not cell.is_dialling(now_s), cell.load
+        """One that is only now being dialled is hoped to be well, unless it is new."""
+        is_known, load = cell.is_coming_up(now_s) or not cell.is_dialling(now_s), cell.load
         share = CROWDED_RATIO * self._streams_a_ring(cell.spec, now_s) + CROWDED_SLACK_STREAMS
         has_little_to_lose = wish.is_popular or wish.tokens < CHEAP_TOKENS
         return CellDrawbacks(
@@ -133,20 +133,21 @@ class CellTable:
             self._mean_streams[spec] = sum(cell.load.streams + cell.unreported for cell in up) / max(rings, 1)
         return self._mean_streams[spec]
 
-    def core_to_ask(self, spec: Spec | None, now_s: float) -> Core | None:
-        """About a spec, one that can vouch for its context."""
-        if not (cores := [core for cell in self.serving(spec) if (core := cell.best(now_s))]):
-            return None
-        if spec:
-            return min(cores, key=lambda core: (not core.cell.is_up(now_s), -core.cell.most_slots))
-        return _first_with_least(cores, lambda core: core.cell.drawbacks(core, now_s))
-
     def cache_slots(self, spec: Spec) -> list[int]:
         """Of each ring that sets the context, as last heard."""
         return [slots for cell in self.serving(spec) if cell.standing for slots in cell.standing.cache_slots]
 
     def ring_count(self, spec: Spec) -> int:
         return sum(cell.standing.rings for cell in self.serving(spec) if cell.standing)
+
+
+def core_to_ask(cells: Iterable[CoreTable], now_s: float, *, is_about_model: bool) -> Core | None:
+    """About a model, one that can vouch for its context."""
+    if not (cores := [core for cell in cells if (core := cell.best(now_s))]):
+        return None
+    if is_about_model:
+        return min(cores, key=lambda core: (not core.cell.is_up(now_s), -core.cell.most_slots))
+    return _first_with_least(cores, lambda core: core.cell.drawbacks(core, now_s))
 
 
 def prefill_s(cell: CoreTable, tokens: int) -> float:

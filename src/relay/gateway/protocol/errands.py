@@ -80,6 +80,7 @@ class HeldStream(_Errand):
 class Question(_Errand):
     asked: Identify | Ask
     is_for_own_core: bool = False
+    pool: str | None = None  # Only a core of this one can answer.
     parts: list[bytes] = field(default_factory=list)
     answer: Identity | Answer | None = None
 

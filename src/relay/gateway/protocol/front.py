@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from relay.gateway.protocol.cell_table import CellTable, Wish, prefill_s
+from relay.gateway.protocol.cell_table import CellTable, Wish, core_to_ask, prefill_s
 from relay.gateway.protocol.core_table import Core, CoreTable, FrontTiming, Home
 from relay.gateway.protocol.errands import Errand, HeldStream, Question
 from relay.gateway.protocol.messages import (
@@ -80,6 +80,7 @@ class Front:
         self._waiting[errand] = None
         if isinstance(errand, HeldStream):
             self._streams.add(errand)
+        if isinstance(errand, HeldStream) or errand.pool is not None:
             self.table.wake(now_s)
         return self._place(errand, now_s) or self._end_if_hopeless(errand, now_s)
 
@@ -313,15 +314,20 @@ class Front:
     def _core_for_question(self, question: Question, now_s: float) -> Core | None:
         is_homebound = self._is_homebound(question)
         if is_homebound or question.is_for_own_core:
-            own = next(filter(None, (cell.own for cell in self.table.serving(question.spec))), None)
+            own = next(filter(None, (cell.own for cell in self._serving(question))), None)
             # An operator who asks a gateway how it is doing means that one, however badly it does.
             if is_homebound or (own and not own.is_silent):
                 return own
-        return self.table.core_to_ask(question.spec, now_s)
+        return core_to_ask(self._serving(question), now_s, is_about_model=bool(question.spec))
+
+    def _serving(self, errand: Errand) -> list[CoreTable]:
+        if isinstance(errand, Question) and errand.pool is not None:
+            return list(filter(None, [self.table.cells.get(errand.pool)]))
+        return self.table.serving(errand.spec)
 
     def _is_homebound(self, errand: Errand) -> bool:
         """Its key is good only at our own core, which can serve it."""
-        return self.home.key in errand.keys and any(map(self._is_at_home, self.table.serving(errand.spec)))
+        return self.home.key in errand.keys and any(map(self._is_at_home, self._serving(errand)))
 
     def _is_at_home(self, cell: CoreTable) -> bool:
         return self.home.address in cell.order.cores
@@ -347,7 +353,7 @@ class Front:
         return Wish(stream.conversation, stream.length, is_popular, stream.tried)
 
     def _may_yet_begin(self, errand: Errand, now_s: float) -> bool:
-        cells = self.table.serving(errand.spec)
+        cells = self._serving(errand)
         others = (core for cell in cells for core in cell.usable if core is not errand.core)
         is_any_awaited = any(cell.is_awaited(now_s) or cell.is_dialling(now_s) for cell in cells)
         is_between_pools = not cells  # The next is still being loaded.
@@ -358,7 +364,7 @@ class Front:
         if _is_accepted(errand):
             is_key_refused = isinstance(errand.refusal, Refusal)
             has_hope = waited_s < (self._timing.hold_s if is_key_refused else self._timing.stall_s)
-        elif errand.spec and any(cell.is_coming_up(now_s) for cell in self.table.serving(errand.spec)):
+        elif errand.spec and any(cell.is_coming_up(now_s) for cell in self._serving(errand)):
             has_hope, errand.since_s = True, now_s
         else:
             has_hope = waited_s < self._timing.hold_s and self._may_yet_begin(errand, now_s)

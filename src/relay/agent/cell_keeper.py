@@ -1,0 +1,66 @@
+"""A gateway's shell around `changes.growth`. Of the gateways that answer, the first by name acts.
+
+It reads etcd before each change, so one that is cut off from the rest changes nothing.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Set
+from contextlib import suppress
+
+from relay.agent.gossip import Gossiper
+from relay.agent.steward import Steward
+from relay.control.changes.growth import may_regroup, regrouping, staffing_with_gateways
+from relay.control.etcd.bodies import EtcdError
+from relay.control.joining.catalog import Catalog
+from relay.control.joining.cells import Shape
+from relay.control.joining.replica import Replica
+from relay.control.joining.roster import Roster
+from relay.control.stopwatch import Stopwatch
+
+EVERY_S = 2.0
+ABSENT_S = 10.0  # A gateway that is away for less, as for a restart, keeps its cells.
+
+
+class CellKeeper:
+    def __init__(self, gossiper: Gossiper, steward: Steward, tell: Callable[[str], None]) -> None:
+        self._gossiper, self._steward, self._tell = gossiper, steward, tell
+        self._silence = Stopwatch[str]()
+
+    async def run(self) -> None:
+        """For ever."""
+        while True:
+            await asyncio.sleep(EVERY_S)
+            self._silence.observe(self._gossiper.silent, time.monotonic())
+            if self._gossiper.is_level and self._steward.rank == 0:
+                with suppress(EtcdError):
+                    for id, pool in self._gossiper.roster.catalog.current.items():
+                        if id == pool.id and (replica := self._steward.files.replicas.get(pool.spec)):
+                            await self._keep(id, replica)
+
+    async def _keep(self, pool: str, replica: Replica) -> None:
+        roster, layout = self._gossiper.roster, replica.spec.layout
+        shape = Shape(layout.stages, layout.rings, layout.sites, replica.serving.standby)
+        live, cells = self._gateways_with(replica.spec.id), roster.catalog.cells_of(pool)
+        if not may_regroup(roster, pool, shape) and staffing_with_gateways(roster, pool, live) == Catalog():
+            return
+        views = dict(zip(cells, await asyncio.gather(*map(self._steward.view, cells)), strict=True))
+        catalog = (roster := self._gossiper.roster).catalog
+        if pool not in catalog.current or catalog.cells_of(pool) != cells:
+            return
+        # A pool that is starting may be about to take the same machines.
+        change = Catalog() if catalog.starting else regrouping(roster, pool, shape, views)
+        change = change.merge(staffing_with_gateways(roster.merge(Roster(catalog=change)), pool, live))
+        for id in change.pools.keys() - cells:
+            self._tell(f"{catalog.pools[pool].names[0]} has grown another cell, {id}")
+        if change != Catalog():
+            self._gossiper.record(Roster(catalog=change))
+            await self._gossiper.spread()
+
+    def _gateways_with(self, spec: str) -> Set[str]:
+        """Those that have its files, and those of its holders that have only just fallen silent."""
+        gossiper = self._gossiper
+        having = (each.standing.name for each in gossiper.answering.values() if spec in each.specs)
+        holding = {name for each in gossiper.roster.catalog.holders.values() for name in each.gateways}
+        pausing = holding.intersection(gossiper.silent).difference(self._silence.past(ABSENT_S))
+        return {gossiper.name, *having, *pausing}
