@@ -1,12 +1,14 @@
 """Gateways and their members of etcd, in virtual time: never two etcds, and one whenever most are up."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import permutations
 from random import Random
 
 import pytest
 
-from relay.agent.etcd_rules import LEASE_S, LOST_S, EtcdRules, Situation
+from relay.agent.etcd_rules import ABSENT_S, LEASE_S, LOST_S, EtcdRules, Situation
+from relay.agent.etcd_seats import SEATS
 from relay.agent.gossip import FRESH_S
 from relay.control.joining.messages import EtcdState
 
@@ -32,10 +34,11 @@ class Gateway:
 
 
 class Cluster:
-    def __init__(self, names: str) -> None:
+    def __init__(self, names: Sequence[str]) -> None:
         self.now_s, self.cuts = 0.0, set[tuple[str, str]]()
-        raft = Raft(1, set(names))
+        raft = Raft(1, set(names[:SEATS]))
         self.gateways = {name: Gateway(EtcdRules(name), 1, raft, is_running=True) for name in names}
+        self.gateways |= {name: Gateway(EtcdRules(name), 1) for name in names[SEATS:]}
         self.run_for(2)
 
     def reaches(self, one: str, other: str) -> bool:
@@ -70,6 +73,7 @@ class Cluster:
                     self._gossip(name, gateway)
                     self._step(name, gateway)
                 assert may_fork or len(set(self.serving.values())) <= 1, self.serving
+                assert not gateway.disk or len(gateway.disk.voters) <= SEATS
 
     def _gossip(self, name: str, gateway: Gateway) -> None:
         for other_name, other in self.gateways.items():
@@ -77,12 +81,28 @@ class Cluster:
                 gateway.stamp = other.stamp = max(gateway.stamp, other.stamp)
                 gateway.heard[other_name] = self.now_s, other.rules.word(self.now_s)
 
+    def _tend(self, name: str, gateway: Gateway, raft: Raft) -> None:
+        if len(members := raft.voters | raft.learners) > SEATS:
+            if name in self.serving and (unseated := gateway.rules.to_unseat(sorted(members))):
+                raft.voters.discard(unseated)
+                raft.learners.discard(unseated)
+                self.gateways[unseated].is_running &= not self.reaches(name, unseated)
+        elif name in raft.learners and any(map(self.has_quorum, raft.voters)) and not gateway.is_hung:
+            raft.voters.add(name)
+            raft.learners.remove(name)
+
+    def _join(self, name: str, gateway: Gateway) -> None:
+        host = gateway.rules.with_quorum[0]
+        if self.reaches(name, host) and (raft := self.serving.get(host)) and raft.voters != {name}:
+            raft.voters.discard(name)
+            raft.learners.add(name)
+            gateway.disk, gateway.is_running = raft, True
+
     def _step(self, name: str, gateway: Gateway) -> None:
         raft, running = gateway.disk, None
         if raft and gateway.is_running:
-            if name in raft.learners and any(map(self.has_quorum, raft.voters)) and not gateway.is_hung:
-                raft.voters.add(name)
-                raft.learners.remove(name)
+            self._tend(name, gateway, raft)
+        if raft and gateway.is_running:
             members = tuple(sorted(raft.voters | raft.learners))
             running = EtcdState(raft.stamp, True, members) if self.has_quorum(name) else EtcdState(raft.stamp)
         answering = {n: word for n, (at_s, word) in gateway.heard.items() if self.now_s - at_s < FRESH_S}
@@ -98,11 +118,37 @@ class Cluster:
             case "resume":
                 gateway.is_running = True
             case "join":
-                host = gateway.rules.with_quorum[0]
-                if self.reaches(name, host) and (raft := self.serving.get(host)) and raft.voters != {name}:
-                    raft.voters.discard(name)
-                    raft.learners.add(name)
-                    gateway.disk, gateway.is_running = raft, True
+                self._join(name, gateway)
+            case "forget":
+                gateway.disk = None
+
+
+MANY = ["a-1", "a-2", "a-3", "a-4", "b-1", "b-2", "c-1", "d-1", "e-1"]
+
+
+def test_five_of_many_gateways_vote_each_at_another_site_and_then_keep_their_seats():
+    cluster = Cluster(MANY)
+    cluster.run_for(20)
+    assert sorted(name[0] for name in cluster.serving) == list("abcde")
+    voters = cluster.serving
+
+    cluster.run_for(2 * ABSENT_S)
+
+    assert cluster.serving == voters
+    assert {name for name, each in cluster.gateways.items() if each.is_running} == voters.keys()
+
+
+@pytest.mark.parametrize(("lost", "is_founded_afresh"), [(2, False), (4, True)])
+def test_other_gateways_take_the_seats_of_those_that_are_lost(lost, is_founded_afresh):
+    cluster = Cluster(MANY)
+    cluster.run_for(20)
+    for name in list(cluster.serving)[:lost]:
+        cluster.kill(name)
+
+    cluster.run_for(ABSENT_S + 15)
+
+    (raft,) = set(cluster.serving.values())
+    assert len(cluster.serving) == SEATS and (raft.stamp != 1) == is_founded_afresh
 
 
 @pytest.mark.parametrize("after_s", [LOST_S + half_s / 2 for half_s in range(-6, 8)])
@@ -156,10 +202,12 @@ def test_a_gateway_that_is_behind_neither_votes_nor_founds():
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", range(200))
+@pytest.mark.parametrize("seed", range(300))
 def test_whatever_happens_there_is_one_etcd_at_most_and_a_majority_gets_one(seed):
     chance = Random(seed)
-    cluster = Cluster(names := "abcde"[: chance.randint(2, 5)])
+    cluster = Cluster(
+        names := "abcde"[: chance.randint(2, 5)] if seed < 200 else MANY[: chance.randint(6, 9)]
+    )
     for _ in range(30):
         name, other = chance.sample(names, 2)
         match chance.choice(["kill", "start", "start", "wipe", "hang", "isolate", "cut", "heal", "heal"]):

@@ -10,14 +10,27 @@ import pytest
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.parametrize("loss", ["stage", "gateway"])
-def test_no_stream_is_wrong_or_cut_through_a_loss(loss):
-    sizes = ["--rings=2", "--streams=60", "--seconds=6", "--ramp-s=2", "--tenants=20"]
+@pytest.mark.parametrize(("loss", "gateways"), [("stage", 3), ("gateway", 7)])
+def test_no_stream_is_wrong_or_cut_through_a_loss(loss, gateways):
+    """Of seven gateways, two reach etcd through the others."""
+    sizes = [
+        "--rings=2",
+        "--streams=60",
+        "--seconds=6",
+        "--ramp-s=2",
+        "--tenants=20",
+        f"--gateways={gateways}",
+    ]
     command = [sys.executable, "-m", "tools", "scale", *sizes, f"--lose={loss}", "--json"]
     run = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, timeout=900)
 
     assert run.returncode == 0, run.stdout + run.stderr
     figures = json.loads(run.stdout.splitlines()[-1])
-    assert (figures["rings"], figures["machines"], figures["wrong"], figures["cut"]) == (2, 15, 0, 0)
+    assert (figures["rings"], figures["machines"], figures["wrong"], figures["cut"]) == (
+        2,
+        12 + gateways,
+        0,
+        0,
+    )
     assert 0 < figures["others"]["streams"] < figures["most_at_once"]  # So the loss did concern some.
     assert figures["resumed"] or loss == "stage"

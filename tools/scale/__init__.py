@@ -2,6 +2,7 @@
 
 tokens.py     what a hollow ring must answer
 engine.py     a stage that computes nothing
+host.py       its worker's sockets
 machines.py   many machines in one process, each a real agent and a real worker around that engine
 clients.py    streams from many tenants, each checked and, if it breaks, resumed
 outcomes.py   what became of them

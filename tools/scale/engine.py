@@ -25,7 +25,8 @@ from tools.scale.tokens import answer, first_token
 
 TRIP_S = 0.2  # Until a stream's first token.
 STEP_S = 0.025  # Between one sending of tokens and the next.
-BROKEN_AFTER_S = 3 * HEARTBEAT_S  # With no batch back.
+TICKS_A_BATCH = 3  # A real ring that is idle sends one at every tick.
+BROKEN_AFTER_S = (TICKS_A_BATCH + 2) * HEARTBEAT_S  # With no batch back.
 
 
 @dataclass(slots=True)
@@ -43,7 +44,8 @@ class HollowEngine:
         self.nan_guard, self.files = NanGuard(), FileIndex(0)
         self.perform: Callable[[list[Effect]], None] = lambda _: None
         self.streams: dict[tuple[GatewayId, int], Stream] = {}  # With their tickets.
-        self._pace, self._numbers = pace, itertools.count(1)
+        self._pace, self._numbers, self._ticks = pace, itertools.count(), itertools.count()
+        self._assigned = asyncio.Event()
         self._ours: Assignment | None = None
         self._has_layers = False
         self._due: list[tuple[float, int, GatewayId, int, Stream]] = []  # A heap.
@@ -63,6 +65,7 @@ class HollowEngine:
         if not (ours and self._ours and ours.plan.generation == self._ours.plan.generation):
             self.streams, self._answered, self._answered_s = {}, 0, -math.inf
         self._ours, self._has_layers = ours, self._has_layers or shard is not None
+        self._assigned.set()
 
     def disconnect(self, source: GatewayId) -> None:
         self.streams = {key: stream for key, stream in self.streams.items() if key[0] != source}
@@ -81,20 +84,24 @@ class HollowEngine:
             case ring.Batch() if ours and message.generation == ours.plan.generation:
                 self._pass_on(ours, message.serial, message.loads)
             case ring.Verdicts() if ours and message.generation == ours.plan.generation:
-                self._on_answer(message.serial, message.loads)
+                self._on_answer(message.loads)
 
     async def run(self) -> None:
         while True:
-            if ours := self._ours if self._ours and self._ours.stage == 0 else None:
-                self._step(ours, time.monotonic())
-            await asyncio.sleep(STEP_S if self.streams else HEARTBEAT_S)
+            while self._ours and self._ours.stage == 0:
+                self._step(self._ours, time.monotonic())
+                await asyncio.sleep(STEP_S if self.streams else HEARTBEAT_S)
+            self._assigned.clear()
+            await self._assigned.wait()
 
     def _step(self, ours: Assignment, now_s: float) -> None:
-        if now_s - self._answered_s < BROKEN_AFTER_S:
+        if is_whole := now_s - self._answered_s < BROKEN_AFTER_S:
             self._commit(now_s)
         if now_s >= self._tick_s:
             self._tick_s = now_s + HEARTBEAT_S - STEP_S / 2
-            self._pass_on(ours, next(self._numbers), ())
+            self._answered += is_whole
+            if (tick := next(self._ticks)) % TICKS_A_BATCH == 0:
+                self._pass_on(ours, tick, ())
             self.perform([Announce(self._status(ours))])
 
     def _admit(self, submit: ring.Submit, source: GatewayId) -> None:
@@ -126,14 +133,14 @@ class HollowEngine:
     def _pass_on(self, ours: Assignment, serial: int, loads: tuple[ring.Load, ...]) -> None:
         generation, loads = ours.plan.generation, (*loads, ring.Load(ours.spec.cost))
         if len(ours.plan.stages) == 1:
-            self._on_answer(serial, loads)
+            self._on_answer(loads)
         elif len(loads) == len(ours.plan.stages):
             self.perform([Forward(ring.Verdicts(generation, serial, (), (), b"", (), loads))])
         else:
             self.perform([Forward(ring.Batch(generation, serial, time.monotonic(), 0, (), b"", loads=loads))])
 
-    def _on_answer(self, serial: int, loads: tuple[ring.Load, ...]) -> None:
-        self._answered, self._answered_s, self._loads = serial, time.monotonic(), loads
+    def _on_answer(self, loads: tuple[ring.Load, ...]) -> None:
+        self._answered_s, self._loads = time.monotonic(), loads
 
     def _status(self, ours: Assignment) -> ring.RingStatus:
         return ring.RingStatus(

@@ -20,24 +20,23 @@ import structlog
 from relay import logs
 from relay.agent import startup
 from relay.agent.agent import Agent
-from relay.agent.model_files import last_replica
 from relay.control.fingerprint import worker_fingerprint
-from relay.control.host import Closable, RealHost
 from relay.control.joining.replica import Replica
 from relay.control.joining.token import Token
 from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import footprint_of
 from relay.model.checkpoint import open_checkpoint
-from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
+from relay.options import ApiOptions, ComputeOptions, NodeOptions
+from relay.placement.timing import Timing
 from relay.processes import ProcessGroup
 from relay.ring.interface import Effect
 from relay.ring.messages import Cost
 from relay.terminal import Terminal
-from relay.transport.connection import Connection, OnChange, OnFrame
-from relay.transport.tcp import allow_many_connections, split_address
+from relay.transport.tcp import allow_many_connections
 from relay.transport.tls import Credentials
 from relay.worker.process import Worker
 from tools.scale.engine import HollowEngine
+from tools.scale.host import HollowHost
 from tools.scale.options import Pace
 
 LAYER_COST, MEMORY_BYTES = Cost(0.0025, 20e-6), 2**35
@@ -58,33 +57,6 @@ class Toy:
         )
 
 
-class _Host(RealHost):
-    """Its sockets can be closed, as a process's are when it ends."""
-
-    def __init__(self, credentials: Credentials, listen: str) -> None:
-        # TCP between hollow stages saves this process a third of its time. Gateways still use datagrams.
-        super().__init__(credentials, [], datagrams=False, listen_at=split_address(listen))
-        self._servers, self._accepted = list[Closable](), set[Connection]()
-
-    async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
-        def heard(connection: Connection, frame: bytes) -> None:
-            self._accepted.add(connection)
-            on_frame(connection, frame)
-
-        def closed(connection: Connection) -> None:
-            self._accepted.discard(connection)
-            on_close(connection)
-
-        self._servers.append(await super().listen(heard, closed))
-        return self
-
-    def close(self) -> None:
-        while self._servers:
-            self._servers.pop().close()
-        for connection in list(self._accepted):
-            connection.abort()
-
-
 class HollowWorker(Worker):
     """To its agent, it is the `Process` of `relay worker`."""
 
@@ -92,7 +64,7 @@ class HollowWorker(Worker):
         flags = {name: value for name, _, value in (word.partition("=") for word in command)}
         self.pid, self.hollow = os.getpid(), HollowEngine(pace)
         self.returncode: int | None = None
-        self._sockets = _Host(Credentials(Path(flags["--tls-dir"])), flags["--listen"])
+        self._sockets = HollowHost(Credentials(Path(flags["--tls-dir"])), flags["--listen"], flags["--pool"])
         peer = Peer(flags["--name"], secrets.randbits(63), flags["--site"], flags["--advertise"])
         me = Member(peer, "worker", self.pid, toy.fingerprint, LAYER_COST, LAYER_COST.of(128), MEMORY_BYTES)
         super().__init__(
@@ -101,7 +73,7 @@ class HollowWorker(Worker):
             toy.config,
             toy.footprints,
             cast(Any, self.hollow),
-            ServingOptions.suspect_after_s,
+            Timing(),
             start_disk=lambda _: lambda _: None,
             make_engine=self._connect_engine,
         )
@@ -192,5 +164,5 @@ async def run_machines(token: Token, nodes: Sequence[NodeOptions], pace: Pace, f
                 machine = HollowMachine(toy, pace)
                 await asyncio.to_thread(machine.join, token, node, files, stack)
                 machines[machine.agent.machine.identity.name] = machine
-                files = files or last_replica(machine.agent.machine.folder)
+                files = files or machine.agent.machine.folder.replicas()[0]
                 group.create_task(machine.agent.run())

@@ -79,7 +79,8 @@ class Agent:
         self._printer = StatusPrinter(terminal, _announcement(machine))
         is_gateway = machine.identity.is_gateway
         self._follower = Follower(machine.folder, model_files, terminal, self._printer)
-        self._poller = NewsPoller(machine, self._follower, self._printer)
+        self._witness = None if is_gateway or machine.identity.is_front else Witness(machine.folder)
+        self._poller = NewsPoller(machine, self._follower, self._witness, self._printer)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self._front = Child("front", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
@@ -116,7 +117,7 @@ class Agent:
                 chores = await self.services.begin(stack, self._persist)
                 self._follower.own_core = self.machine.listeners.from_here(self.services.ports.core)
             else:
-                chores = [] if self.machine.identity.is_front else [Witness(self.machine.folder).run]
+                chores = [self._witness.run] if self._witness else []
             self._invite()
             on_listening()
             chores += [self._poller.run, self._follower.run, self._keep_nodes, self._drain_when_asked]

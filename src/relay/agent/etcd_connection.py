@@ -1,6 +1,7 @@
-"""A registrar's connections to etcd: to its own machine's member, or to the operator's own etcd."""
+"""A registrar's connections to etcd: to its own member, another gateway's, or the operator's own etcd."""
 
 import asyncio
+import random
 import re
 import ssl
 from base64 import b64encode
@@ -12,6 +13,7 @@ from weakref import WeakSet
 import aiohttp
 import msgspec
 
+from relay.agent.etcd_watches import SharedWatches
 from relay.control.etcd.bodies import EtcdError, Range, parse, snapshot_of, under
 from relay.control.keys import ROOT, view_of
 from relay.control.plan import View
@@ -46,10 +48,18 @@ class EtcdConnection:
         assert len(prefix) % 3 == 0, "so that it can be joined to a key in base64"
         self._urls, self._prefix = list(dict.fromkeys(url.rstrip("/") for url in urls)), b64encode(prefix)
         self._watches = WeakSet[aiohttp.ClientResponse]()
+        self.shared = SharedWatches(self.watch)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context, limit=0),  # Each node's watch holds a connection.
+            connector=aiohttp.TCPConnector(ssl=context, limit=0),  # Each watch holds a connection.
             headers={"Grpc-Metadata-hasleader": "true"},  # Without a leader, refuse rather than wait.
         )
+
+    def use(self, urls: Sequence[str]) -> None:
+        """These from now on. The one in use stays if it can, and new ones are taken in no order."""
+        new = [url for url in urls if url not in self._urls]
+        if self._urls and self._urls[0] not in urls:
+            self._end_watches()
+        self._urls = [*(url for url in self._urls if url in urls), *random.sample(new, len(new))]
 
     async def call(self, path: str, body: bytes, pool: str = "") -> bytes:
         """Raises EtcdError."""
@@ -93,8 +103,11 @@ class EtcdConnection:
         """A watch on a dead member looks like an idle one, so watches go where the calls go."""
         if url == self._urls[0] != self._urls[-1]:
             self._urls.append(self._urls.pop(0))
-            for response in list(self._watches):
-                response.close()
+            self._end_watches()
+
+    def _end_watches(self) -> None:
+        for response in list(self._watches):
+            response.close()
 
     async def ask(self, path: str, pool: str = "", **request: object) -> Any:
         return msgspec.json.decode(await self.call(path, msgspec.json.encode(request), pool))

@@ -1,6 +1,7 @@
-"""The etcd that this gateway lets nodes into: its own member, or the operator's. The roster says which.
+"""The etcd that this gateway lets nodes into: the cluster's own, or the operator's. The roster says which.
 
 So the choice spreads as a removal does. A gateway that has heard of a later one lets nobody into the last.
+A gateway that has no member of the cluster's own reaches it through the registrar of one that has.
 """
 
 import asyncio
@@ -20,6 +21,8 @@ from relay.control.joining.roster import EtcdChoice
 from relay.disk import write_whole
 from relay.transport.tls import Credentials
 
+MEMBER_PATH = "/member"  # Of a registrar, for the calls that other gateways pass on.
+
 Chore = Callable[[], Coroutine[None, None, None]]
 Persist = Callable[[Chore], Coroutine[None, None, None]]  # Runs it again whenever it raises OSError.
 OpenMember = Callable[[EtcdConnection], AbstractAsyncContextManager[EtcdMember]]
@@ -28,7 +31,7 @@ OpenMember = Callable[[EtcdConnection], AbstractAsyncContextManager[EtcdMember]]
 class Opened(NamedTuple):
     choice: EtcdChoice
     connection: EtcdConnection
-    member: EtcdMember | None  # None with an etcd of the operator's.
+    member: EtcdMember | None  # None with an etcd of the operator's, or through another gateway.
 
 
 def choice_of(stamp: int, urls: tuple[str, ...], credentials: Credentials | None) -> EtcdChoice:
@@ -44,6 +47,7 @@ class EtcdInUse:
         self._folder, self._gossiper, self._pin, self._own_url = folder, gossiper, pin, own_url
         self._first = choice_of(0, urls, folder.outside_etcd if folder.outside_etcd.key.exists() else None)
         self._opened: Opened | None = None
+        self._through_others: EtcdConnection | None = None
 
     @property
     def choice(self) -> EtcdChoice:
@@ -56,6 +60,9 @@ class EtcdInUse:
         """Raises EtcdError between one etcd and the next."""
         if self._opened is None or self._opened.choice != self.choice:
             raise EtcdError("this gateway has yet to open the etcd that `relay serve` chose")
+        if (member := self._opened.member) and self._through_others and (deputies := member.deputies):
+            self._through_others.use([f"https://{address}{MEMBER_PATH}" for address in deputies])
+            return Opened(self._opened.choice, self._through_others, None)
         return self._opened
 
     def connection(self) -> EtcdConnection:
@@ -65,7 +72,10 @@ class EtcdInUse:
         return self.opened.connection
 
     async def has_quorum(self) -> bool:
-        return self._opened is not None and await self._opened.connection.has_quorum()
+        try:
+            return await self.opened.connection.has_quorum()
+        except EtcdError:
+            return False
 
     async def run(self, open_member: OpenMember, persist: Persist) -> None:
         """For ever."""
@@ -75,6 +85,8 @@ class EtcdInUse:
                 prefix = prefix_of(self._pin) if choice.urls else b""
                 connection = EtcdConnection(choice.urls or [self._own_url], self._context(choice), prefix)
                 stack.push_async_callback(connection.close)
+                self._through_others = EtcdConnection([], self._folder.gateway.registrar_context())
+                stack.push_async_callback(self._through_others.close)
                 member = None if choice.urls else await stack.enter_async_context(open_member(connection))
                 await self._keep(Opened(choice, connection, member), persist)
 

@@ -10,6 +10,7 @@ from typing import Any
 from relay.agent.child import Child
 from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_rules import STUCK_S, EtcdRules, Situation, Step
+from relay.agent.etcd_seats import SEATS
 from relay.agent.etcd_tunnel import inner_url
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
@@ -53,6 +54,13 @@ class EtcdMember:
     def _token(self) -> str:
         return f"relay-{self._gossiper.roster.etcd_stamp}"
 
+    @property
+    def deputies(self) -> list[str]:
+        """Among more gateways than seats, and while ours is not open: the registrars whose members are."""
+        if len(self._gossiper.others) < SEATS or self._gossiper.etcd.has_quorum:
+            return []
+        return [self._gossiper.roster.gateways[name].address for name in self._rules.with_quorum]
+
     def check_open(self) -> None:
         """Raises EtcdError, unless ours is certainly the cluster's only etcd."""
         if not (self._running and self._rules.is_open(time.monotonic())):
@@ -80,18 +88,17 @@ class EtcdMember:
                 child.cancel()
         finally:
             self._running = None
-            self._gossiper.etcd = EtcdState(stamp)
+            self._gossiper.etcd, self._gossiper.runs_etcd = EtcdState(stamp), False
 
     def _decide(self) -> Step:
         """What the others are told follows from the same look, so our stamp is a promise that is kept."""
-        roster, answering, now_s = self._gossiper.roster, self._gossiper.answering, time.monotonic()
+        roster, theirs, now_s = self._gossiper.roster, self._gossiper.etcd_states, time.monotonic()
         gateways = roster.current_gateways
-        theirs = {each.standing.name: each.etcd for each in answering.values()}
         has_disk = any(self._disk.glob("member/wal/*.wal"))
         names, is_level = sorted({*gateways, self._name}), self._gossiper.is_level
         seen = Situation(names, theirs, roster.etcd_stamp, self._running, has_disk, is_level)
         step = self._rules.decide(seen, now_s)
-        self._gossiper.etcd = self._rules.word(now_s)
+        self._gossiper.etcd, self._gossiper.runs_etcd = self._rules.word(now_s), self._running is not None
         return step
 
     async def _prepare(self, step: Step) -> list[str] | None:
@@ -106,6 +113,8 @@ class EtcdMember:
                 return self._command([f"{self._name}={self._peer_url}"], "existing")
             case "join":
                 return await self._join_as_learner(self._rules.with_quorum[0])
+            case "forget":
+                remove_digests(self._folder.etcd)
         return None
 
     async def _join_as_learner(self, gateway: str) -> list[str] | None:
@@ -147,8 +156,7 @@ class EtcdMember:
 
     async def _tend_members(self) -> None:
         while True:
-            # Each look costs the leader a message to every member, so many members look less often.
-            await asyncio.sleep(TICK_S * max(1, len(self._gossiper.others) / 3))
+            await asyncio.sleep(TICK_S)
             asked, members = self._running, None
             with suppress(EtcdError):
                 if asked and await self._connection.has_quorum():
@@ -175,6 +183,14 @@ class EtcdMember:
         removed = [member["ID"] for member in members if member.get("name") in self._gossiper.roster.removed]
         for member in (*removed, *self._learners.past(STUCK_S)):
             await self._connection.ask("cluster/member/remove", ID=member)
+        if len(members) > SEATS:
+            return await self._make_way(members)
         for learner in learners:
             # Refused until it has caught up.
             await self._connection.ask("cluster/member/promote", ID=learner)
+
+    async def _make_way(self, members: list[Any]) -> None:
+        """Only for a learner that has started, and so has a name."""
+        ids = {member.get("name"): member["ID"] for member in members}
+        if None not in ids and (name := self._rules.to_unseat(list(ids))):
+            await self._connection.ask("cluster/member/remove", ID=ids[name])

@@ -15,6 +15,8 @@ Nobody can tell an old copy of a disk from the latest, so a member trusts its di
 - If they have none, and would have one with it, it starts from its disk.
 - If most gateways answer and still there is no quorum, etcd is founded afresh. It holds only who is alive
   and who is in which ring, and the nodes write that again.
+
+All gateways count in these majorities, but only those that the members give a seat join: see `etcd_seats`.
 """
 
 import math
@@ -22,6 +24,9 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
+from msgspec.structs import replace
+
+from relay.agent.etcd_seats import SEATS, seated
 from relay.agent.gossip import FRESH_S, TIMEOUT_S
 from relay.control.joining.messages import EtcdState
 from relay.control.joining.roster import next_stamp
@@ -34,13 +39,14 @@ LOST_S = 15.0
 TURN_S = 5.0  # Each gateway leaves founding to those before it by name, for this long apiece.
 MAX_DOUBLINGS = 3  # Of `LOST_S`, for an etcd that never had a quorum, and may only be slow to start.
 STUCK_S = 60.0  # For a member to reach the quorum that the others have.
+ABSENT_S = 30.0  # A gateway that has been silent this long gives up its seat, if another can take it.
 
-assert ELECTION_S < _LEASE_LEFT_S < LEASE_S < LOST_S < STUCK_S
+assert ELECTION_S < _LEASE_LEFT_S < LEASE_S < LOST_S < ABSENT_S < STUCK_S
 
 # How long our member may be in each condition before it is stopped, to rejoin. Word of a learner takes time.
 _ASTRAY_S = {"forked": ELECTION_S, "apart": LEASE_S, "behind": STUCK_S}
 
-Step = Literal["wait", "stop", "propose", "found", "join", "resume"]
+Step = Literal["wait", "stop", "propose", "found", "join", "resume", "forget"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +65,8 @@ class EtcdRules:
         self._seen = Situation((), {}, 0, None, has_disk=False)
         self._backed_s: dict[str, float] = {}  # When each of the others last had our stamp.
         self._lasting = Stopwatch[tuple[str, int]]()  # Conditions, each with the stamp under which it holds.
+        self._listed_s: dict[str, float] = {}  # When each was last a member, as ours has seen.
+        self._absences = Stopwatch[str]()
         self._proposed: int | None = None  # A stamp of ours, whose etcd is yet to be founded.
         self._vain_foundings = 0
         self._has_had_company = False  # Our member was let in by another, or has had a quorum with one.
@@ -76,8 +84,26 @@ class EtcdRules:
         """What to tell the others."""
         if not self._seen.is_level:
             return EtcdState()
-        running = self._seen.running
-        return running if running and self.is_open(now_s) else EtcdState(self._seen.stamp)
+        if not ((running := self._seen.running) and self.is_open(now_s)):
+            return EtcdState(self._seen.stamp)
+        return replace(running, seated=self._seated(running.members)) if running.has_quorum else running
+
+    def to_unseat(self, members: Sequence[str]) -> str | None:
+        """Who must make way for a learner. One gateway chooses, or two might each remove another member."""
+        if len(members) <= SEATS or any(name < self._name for name in self.with_quorum):
+            return None
+        unseated = set(members).difference(self._seated(members))
+        return max(unseated, key=lambda name: (name not in self._agreeing and name != self._name, name))
+
+    def _seated(self, members: Sequence[str]) -> tuple[str, ...]:
+        """Only a member is waited for."""
+        silent = set(self._seen.gateways) - {self._name, *self._agreeing, *members}
+        return seated(self._seen.gateways, members, {*silent, *self._absences.past(ABSENT_S)})
+
+    @property
+    def _has_a_seat(self) -> bool:
+        offers = (self._name in self._agreeing[name].seated for name in self.with_quorum)
+        return len(self._seen.gateways) <= SEATS or all(offers)
 
     @property
     def with_quorum(self) -> list[str]:
@@ -96,8 +122,10 @@ class EtcdRules:
             self._backed_s = {}
         self._seen = seen
         self._backed_s |= dict.fromkeys(self._agreeing, now_s)
+        lately = {name: at_s for name, at_s in self._listed_s.items() if now_s - at_s < FRESH_S + TIMEOUT_S}
+        self._listed_s = lately | dict.fromkeys(seen.running.members, now_s) if seen.running else {}
         self._lasting.observe(((name, seen.stamp) for name, holds in self._conditions(now_s) if holds), now_s)
-        is_alone = len(seen.gateways) == 1
+        self._absences.observe(set(seen.gateways) - {self._name, *self._agreeing}, now_s)
         if not seen.is_level:
             return "stop"
         if seen.running and (seen.running.stamp != seen.stamp or self._is_astray):
@@ -107,11 +135,15 @@ class EtcdRules:
         if seen.running:
             self._has_had_company |= len(seen.running.members) > 1
             return "wait"
-        self._has_had_company = bool(self.with_quorum)
+        return self._how_to_start()
+
+    def _how_to_start(self) -> Step:
+        seen, self._has_had_company = self._seen, bool(self.with_quorum)
+        is_alone = len(seen.gateways) == 1
         if self._proposed == seen.stamp:
             return self._found_when_safe()
         if self.with_quorum:
-            return "join"
+            return "join" if self._has_a_seat else "forget"
         if seen.has_disk:
             return "resume" if is_alone or self._has_lasted("no quorum", ELECTION_S) else "wait"
         return "propose" if is_alone else "wait"
@@ -141,10 +173,13 @@ class EtcdRules:
 
     @property
     def _is_lesser_fork(self) -> bool:
-        """Whether a gateway that our etcd does not list can commit, in an etcd that outranks ours."""
+        """Whether a gateway that our etcd does not list can commit, in an etcd that outranks ours.
+
+        The last word of one that has just lost its seat is no sign of that.
+        """
         if not ((ours := self._seen.running) and ours.has_quorum):
             return False
-        forks = (self._agreeing[name].members for name in self.with_quorum if name not in ours.members)
+        forks = (self._agreeing[name].members for name in self.with_quorum if name not in self._listed_s)
         return any((len(theirs), theirs) > (len(ours.members), ours.members) for theirs in forks)
 
     @property

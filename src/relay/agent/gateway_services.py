@@ -139,6 +139,7 @@ class GatewayServices:
             self._readiness.watch,
             self.steward.run,
             self._cell_keeper.run,
+            registrar.news_desk.watch,
             folder.registrar.keep_fresh,
             partial(self._etcd_in_use.run, partial(self._own_member, peer_port), persist),
         ]

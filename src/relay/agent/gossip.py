@@ -1,8 +1,13 @@
-"""A gateway's copy of the roster and the keys, and what it hears as the machines exchange theirs."""
+"""A gateway's copy of the roster and the keys, and what it hears as the machines exchange theirs.
+
+Among a few gateways, each calls every other in every round. Among many, those with a member of etcd call all,
+as its rules need, and the rest mostly call those. So only five gateways' calls grow with the cluster.
+"""
 
 import asyncio
 import itertools
 import math
+import random
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -10,6 +15,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from relay.agent.etcd_seats import SEATS
 from relay.agent.key_store import KeyStore
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
@@ -25,12 +31,15 @@ SAVE_EVERY_S = 0.1
 SAVES_A_CHECK = 10  # Of whether the files of keys are as they were written.
 TIMEOUT_S = 2.0
 FRESH_S = EVERY_S + TIMEOUT_S
+AMONG_MANY_S = 1.5  # Between calls to a gateway whose word must stay fresh.
 OTHER_VERSION = "another version of Relay is running on {}; install the same version on every machine"
 
 
 class Heard(NamedTuple):
     gossip: Gossip
     at_s: float
+    until_s: float  # If there is no later word by then, a call has failed.
+    jitter: float  # The share of its pause after which the next call is made.
 
 
 class Gossiper:
@@ -47,7 +56,7 @@ class Gossiper:
         self.roster = self._saved = folder.roster
         self._digest = self.roster.digest()
         self.key_store = KeyStore(folder)
-        self.etcd = EtcdState()
+        self.etcd, self.runs_etcd, self._must_hear_all = EtcdState(), False, True
         self._catching_up = catching_up
         # Where gateways that have all moved may be: this machine's token says so.
         self._leads = set(folder.worker.gateways()) - {each.address for each in self.roster.gateways.values()}
@@ -109,13 +118,19 @@ class Gossiper:
 
         It is that gateway's own, even if another has just taken the address, so no word counts twice.
         """
-        since_s = time.monotonic() - FRESH_S
+        now_s = time.monotonic()
         names = {each.address: name for name, each in self.roster.reachable_gateways.items()}
         return {
-            at: gossip
-            for at, (gossip, at_s) in self._heard.items()
-            if at_s > since_s and names.get(at) == gossip.standing.name != self.name
+            at: heard.gossip
+            for at, heard in self._heard.items()
+            if now_s < heard.until_s and names.get(at) == heard.gossip.standing.name != self.name
         }
+
+    @property
+    def etcd_states(self) -> dict[str, EtcdState]:
+        """Of those that have answered within `FRESH_S`, by name."""
+        since_s, answering = time.monotonic() - FRESH_S, self.answering.items()
+        return {each.standing.name: each.etcd for at, each in answering if self._heard[at].at_s > since_s}
 
     @property
     def silent(self) -> list[str]:
@@ -196,6 +211,8 @@ class Gossiper:
                 with suppress(OSError):  # It is saved as soon as the disk has room again.
                     self.merge(self.roster.homecoming(self.name) if self.is_level else Roster())
                 self._catching_up.on_round(self.roster)
+                has_deputy = any(each.has_quorum for each in self.etcd_states.values())
+                self._must_hear_all = self.runs_etcd or not has_deputy
                 for address in self._to_call():
                     if address not in calls or calls[address].done():
                         calls[address] = group.create_task(self._exchange(address))
@@ -220,7 +237,21 @@ class Gossiper:
         movers = silent if roster.reachable_gateways.keys() >= set(silent) else roster.gateways
         earlier = sorted({at for name, at in roster.addresses_used if name in movers} - taken)
         guesses = [earlier[next(self._turns) % len(earlier)]] if earlier else []
-        return [*self.others, *guesses, *(self._leads if silent or not self.is_level else ())]
+        return [
+            *filter(self._is_due, self.others),
+            *guesses,
+            *(self._leads if silent or not self.is_level else ()),
+        ]
+
+    def _is_due(self, address: str) -> bool:
+        last = self._heard.get(address)
+        return not last or time.monotonic() + EVERY_S >= last.at_s + last.jitter * self._pause_s(last.gossip)
+
+    def _pause_s(self, theirs: Gossip) -> float:
+        """The longest until our next call."""
+        if (gateways := len(self.roster.current_gateways)) <= SEATS:
+            return EVERY_S
+        return AMONG_MANY_S if self._must_hear_all or theirs.etcd.has_quorum else gateways * EVERY_S / 2
 
     async def _exchange(self, address: str) -> None:
         """Until both have the same keys."""
@@ -229,6 +260,7 @@ class Gossiper:
                 ours = self.gossip_for(self._heard[address].gossip if address in self._heard else None)
                 theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
                 await self._take(theirs, is_whole=True)
-                self._heard[address] = Heard(theirs, time.monotonic())
+                until_s = (now_s := time.monotonic()) + self._pause_s(theirs) + TIMEOUT_S
+                self._heard[address] = Heard(theirs, now_s, until_s, random.uniform(0.7, 1))
                 if not theirs.standing.name or theirs.keys.hashes == self.keys.hashes:
                     return

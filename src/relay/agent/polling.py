@@ -7,15 +7,16 @@ Certificates are renewed here too. While no gateway answers, the nodes go on as 
 import asyncio
 import math
 import time
-from contextlib import closing, suppress
+from contextlib import aclosing, suppress
 
 from relay.agent import enrolment
 from relay.agent.following import Follower
 from relay.agent.join_handler import certificate_life
 from relay.agent.machine import Machine
 from relay.agent.status_printer import StatusPrinter
-from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import News
+from relay.agent.witness import Witness
+from relay.control.joining.client import NewsSource, NoAnswerError
+from relay.control.joining.messages import NEWS_HELD_S, News
 from relay.transport.certificates import is_due
 
 EVERY_S = 0.5
@@ -25,28 +26,39 @@ LEAST_SHARE_BETWEEN_RENEWALS = 0.01
 
 
 class NewsPoller:
-    def __init__(self, machine: Machine, follower: Follower, printer: StatusPrinter) -> None:
+    def __init__(
+        self, machine: Machine, follower: Follower, witness: Witness | None, printer: StatusPrinter
+    ) -> None:
         self._machine, self._follower, self._printer = machine, follower, printer
         self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
-        self._renewed_s = -math.inf
+        self._witness, self._renewed_s = witness, -math.inf
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""
-        self._registrars = Registrars(self._credentials, TIMEOUT_S)
-        with closing(self._registrars):
+        async with aclosing(NewsSource(self._credentials, TIMEOUT_S)) as source, asyncio.TaskGroup() as group:
+            group.create_task(self._keep_renewed())
             while True:
+                began_s = time.monotonic()
                 try:
-                    self._take(await asyncio.to_thread(self._ask))
+                    self._take(*await self._ask(source))
                 except NoAnswerError as error:
                     self._printer.on_news(f"no gateway answers this machine ({error})")
-                await asyncio.sleep(EVERY_S)
+                    if self._witness:
+                        self._witness.on_no_news()
+                await asyncio.sleep(began_s + EVERY_S - time.monotonic())
 
-    def _ask(self) -> News:
-        with suppress(NoAnswerError, OSError):  # The certificate is good for a long while yet.
-            self._renew_if_due()
-        addresses = self._credentials.gateways()
+    async def _ask(self, source: NewsSource) -> tuple[str, News]:
+        """A machine with a front is not held, since what it prints depends on that front too."""
+        addresses, hold_s = self._credentials.gateways(), 0 if self._machine.api else NEWS_HELD_S
         # A gateway's own registrar comes first, and knows best whether that gateway serves.
-        return self._registrars.ask_any(addresses[:1] if self._is_gateway else addresses, "news", News)
+        return await source.next(addresses[:1] if self._is_gateway else addresses, hold_s)
+
+    async def _keep_renewed(self) -> None:
+        while True:
+            with suppress(NoAnswerError, OSError):  # The certificate is good for a long while yet.
+                await asyncio.to_thread(self._renew_if_due)
+            share_s = LEAST_SHARE_BETWEEN_RENEWALS * certificate_life().total_seconds()
+            await asyncio.sleep(min(max(share_s, EVERY_S), NEWS_HELD_S))
 
     def _renew_if_due(self) -> None:
         machine = self._machine
@@ -57,7 +69,9 @@ class NewsPoller:
                 enrolment.renew(self._credentials)
                 self._renewed_s = time.monotonic()
 
-    def _take(self, news: News) -> None:
+    def _take(self, source: str, news: News) -> None:
+        if self._witness:
+            self._witness.on_news(source, news)
         self._printer.on_news(news.problem)
         self._follower.on_news(news)
         for credentials in self._machine.nodes_credentials:

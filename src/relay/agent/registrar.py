@@ -21,9 +21,11 @@ from msgspec.structs import replace
 
 from relay.agent import etcd_guard
 from relay.agent.admin_api import AdminApi
-from relay.agent.etcd_in_use import EtcdInUse
+from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd_in_use import MEMBER_PATH, EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
+from relay.agent.news_desk import NewsDesk
 from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.catalog import POOL_PATTERN
@@ -53,6 +55,7 @@ MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
 CONNECTIONS_PER_NODE = 64
 IDLE_CONNECTION_S = 75.0
 ACCESS_LOOK_S = 0.05
+NO_MEMBER = "this gateway runs no member of etcd"
 GATEWAYS: Sequence[Role] = ("gateway",)
 NODES: Sequence[Role] = ("worker", "gateway")
 FRONTS_TOO: Sequence[Role] = (*NODES, "front")
@@ -88,6 +91,7 @@ class Registrar:
         self._reading_a_large_copy, self._keys_changed = asyncio.Lock(), asyncio.Event()
         gossiper.key_store.on_change = self._keys_changed.set
         self._admin = admin
+        self.news_desk = NewsDesk(lambda: (gossiper.roster, self._news_for(gossiper.name)))
 
     @asynccontextmanager
     async def listening(self, host: str, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:
@@ -99,6 +103,9 @@ class Registrar:
         app.router.add_get("/files/{name:.+}", self._file)
         app.router.add_post("/v3/{call:.+}", self._etcd)
         app.router.add_post(f"/pools/{{pool:{POOL_PATTERN}}}/v3/{{call:.+}}", self._etcd)
+        app.router.add_post(
+            f"{MEMBER_PATH}/v3/{{call:kv/(range|txn|put|deleterange)|lease/[a-z]+|watch}}", self._member
+        )
         app.router.add_post("/gossip", self._gossip)
         app.router.add_post("/witness", self._witness)
         app.router.add_post("/access", self._access)
@@ -155,10 +162,22 @@ class Registrar:
             raise
 
     async def _news(self, request: web.Request) -> web.Response:
-        name = self._identify(request, FRONTS_TOO).name
-        if name != self._gossiper.name:  # Our own agent asks so as to tell the operator what is wrong.
-            self._caller(request, FRONTS_TOO)
-        return _json(self._host.news(machine_of(name)))
+        def news() -> News:
+            name = self._identify(request, FRONTS_TOO).name
+            if name != self._gossiper.name:  # Our own agent asks so as to tell the operator what is wrong.
+                self._caller(request, FRONTS_TOO)
+            return self._news_for(machine_of(name))
+
+        last_tag, hold_s = request.query.get("last", ""), float(request.query.get("hold_s", 0))
+        body, tag = await self.news_desk.answer(news, last_tag, hold_s)
+        return web.Response(body=body, content_type="application/json", headers={"ETag": tag})
+
+    def _news_for(self, machine: str) -> News:
+        gossiper, gateways = self._gossiper, self._gossiper.roster.gateways
+        wants_witness = machine not in gossiper.roster.machines or gossiper.awaited_workers
+        sealed = b"" if wants_witness else self._seal().digest
+        silent = [gateways[name].address for name in gossiper.silent]
+        return replace(self._host.news(machine), sealed=sealed, silent=silent)
 
     async def _access(self, request: web.Request) -> web.Response:
         """Held until it differs from what the caller has."""
@@ -245,14 +264,25 @@ class Registrar:
             if not self._allowances.spend(holder.name, len(await request.read()), time.monotonic()):
                 raise NotYetError("this node is calling etcd too often")
         body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
-        _, connection, member = self._in_use.opened
         pool = self._pool(request.match_info.get("pool"), holder)
-        if member:
-            member.check_open()
-        if call != "watch":
+        return await self._pass_on(request, self._in_use.connection(), body, pool)
+
+    async def _member(self, request: web.Request) -> web.StreamResponse:
+        """For a gateway that has no member of its own, and has checked its node's call."""
+        self._caller(request, roles=GATEWAYS)
+        _, connection, member = self._in_use.opened
+        if member is None:
+            raise EtcdError(NO_MEMBER)
+        member.check_open()
+        return await self._pass_on(request, connection, await request.read())
+
+    async def _pass_on(
+        self, request: web.Request, connection: EtcdConnection, body: bytes, pool: str = ""
+    ) -> web.StreamResponse:
+        if (call := request.match_info["call"]) != "watch":
             return web.Response(body=await connection.call(call, body, pool))
         response = web.StreamResponse()
-        async with aclosing(connection.watch(body, pool)) as events:
+        async with aclosing(connection.shared.watch(body, pool)) as events:
             with suppress(aiohttp.ClientError, OSError, EtcdError, UserError, NotYetError):
                 await response.prepare(request)
                 async for lines in events:
@@ -268,7 +298,7 @@ class Registrar:
     async def _readmit(self, request: web.Request) -> web.Response:
         self._caller(request, roles=GATEWAYS)
         if (member := self._in_use.opened.member) is None:
-            raise EtcdError("this cluster uses its operator's own etcd")
+            raise EtcdError(NO_MEMBER)
         return _json(await member.readmit(msgspec.json.decode(await request.read(), type=EtcdRejoin)))
 
 

@@ -1,27 +1,42 @@
-"""A worker's machine keeps a sealed copy of the roster and the keys, and shows it to each gateway in turn.
+"""A worker's machine keeps a sealed copy of the roster and the keys, and shows it to the gateways.
 
 So gateways on old disks learn what they have forgotten, even if all of them have. A part of it is only ever
 replaced by that of a gateway which has merged it, so it never goes back.
+
+While the news says that a gateway has just this copy, it calls only those which that one does not hear.
+With no news, it calls each in turn.
 """
 
 import asyncio
 import itertools
+import math
+import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
 
+from relay.agent import gossip
 from relay.agent.state_folder import SHARD_GLOB, StateFolder
+from relay.control.joining.catching_up import PATIENCE_ROUNDS
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.keyring import MAX_ROUND_TRIPS
-from relay.control.joining.messages import ROSTER, Sealed, Testimony
+from relay.control.joining.messages import NEWS_HELD_S, ROSTER, News, Sealed, Testimony
 from relay.control.joining.sealing import after_answer, digest_of_parts, to_show
 from relay.disk import write_whole
 
 EVERY_S = 0.5
 TIMEOUT_S = 2.0
+NEWS_LASTS_S = NEWS_HELD_S + 2 * EVERY_S
+# A roster grows with the machines. So by pausing in proportion, together they make some 50 calls a second.
+ROSTER_BYTES_PER_S = 2500
+
+assert (
+    NEWS_LASTS_S + 2 * EVERY_S < PATIENCE_ROUNDS * gossip.EVERY_S
+)  # A restarted gateway is still listening.
 
 
 class Witness:
@@ -30,6 +45,22 @@ class Witness:
         self._held = sealed_parts(folder)
         self._whole = self._digest()
         self._saved, self._replacing = dict(self._held), threading.Lock()
+        self._source, self._news, self._news_s = "", News([], [], None), -math.inf
+
+    def on_news(self, source: str, news: News) -> None:
+        self._source, self._news, self._news_s = source, news, time.monotonic()
+
+    def on_no_news(self) -> None:
+        self._news_s = -math.inf
+
+    def _to_call(self) -> list[str]:
+        if time.monotonic() - self._news_s > NEWS_LASTS_S:
+            return self._credentials.gateways()
+        return [*([] if self._news.sealed == self._whole else [self._source]), *self._news.silent]
+
+    def _pause_s(self) -> float:
+        share = len(self._held.get(ROSTER, Sealed()).content) / ROSTER_BYTES_PER_S
+        return max(EVERY_S, share * random.uniform(0.5, 1.5))
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine. A dead gateway holds up none of the rest."""
@@ -37,11 +68,10 @@ class Witness:
         with closing(Registrars(self._credentials, TIMEOUT_S)) as registrars:
             async with asyncio.TaskGroup() as group:
                 for turn in itertools.count():
-                    addresses = self._credentials.gateways()
-                    if idle := [each for each in addresses if each not in calls or calls[each].done()]:
+                    if idle := [each for each in self._to_call() if each not in calls or calls[each].done()]:
                         address = idle[turn % len(idle)]
                         calls[address] = group.create_task(asyncio.to_thread(self._tell, registrars, address))
-                    await asyncio.sleep(EVERY_S)
+                    await asyncio.sleep(self._pause_s())
 
     def tell_all(self) -> None:
         """Blocks. Raises RefusedError."""

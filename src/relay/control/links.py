@@ -22,7 +22,8 @@ from relay.transport.warmup import WarmUp
 SILENT_LINK_S = 1.0
 DEAD_LINK_S = 5.0  # After a long cut, a new connection is quicker than TCP's backed-off retransmission.
 DEAD_DATAGRAM_LINK_S = 20.0  # Datagrams do not back off, so their link is kept for longer.
-# An idle datagram link costs each end far more than TCP does, whose acks are the kernel's work.
+# An idle datagram link costs each end far more than TCP does, whose acks are the kernel's work. So a
+# gateway with more links than this has datagrams only to first stages, and to no more of them.
 MAX_DATAGRAM_LINKS = 24
 HEARTBEAT = wire.encode(wire.Heartbeat())
 
@@ -86,11 +87,11 @@ class Links:
         was_bulk, self._bulk = self._bulk, bulk
         if self._me.role == "gateway":
             self._trusted = {peer for peer, plan in wanted.items() if plan or peer in self._trusted}
-        for peer in [
-            peer for peer in self._dialers if peer not in wanted or (peer in bulk) != (peer in was_bulk)
-        ]:
-            self._dialers.pop(peer).close()
-            self._open.pop(peer, None)
+        for peer, dialer in list(self._dialers.items()):
+            has_changed = (peer in bulk) != (peer in was_bulk)
+            if peer not in wanted or has_changed or (dialer.wants_datagrams and self._is_one_of_many(peer)):
+                self._dialers.pop(peer).close()
+                self._open.pop(peer, None)
         for peer, plan in wanted.items():
             if peer not in self._dialers:
                 self._dialers[peer] = self._dial(peer)
@@ -127,13 +128,17 @@ class Links:
             elif self._me.role == "worker":  # A gateway's pings stand for its heartbeats.
                 link.connection.send(HEARTBEAT, Priority.URGENT)
 
+    def _is_one_of_many(self, peer: Peer) -> bool:
+        return len(self._plans) > MAX_DATAGRAM_LINKS and peer not in self._trusted
+
     def _dial(self, peer: Peer) -> Redialer:
+        has_room = sum(each.wants_datagrams for each in self._dialers.values()) < self._datagram_links
         return self._host.dial(
             peer.address,
             on_open=partial(self._opened, peer),
             on_frame=partial(self._received, peer),
             on_close=partial(self._closed, peer),
-            datagrams=peer not in self._bulk and len(self._dialers) < self._datagram_links,
+            datagrams=has_room and peer not in self._bulk and not self._is_one_of_many(peer),
         )
 
     def _opened(self, peer: Peer, connection: Connection) -> None:

@@ -11,6 +11,7 @@ import asyncio
 import ssl
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
+from functools import lru_cache
 from pathlib import Path
 from typing import Literal, NamedTuple, Self
 from weakref import WeakSet
@@ -22,6 +23,7 @@ from cryptography.x509.oid import NameOID
 from relay.disk import Names, Watched
 
 LOOK_EVERY_S = 1.0
+MAX_REMEMBERED_HOLDERS = 4096  # A registrar asks at every call.
 WARN_EVERY = timedelta(hours=1)
 WARN_AT_SHARE = 0.9  # Of the life that a certificate came with. It should have been renewed long before.
 
@@ -41,6 +43,7 @@ class Holder(NamedTuple):
     role: str
 
 
+@lru_cache(MAX_REMEMBERED_HOLDERS)
 def holder_of(certificate_der: bytes) -> Holder:
     subject = x509.load_der_x509_certificate(certificate_der).subject
     fields = map(subject.get_attributes_for_oid, (NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.TITLE))

@@ -3,10 +3,11 @@
 Every call goes to three endpoints and the first answer wins, and all three are watched at once, so one that
 is dead, paused or leaderless costs no time at all. Relay calls etcd seldom enough to afford that. The price
 is that a write may arrive several times, or late: each must be conditional. If there are more endpoints,
-one that keeps failing makes way for the next.
+one that keeps failing makes way for the next. Only renewals are frequent, so the endpoints take them in turn.
 """
 
 import asyncio
+import itertools
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any
@@ -31,6 +32,7 @@ from relay.transport.backoff import Backoff
 # each of these waits. Nothing else is repeated: that takes new connections, and would swamp a slow etcd.
 URGENT_WAITS_S = (0.2, 0.2, 0.2, 0.2, 0.4, 0.4, 0.4, 1.0)
 RETRY_S = 0.2
+RENEW_ALONE_S = 0.4  # After this, the other endpoints are asked too.
 ENDPOINTS_AT_ONCE = 3
 MAX_REWATCH_S = 1.0
 
@@ -44,6 +46,7 @@ class Etcd:
         self.urls = urls if callable(urls) else lambda: urls
         self._connect = connect
         self._known: dict[str, Endpoint] = {}
+        self._renewals = itertools.count()
         self._calls: set[asyncio.Task[Any]] = set()
 
     @property
@@ -80,7 +83,12 @@ class Etcd:
 
     async def renew(self, lease: int) -> bool:
         """False if the lease has lapsed."""
-        return (await self._ask("lease/keepalive", {"ID": lease}, Renewal)).result.ttl > 0
+        others, call = self._endpoints, ("lease/keepalive", {"ID": lease}, Renewal)
+        calls = self._send([others.pop(next(self._renewals) % len(others))] if others else [], *call)
+        with suppress(TimeoutError, EtcdError):
+            async with asyncio.timeout(RENEW_ALONE_S if others else None):
+                return (await _first_answer(calls)).result.ttl > 0
+        return (await _first_answer(calls + self._send(others, *call))).result.ttl > 0
 
     async def revoke(self, lease: int) -> None:
         await self._ask("lease/revoke", {"ID": lease}, Range)
@@ -128,14 +136,16 @@ class Etcd:
         """The first good answer. The slower calls run on, because cancelling one closes its connection."""
         calls: list[asyncio.Task[Reply]] = []
         for wait_s in URGENT_WAITS_S if urgent else (None,):
-            calls += self._send(path, request, reply)
+            calls += self._send(self._endpoints, path, request, reply)
             with suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):  # Python 3.11's `wait_for` can swallow a cancellation.
                     return await _first_answer(calls)
         raise EtcdError("no answer")
 
-    def _send(self, path: str, request: Json, reply: type[Reply]) -> list[asyncio.Task[Reply]]:
-        calls = [asyncio.create_task(endpoint.call(path, request, reply)) for endpoint in self._endpoints]
+    def _send(
+        self, endpoints: list[Endpoint], path: str, request: Json, reply: type[Reply]
+    ) -> list[asyncio.Task[Reply]]:
+        calls = [asyncio.create_task(endpoint.call(path, request, reply)) for endpoint in endpoints]
         self._calls.update(calls)
         for call in calls:
             call.add_done_callback(self._forget)

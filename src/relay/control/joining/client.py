@@ -1,20 +1,25 @@
-"""Calls to gateways' registrars. They block, so an event loop makes them from a thread."""
+"""Calls to gateways' registrars. Most block, so an event loop makes them from a thread."""
 
 import ssl
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from typing import TypeVar
 
 import httpx
 import msgspec
 
+from relay.control.joining.messages import News
 from relay.errors import UserError
+from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials
 
 TIMEOUT_S = 5.0
+IDLE_S = 60.0  # A connection is kept for this long, which is less than a registrar keeps it.
+HEAD_START_S = 0.25
 REFUSED = 403
 
 Reply = TypeVar("Reply")
@@ -34,17 +39,14 @@ class Registrars:
     def __init__(self, identity: Credentials | ssl.SSLContext, timeout_s: float = TIMEOUT_S) -> None:
         """A bare context is for a machine that has no certificate to show."""
         self._identity, self._timeout_s = identity, timeout_s
-        self._clients: dict[bytes, httpx.Client] = {}  # By the certificate that each shows.
-        self._calls: Counter[bytes] = Counter()  # Those under way, likewise.
+        self._clients: dict[tuple[bytes, str], httpx.Client] = {}  # By its certificate, and its gateway.
+        self._calls: Counter[bytes] = Counter()  # Those under way, by certificate.
         self._lock = threading.Lock()
         self._failed_s: dict[str, float] = {}  # When each last did. The latest to fail is asked last.
 
     def ask(self, address: str, path: str, reply: type[Reply], request: object = None) -> Reply:
         content = self.send(address, path, None if request is None else msgspec.json.encode(request))
-        try:
-            return msgspec.json.decode(content, type=reply)
-        except msgspec.DecodeError as error:
-            raise NoAnswerError(f"{address} runs another version of Relay ({error})") from None
+        return _decoded(address, content, reply)
 
     def ask_any(
         self, addresses: Iterable[str], path: str, reply: type[Reply], request: object = None
@@ -61,36 +63,30 @@ class Registrars:
     def send(
         self, address: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
     ) -> bytes:
-        try:
+        with _calling(address), self._client(address) as client:
             method = "GET" if body is None else "POST"
-            with self._client() as client:
-                response = client.request(method, f"https://{address}/{path}", content=body, headers=headers)
-        except (httpx.HTTPError, httpx.InvalidURL, OSError) as error:
-            raise NoAnswerError(f"{address}: {str(error) or type(error).__name__}") from None
-        if response.status_code == REFUSED:
-            raise RefusedError(response.text)
-        if not response.is_success:
-            raise NoAnswerError(f"{address}: {response.text[:200]}")
-        return response.content
+            response = client.request(method, f"https://{address}/{path}", content=body, headers=headers)
+        return _content_of(address, response)
 
     def close(self) -> None:
         for client in list(self._clients.values()):
             client.close()
 
     @contextmanager
-    def _client(self) -> Iterator[httpx.Client]:
+    def _client(self, address: str) -> Iterator[httpx.Client]:
         """A new one for each certificate: OpenSSL crashes if a context changes under another thread.
 
-        An earlier one is closed at the first call that finds it idle.
+        An earlier one is closed at the first call that finds it idle. Each gateway has its own, since httpx
+        looks at all of a client's connections for each call.
         """
         identity = self._identity
         certificate = identity.certificate.read_bytes() if isinstance(identity, Credentials) else b""
         with self._lock:
-            for earlier in self._clients.keys() - {certificate, *self._calls}:
+            for earlier in [key for key in self._clients if key[0] not in (certificate, *self._calls)]:
                 self._clients.pop(earlier).close()
-            if certificate not in self._clients:
-                self._clients[certificate] = self._new_client()
-            client = self._clients[certificate]
+            if (certificate, address) not in self._clients:
+                self._clients[certificate, address] = self._new_client()
+            client = self._clients[certificate, address]
             self._calls[certificate] += 1
         try:
             yield client
@@ -102,6 +98,76 @@ class Registrars:
         identity = self._identity
         if isinstance(identity, Credentials):
             identity = Credentials(identity.directory).registrar_context()  # Nobody keeps this one fresh.
-        client = httpx.Client(verify=identity, timeout=self._timeout_s, trust_env=False)
+        limits = httpx.Limits(keepalive_expiry=IDLE_S)
+        client = httpx.Client(verify=identity, timeout=self._timeout_s, trust_env=False, limits=limits)
         client.headers["Accept-Encoding"] = "identity"  # Or a file's `.gz` would be sent in its place.
         return client
+
+
+def first_to_answer(addresses: Sequence[str], call: Callable[[str], object]) -> str | None:
+    """Each has a short head start on the next, so that nobody waits for dead gateways in turn."""
+    threads, waiting = ThreadPoolExecutor(len(addresses)), list(addresses)
+    calls: dict[Future[object], str] = {}
+    try:
+        while waiting or calls:
+            if waiting:
+                address = waiting.pop(0)
+                calls[threads.submit(call, address)] = address
+            for ended in wait(calls, HEAD_START_S if waiting else None, FIRST_COMPLETED).done:
+                address = calls.pop(ended)
+                if not ended.exception():
+                    return address
+        return None
+    finally:
+        threads.shutdown(wait=False)
+
+
+class NewsSource:
+    """Calls for news, which a registrar may hold until it has some. They can be cancelled."""
+
+    def __init__(self, credentials: Credentials, timeout_s: float) -> None:
+        self._http = AsyncClient(verify=credentials.registrar_context(), trust_env=False)
+        self._timeout_s, self._last_tag = timeout_s, ""
+        self._failed_s: dict[str, float] = {}
+
+    async def next(self, addresses: Iterable[str], hold_s: float) -> tuple[str, News]:
+        """And who gave it. Raises as `Registrars` does."""
+        failures = []
+        for address in sorted(addresses, key=lambda each: self._failed_s.get(each, 0)):
+            query, self._last_tag = {"last": self._last_tag, "hold_s": str(hold_s)}, ""
+            try:
+                with _calling(address):
+                    url, timeout_s = f"https://{address}/news", self._timeout_s + hold_s * bool(query["last"])
+                    response = await self._http.get(url, params=query, timeout=timeout_s)
+                self._last_tag = response.headers.get("ETag", "")
+                return address, _decoded(address, _content_of(address, response), News)
+            except NoAnswerError as error:
+                self._failed_s[address] = time.time()
+                failures.append(str(error))
+        raise NoAnswerError("; ".join(failures))
+
+    async def aclose(self) -> None:
+        await self._http.aclose()
+
+
+@contextmanager
+def _calling(address: str) -> Iterator[None]:
+    try:
+        yield
+    except (httpx.HTTPError, httpx.InvalidURL, OSError) as error:
+        raise NoAnswerError(f"{address}: {str(error) or type(error).__name__}") from None
+
+
+def _content_of(address: str, response: httpx.Response) -> bytes:
+    if response.status_code == REFUSED:
+        raise RefusedError(response.text)
+    if not response.is_success:
+        raise NoAnswerError(f"{address}: {response.text[:200]}")
+    return response.content
+
+
+def _decoded(address: str, content: bytes, reply: type[Reply]) -> Reply:
+    try:
+        return msgspec.json.decode(content, type=reply)
+    except msgspec.DecodeError as error:
+        raise NoAnswerError(f"{address} runs another version of Relay ({error})") from None

@@ -19,6 +19,7 @@ from relay.options import SITE_PATTERN, LiveOptions, ServingOptions
 from relay.transport.tls import Role
 
 ACCESS_HELD_S = 1.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
+NEWS_HELD_S = 3.0  # Likewise a worker's machine, for `News`.
 
 UNSTATED = Protocols(0, 0)  # Before 0.5, no release stated a range.
 
@@ -124,6 +125,8 @@ class News(Struct, frozen=True):
     removed: list[str]  # Nodes.
     problem: str | None  # Why the cluster is not serving.
     duties: Duties = Duties()
+    sealed: bytes = b""  # The digest of the sealed copy. Empty if this gateway wants to see the caller's.
+    silent: list[str] = []  # The registrars that this one does not hear.
 
 
 class EtcdState(Struct, frozen=True):
@@ -132,6 +135,7 @@ class EtcdState(Struct, frozen=True):
     stamp: int = 0  # Of its etcd.
     has_quorum: bool = False  # It can commit.
     members: tuple[str, ...] = ()  # With a quorum, their machines' names, sorted. Learners too.
+    seated: tuple[str, ...] = ()  # Likewise, those that should be members.
 
 
 class Gossip(Struct, frozen=True):

@@ -8,6 +8,7 @@ and mends a damaged disk. Nothing is written before it has been checked.
 import mmap
 import os
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -21,7 +22,7 @@ import msgspec
 import structlog
 from msgspec import Struct
 
-from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.client import NoAnswerError, Registrars, first_to_answer
 from relay.control.joining.manifest import File, Piece, Progress
 from relay.control.joining.messages import ClusterSpec
 from relay.errors import UserError
@@ -91,7 +92,9 @@ class Fetcher:
     ) -> None:
         self._replica, self._registrars, self._gateways = replica, registrars, gateways
         self._supplied: set[Named] = set()
-        self._turn = 0  # Counts failures, so that the gateway that last answered is asked first.
+        self._source: str | None = None  # The gateway that is answering.
+        self._failed_s: dict[str, float] = {}  # When each last did.
+        self._choosing = threading.Lock()
         self.cancelled = False
 
     def lay_out(self, progress: Progress) -> None:
@@ -159,8 +162,7 @@ class Fetcher:
         deadline_s, bad_copies = time.monotonic() + GIVE_UP_S, 0
         wanted = {"Range": f"bytes={piece.start}-{piece.stop - 1}", SPEC_HEADER: self._replica.spec.id}
         while not self.cancelled:
-            gateways, turn = self._gateways(), self._turn
-            address = gateways[turn % len(gateways)]
+            gateways, address = self._gateways(), self._choose_source()
             try:
                 content = self._registrars.send(address, f"files/{quote(name)}", headers=wanted)
                 if content and content.count(0) == len(content) and not piece.matches(content):
@@ -177,8 +179,21 @@ class Fetcher:
                         f"{name} is corrupted: bytes {piece.start} to {piece.stop} from {address} fail their "
                         "checksum, and were not kept. Restore the file on that machine"
                     )
-            self._turn = turn + 1
+            self._failed_s[address] = time.monotonic()
+            self._source = None if self._source == address else self._source
         raise UserError(INTERRUPTED)
+
+    def _choose_source(self) -> str:
+        """A piece may take long on any link, so it is a small call that tells which gateways are alive."""
+        with self._choosing:
+            if not (source := self._source):
+                gateways = sorted(self._gateways(), key=lambda each: self._failed_s.get(each, 0))
+                alive = gateways[1:] and first_to_answer(gateways, self._greet)
+                source = self._source = alive or gateways[0]
+            return source
+
+    def _greet(self, address: str) -> None:
+        self._registrars.send(address, "news")
 
 
 def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoint:

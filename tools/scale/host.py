@@ -1,0 +1,61 @@
+"""A hollow worker's sockets. To gateways it sends all that a real worker does.
+
+What workers send each other does not grow with the cluster, and would be most of a hollow one's cost. So that
+goes by TCP, with one in three of its heartbeats and no pings.
+"""
+
+import itertools
+from typing import Any, Unpack, cast
+
+from relay.control import wire
+from relay.control.host import Closable, RealHost
+from relay.transport.connection import Callbacks, Connection, OnChange, OnFrame, Priority, Redialer
+from relay.transport.tcp import split_address
+from relay.transport.tls import Credentials
+
+HEARTBEATS_FOR_ONE = 3
+FIRST_PINGS = 10  # On each link, to warm it up or to time it.
+
+
+class HollowHost(RealHost):
+    def __init__(self, credentials: Credentials, listen: str, pool: str) -> None:
+        super().__init__(credentials, [], datagrams=False, listen_at=split_address(listen), pool=pool)
+        self._servers, self._accepted = list[Closable](), set[Connection]()
+
+    def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
+        on_open = callbacks["on_open"]
+        callbacks["on_open"] = lambda connection: on_open(_thinned(connection))
+        return super().dial(address, datagrams=datagrams, **callbacks)
+
+    async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
+        def heard(connection: Connection, frame: bytes) -> None:
+            if connection not in self._accepted:
+                self._accepted.add(_thinned(connection) if connection.holder.role == "worker" else connection)
+            on_frame(connection, frame)
+
+        def closed(connection: Connection) -> None:
+            self._accepted.discard(connection)
+            on_close(connection)
+
+        self._servers.append(await super().listen(heard, closed))
+        return self
+
+    def close(self) -> None:
+        """As when a process ends."""
+        while self._servers:
+            self._servers.pop().close()
+        for connection in list(self._accepted):
+            connection.abort()
+
+
+def _thinned(connection: Connection) -> Connection:
+    send, heartbeats, pings = connection.send_together, itertools.count(), itertools.count()
+
+    def send_some(frames: list[bytes], priority: Priority = Priority.NORMAL) -> None:
+        kind = wire.kind_of(frames[0])
+        is_spared_heartbeat = kind is wire.Heartbeat and next(heartbeats) % HEARTBEATS_FOR_ONE
+        if not is_spared_heartbeat and not (kind is wire.Ping and next(pings) >= FIRST_PINGS):
+            send(frames, priority)
+
+    cast(Any, connection).send_together = send_some
+    return connection
