@@ -44,7 +44,9 @@ class Machine:
 
     def token(self, *arguments: str) -> str:
         wait_until(lambda: self.folder.roster.gateways or self.process.poll() is not None, WAIT_TIMEOUT_S)
-        return self.operate("token", *arguments).stdout.strip()
+        made = self.operate("token", *arguments)
+        assert made.returncode == 0, made
+        return made.stdout.strip()
 
     def has_said(self, words: str) -> bool:
         return words in self.log.read_text()
@@ -93,6 +95,15 @@ class Machines:
         machine.power_off()
         machine.log.unlink()
         machine.process = self._group.spawn(machine.command, machine.log, self._environment)
+
+    def upgrade(self, machine: Machine, build: Mapping[str, str]) -> None:
+        """Stop it in good order, and start it again with this in its environment."""
+        machine.process.terminate()
+        machine.process.wait(WAIT_TIMEOUT_S)
+        machine.log.unlink()
+        machine.process = self._group.spawn(
+            machine.command, machine.log, {**(self._environment or {}), **build}
+        )
 
     def wait_until(self, condition: Callable[[], object], timeout_s: float = WAIT_TIMEOUT_S) -> None:
         if not wait_until(condition, timeout_s):

@@ -1,10 +1,16 @@
 """Builds that share a protocol work together, and none drops a field that could change a token."""
 
+from collections.abc import Iterator
+
 import msgspec
 import pytest
+from msgspec import inspect
 
 from relay.backend.interface import Sampling
 from relay.control import wire
+from relay.control.joining.keyring import Shard
+from relay.control.joining.manifest import File
+from relay.control.joining.roster import Roster
 from relay.control.plan import View
 from relay.control.protocols import Protocols
 from relay.gateway.diagnosis import diagnose
@@ -76,3 +82,19 @@ def test_an_operator_is_told_which_worker_speaks_no_protocol_of_the_gateways():
     cluster.join("syd0", protocols=OLD)
     problem = diagnose(View(cluster.members), cluster.planner.settings)
     assert "syd0 cannot be used, as it differs in its protocol (11 to 12 here, 9 to 10 there)" in str(problem)
+
+
+def structs_in(kind: inspect.Type) -> Iterator[type[msgspec.Struct]]:
+    if isinstance(kind, inspect.StructType):
+        yield kind.cls
+    inner = [getattr(kind, name, None) for name in ("item_type", "value_type")]
+    for each in (*inner, *getattr(kind, "types", ()), *(field.type for field in getattr(kind, "fields", ()))):
+        yield from structs_in(each) if each else ()
+
+
+@pytest.mark.parametrize("record", [Roster, Shard, File])
+def test_a_field_that_a_later_build_adds_changes_no_digest_until_it_is_used(record):
+    """Or two builds' gateways would never count as synced, and each upgrade would replace the pool."""
+    for kind in structs_in(inspect.type_info(record)):
+        config = kind.__struct_config__
+        assert config.forbid_unknown_fields if config.array_like else config.omit_defaults, kind

@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from relay.control.changes.config import read_settings
 from relay.control.joining.settings import DEFAULTS, Settings
 from relay.errors import UserError
 from relay.options import LiveOptions
@@ -54,3 +55,39 @@ def test_no_number_makes_a_roster_that_cannot_be_read_again():
     assert msgspec.json.decode(msgspec.json.encode(settings), type=Settings).options.stall_s > 1e8
     with pytest.raises(UserError, match="stall-s must be a number"):
         served(settings, 2, stall_s=math.nan)
+
+
+def test_a_setting_is_read_as_its_flag_is():
+    given = {
+        "--stall-s": " 2",
+        "max_queue_s": "",
+        "standby": "true",
+        "rings": None,
+        "sites": "a, b",
+        "stages": 2,
+    }
+    assert read_settings(given) == {
+        "stall_s": 2,
+        "max_queue_s": 300,
+        "standby": True,
+        "rings": None,
+        "sites": ("a", "b"),
+        "stages": 2,
+    }
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "why"),
+    [
+        ("stall-s", "-1", "not in the range"),
+        ("stall-s", "10s", "not a valid float"),
+        ("kv-disk-gb", "nan", "must be a number"),
+        ("stages", "1.5", "not a valid int"),
+        ("sites", "a b", "cannot name a site"),
+        ("max-model-len", "512", "relay model replace"),
+        ("max-queue", "1", "there are .*max-queue-s"),
+    ],
+)
+def test_a_bad_setting_is_refused_with_the_reason(name, value, why):
+    with pytest.raises(UserError, match=why):
+        read_settings({name: value})

@@ -14,6 +14,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from relay.control.joining.merging import greatest
 from relay.control.joining.settings import Settings
 
 POOL_PATTERN = r"[0-9a-z.]{1,32}"
@@ -29,7 +30,7 @@ class Phase(IntEnum):
     CLOSED = 4
 
 
-class Pool(Struct, frozen=True, order=True):
+class Pool(Struct, frozen=True, order=True, omit_defaults=True):
     phase: Phase
     stamp: int  # When it was asked for. The cells of one model have the same.
     spec: SpecId
@@ -45,18 +46,18 @@ class Pool(Struct, frozen=True, order=True):
         return hashlib.sha256(f"{self.spec} {self.stamp}".encode()).hexdigest()[:8]
 
 
-class Posting(Struct, frozen=True, order=True):
+class Posting(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int
     pool: PoolId
     former: str = ""  # The pool that it was taken from, whose rings must not wait for it.
 
 
-class Holding(Struct, frozen=True, order=True):
+class Holding(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int
     gateways: tuple[str, ...]  # The machines whose cores hold a cell.
 
 
-class Catalog(Struct, frozen=True, dict=True):
+class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
     pools: dict[PoolId, Pool] = {}
     postings: dict[str, Posting] = {}  # By machine. See `pool_of`.
     settings: Settings = Settings()  # Of every pool.
@@ -65,11 +66,12 @@ class Catalog(Struct, frozen=True, dict=True):
     def merge(self, other: "Catalog") -> "Catalog":
         if other == Catalog():
             return self
-        pools = {id: max(each, self.pools.get(id, each)) for id, each in other.pools.items()}
-        postings = {name: max(each, self.postings.get(name, each)) for name, each in other.postings.items()}
-        holders = {id: max(each, self.holders.get(id, each)) for id, each in other.holders.items()}
-        settings = self.settings.merge(other.settings)
-        return Catalog(self.pools | pools, self.postings | postings, settings, self.holders | holders)
+        return Catalog(
+            greatest(self.pools, other.pools),
+            greatest(self.postings, other.postings),
+            self.settings.merge(other.settings),
+            greatest(self.holders, other.holders),
+        )
 
     @cached_property
     def version(self) -> int:

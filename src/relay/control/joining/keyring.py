@@ -35,7 +35,7 @@ ShardName = Annotated[str, Meta(pattern=rf"\A[0-9a-f]{{{SHARD_DIGITS}}}\Z")]
 Hashes = Mapping[str, bytes]  # By the shards' names.
 
 
-class Issue(Struct, frozen=True, order=True, array_like=True, gc=False):
+class Issue(Struct, frozen=True, order=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """If two gateways import one key while they are apart, the earlier holds."""
 
     at_ms: int
@@ -44,7 +44,7 @@ class Issue(Struct, frozen=True, order=True, array_like=True, gc=False):
     note: str = ""
 
 
-class Shard(Struct, frozen=True, dict=True):
+class Shard(Struct, frozen=True, dict=True, omit_defaults=True):
     issued: dict[str, Issue] = {}  # By digest.
     revoked: frozenset[str] = frozenset()
     old: OldKeys = OldKeys()

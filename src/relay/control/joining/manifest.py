@@ -23,7 +23,7 @@ Span = tuple[int, int, bool]  # A start, a stop, and whether a tensor lies betwe
 Progress = Callable[[int, int], None]  # Takes the bytes done, and the bytes in all.
 
 
-class Piece(Struct, frozen=True, array_like=True):
+class Piece(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     start: int
     stop: int
     is_tensor: bool  # If not, every worker and gateway needs it.

@@ -7,7 +7,7 @@ converted whenever it turns up. A deletion of 0.4 is no revocation, since 0.4 co
 from msgspec import Struct
 
 
-class OldKey(Struct, frozen=True, order=True, array_like=True, gc=False):
+class OldKey(Struct, frozen=True, order=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """Of two records of one key, the greater holds."""
 
     generation: int  # Odd while it is in use, and even once it is deleted.
@@ -16,7 +16,7 @@ class OldKey(Struct, frozen=True, order=True, array_like=True, gc=False):
     is_shared: bool  # Or else it was only for a gateway with a file of its own.
 
 
-class OldText(Struct, frozen=True, order=True, array_like=True):
+class OldText(Struct, frozen=True, order=True, array_like=True, forbid_unknown_fields=True):
     """Relay 0.3 kept all the keys as one text, of which the latest held. This is one shard's part of it."""
 
     stamp: int = 0  # The time of its edit, in milliseconds.
@@ -24,7 +24,7 @@ class OldText(Struct, frozen=True, order=True, array_like=True):
     keys: tuple[tuple[str, str], ...] = ()  # Digests and tenants.
 
 
-class OldKeys(Struct, frozen=True):
+class OldKeys(Struct, frozen=True, omit_defaults=True):
     texts: frozenset[OldText] = frozenset()  # Each that has turned up.
     # When the gateways had left 0.3, if they have. A later text is from an old image that still ran it.
     closed_ms: int = 0

@@ -10,19 +10,17 @@ import hashlib
 from collections import Counter
 from collections.abc import Mapping
 from itertools import chain
-from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from relay.control.joining.catalog import Catalog
+from relay.control.joining.merging import greatest
 
 GATEWAY_SUFFIX, FRONT_SUFFIX = "-gateway", "-front"
 
-Value = TypeVar("Value", "Gateway", str)
 
-
-class Gateway(Struct, frozen=True, order=True):
+class Gateway(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int  # Of two records of one thing, that with the higher stamp is the later.
     address: str  # HOST:PORT of its registrar.
     peer_url: str  # Of its member of etcd.
@@ -30,13 +28,13 @@ class Gateway(Struct, frozen=True, order=True):
     has_worker: bool = True
 
 
-class EtcdChoice(Struct, frozen=True, order=True):
+class EtcdChoice(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int = 0  # Of the cluster spec that came with it.
     urls: tuple[str, ...] = ()  # The operator's own etcd, if any.
     credentials: tuple[bytes, ...] = ()  # For that: an authority, a certificate and a key, or none.
 
 
-class Roster(Struct, frozen=True):
+class Roster(Struct, frozen=True, omit_defaults=True):
     machines: dict[str, str] = {}  # The digest of each one's public key, by name.
     gateways: dict[str, Gateway] = {}  # By their machines' names. See `current_gateways`.
     removed: frozenset[str] = frozenset()  # Machines. A name is never used again.
@@ -55,19 +53,19 @@ class Roster(Struct, frozen=True):
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
-            machines=_greatest(self.machines, other.machines),
-            gateways=_greatest(self.gateways, other.gateways),
+            machines=greatest(self.machines, other.machines),
+            gateways=greatest(self.gateways, other.gateways),
             removed=self.removed | other.removed,
             revoked=self.revoked | other.revoked,
             etcd_stamp=max(self.etcd_stamp, other.etcd_stamp),
             demands_keys=self.demands_keys or other.demands_keys,
             addresses_used=self.addresses_used | other.addresses_used,
-            successors=_greatest(self.successors, other.successors),
+            successors=greatest(self.successors, other.successors),
             etcd_choice=max(self.etcd_choice, other.etcd_choice),
             longest_context=max(self.longest_context, other.longest_context),
             fitted_contexts=self.fitted_contexts | other.fitted_contexts,
             confirmed_contexts=self.confirmed_contexts | other.confirmed_contexts,
-            fronts=_greatest(self.fronts, other.fronts),
+            fronts=greatest(self.fronts, other.fronts),
             catalog=self.catalog.merge(other.catalog),
         )
 
@@ -179,7 +177,3 @@ def _draw(machine: str, gateway: str) -> bytes:
 def next_stamp(last: int, now_s: float) -> int:
     """The time in milliseconds, unless the clock that made `last` was ahead of ours."""
     return max(last + 1, int(now_s * 1000))
-
-
-def _greatest(ours: Mapping[str, Value], theirs: Mapping[str, Value]) -> dict[str, Value]:
-    return {**ours, **{name: max(value, ours.get(name, value)) for name, value in theirs.items()}}

@@ -10,6 +10,7 @@ from dataclasses import asdict
 
 from msgspec import Struct
 
+from relay.control.joining.merging import Stamped, greatest
 from relay.errors import UserError
 from relay.options import LiveOptions
 
@@ -17,19 +18,14 @@ DEFAULTS: Mapping[str, float] = asdict(LiveOptions())
 MOST = 1e9  # It stands for infinity, which JSON lacks.
 
 
-class Choice(Struct, frozen=True, order=True):
-    stamp: int
-    value: float
-
-
-class Settings(Struct, frozen=True):
+class Settings(Struct, frozen=True, omit_defaults=True):
     """By the names of `LiveOptions`' fields. Those of a later release are kept and passed on."""
 
-    chosen: dict[str, Choice] = {}
-    flags: dict[str, Choice] = {}  # As `relay serve` last had them.
+    chosen: dict[str, Stamped] = {}
+    flags: dict[str, Stamped] = {}  # As `relay serve` last had them.
 
     def merge(self, other: "Settings") -> "Settings":
-        return Settings(_latest(self.chosen, other.chosen), _latest(self.flags, other.flags))
+        return Settings(greatest(self.chosen, other.chosen), greatest(self.flags, other.flags))
 
     @property
     def version(self) -> int:
@@ -45,14 +41,10 @@ class Settings(Struct, frozen=True):
         if unusable := [name for name, value in values.items() if math.isnan(value)]:
             raise UserError(f"{unusable[0].replace('_', '-')} must be a number")
         stamp = max([now_ms, *(each.stamp + 1 for each in self.chosen.values())])
-        return Settings({name: Choice(stamp, float(min(value, MOST))) for name, value in values.items()})
+        return Settings({name: Stamped(stamp, float(min(value, MOST))) for name, value in values.items()})
 
     def serve_with(self, options: LiveOptions, now_ms: int) -> "Settings":
         last = {**DEFAULTS, **{name: each.value for name, each in self.flags.items()}}
         changed = {name: value for name in DEFAULTS if (value := getattr(options, name)) != last[name]}
         chosen = self.choose(changed, now_ms).chosen
         return Settings(chosen, flags=chosen)
-
-
-def _latest(ours: Mapping[str, Choice], theirs: Mapping[str, Choice]) -> dict[str, Choice]:
-    return {**ours, **{name: max(each, ours.get(name, each)) for name, each in theirs.items()}}

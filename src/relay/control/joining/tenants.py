@@ -9,6 +9,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from relay.control.joining.merging import Stamped, greatest
 from relay.errors import UserError
 
 MIN_WEIGHT, MAX_WEIGHT = 0.001, 1000
@@ -17,12 +18,7 @@ MAX_LIMIT = 10**12
 SettingName = Literal["weight", "max_streams", "tokens_per_minute"]
 
 
-class Setting(Struct, frozen=True, order=True, array_like=True, gc=False):
-    stamp: int
-    value: float
-
-
-Settings = dict[SettingName, Setting]
+Settings = dict[SettingName, Stamped]
 
 
 class Tenant(Struct, frozen=True, gc=False):
@@ -65,12 +61,8 @@ class SetTenant(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
             "max_streams": self.max_streams,
             "tokens_per_minute": self.tokens_per_minute,
         }
-        return {name: Setting(stamp, float(value)) for name, value in given.items() if value is not None}
+        return {name: Stamped(stamp, float(value)) for name, value in given.items() if value is not None}
 
 
 def merge_settings(ours: Mapping[str, Settings], theirs: Mapping[str, Settings]) -> dict[str, Settings]:
-    merged = dict(ours)
-    for tenant, settings in theirs.items():
-        own = ours.get(tenant, {})
-        merged[tenant] = own | {name: max(new, own.get(name, new)) for name, new in settings.items()}
-    return merged
+    return {**ours, **{tenant: greatest(ours.get(tenant, {}), each) for tenant, each in theirs.items()}}

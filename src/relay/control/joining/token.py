@@ -31,7 +31,7 @@ _NEEDS = {
 }
 
 
-class Permission(Struct, frozen=True, array_like=True):
+class Permission(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     id: bytes
     expires_s: int  # Unix time.
     # True in an operator's token, whose holder may have the signing authority, and False in a worker's.
@@ -43,7 +43,7 @@ class Permission(Struct, frozen=True, array_like=True):
             raise UserError(_NEEDS[role].format("a front's" if self.kind else "a worker's"))
 
 
-class Token(Struct, frozen=True, array_like=True):
+class Token(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     addresses: tuple[str, ...]  # Of the gateways when it was made.
     pin: bytes  # Of the authority that they prove themselves by.
     permission: Permission

@@ -37,6 +37,7 @@ class Node(Struct, frozen=True):
     replaced: Replaced | None = None  # Who had the stage before, and why it was moved.
     pool: str | None = None  # A worker's, as is the next. Gateways and fronts serve many.
     model: str | None = None
+    protocol: int | None = None  # The newest that it speaks, which shows how far an upgrade has come.
 
 
 class RingSummary(Struct, frozen=True):
@@ -121,6 +122,7 @@ def _node(member: Member, is_unheard: bool) -> Node:
         pid=member.pid,
         url=peer.address if is_gateway else None,
         round_trips_ms=member.round_trips_ms,
+        protocol=member.protocols.newest,
     )
 
 
