@@ -1,0 +1,166 @@
+"""A change of pools ends with every model served, whoever dies meanwhile, and cuts no stream."""
+
+from functools import reduce
+from itertools import permutations
+
+import pytest
+from msgspec.structs import replace
+
+from relay.control.changes.staffing import Loss, staff
+from relay.control.joining.catalog import Catalog, Phase, Pool
+from tests.control.pool_world import FIRST, TICK_S, World, needs
+
+REPLACEMENT, ADDITION = Pool(Phase.STARTING, 2, "b", ("main",)), Pool(Phase.STARTING, 2, "b", ("more",), 2)
+
+
+@pytest.mark.parametrize(
+    ("memories_gb", "served", "pool", "wanted", "recruits", "loss"),
+    [
+        ([2] * 4, needs(2, rings=1), REPLACEMENT, needs(2), ["w-2", "w-3"], Loss.SPARES),
+        ([2] * 4, needs(2), REPLACEMENT, needs(2), ["w-2", "w-3"], Loss.RING),
+        ([2] * 4, needs(2, standby=True), REPLACEMENT, needs(2), ["w-2", "w-3"], Loss.RING),
+        ([2] * 3, needs(2), REPLACEMENT, needs(2), ["w-0", "w-2"], Loss.SERVICE),
+        ([9, 2, 2], needs(1, rings=1), REPLACEMENT, needs(1, 8), ["w-0"], Loss.SERVICE),
+        ([9, 2, 9], needs(1, rings=1), REPLACEMENT, needs(1, 8), ["w-2"], Loss.SPARES),
+        ([2] * 4, needs(2), ADDITION, needs(1), ["w-2"], Loss.RING),
+    ],
+)
+def test_a_pool_takes_the_machines_that_are_missed_least(memories_gb, served, pool, wanted, recruits, loss):
+    world = World(0, memories_gb, served)
+    world.planning["b"], world.gateways["g-0"].specs = wanted, {"a", "b"}
+
+    found = staff(pool.id, pool, [], world.sight_of("g-0"), Loss.SERVICE)
+
+    assert (sorted(found.recruits), found.loss, found.lack) == (recruits, loss, None)
+
+
+@pytest.mark.parametrize(
+    ("served", "pool", "wanted", "lack"),
+    [
+        (needs(2), REPLACEMENT, needs(5), "it needs 5 machines, and can have 4"),
+        (needs(2), REPLACEMENT, needs(2, 6), "2.0 GB more"),
+        (needs(2), ADDITION, needs(3), "it needs 3 machines, and can have 2"),
+        (needs(2, rings=2), ADDITION, needs(1), "it needs a machine, and can have none"),
+        (needs(2, standby=True), ADDITION, needs(1), "can have none"),
+    ],
+)
+def test_a_pool_that_cannot_have_a_ring_says_why(served, pool, wanted, lack):
+    world = World(0, [2] * 4, served)
+    world.planning["b"], world.gateways["g-0"].specs = wanted, {"a", "b"}
+
+    found = staff(pool.id, pool, [], world.sight_of("g-0"), Loss.SERVICE)
+
+    assert lack in found.lack and not found.recruits
+
+
+def test_a_pool_that_one_gateway_opened_and_another_gave_up_is_served():
+    start = Catalog({FIRST.id: FIRST, REPLACEMENT.id: REPLACEMENT})
+    steps = [
+        start.advance([REPLACEMENT.id], Phase.OPEN),
+        start.advance([FIRST.id], Phase.CLOSED),
+        start.advance([REPLACEMENT.id], Phase.ABANDONED, "it was slow"),
+        start.post(["w-0"], REPLACEMENT.id),
+    ]
+    for order in permutations(steps):
+        merged = reduce(Catalog.merge, order, start)
+        assert merged.names_of(REPLACEMENT.id) == ("main",)
+        assert merged.pool_of("w-0") == merged.pool_of("w-1") == REPLACEMENT.id
+
+
+def test_of_two_models_that_were_given_one_name_at_once_only_the_earlier_answers():
+    early, late = (replace(ADDITION, phase=Phase.OPEN, stamp=stamp, lineage=stamp) for stamp in (2, 3))
+    catalog = Catalog({each.id: each for each in (FIRST, late, early)})
+    assert (catalog.names_of(early.id), catalog.names_of(late.id)) == (("more",), ())
+
+
+@pytest.mark.parametrize("workers", [2, 4])
+def test_a_model_that_kills_its_workers_is_given_up_and_the_last_is_served(workers):
+    world = World(0, [2] * workers, needs(2))
+    world.crashing.add("b")
+
+    pool = world.ask("g-0", "b", needs(2), may_interrupt=True)
+    world.run_for(200)
+
+    assert world.served() == {"main": "a"} and "keeps stopping" in world.catalog.pools[pool].failure
+    assert (world.refused > 0) == (workers == 2)
+
+
+def test_a_pool_that_loses_its_machines_does_not_take_the_last_ring():
+    world = World(0, [2] * 4, needs(2))
+    pool = world.ask("g-0", "b", needs(2), may_interrupt=True)
+    while not world.catalog.postings:
+        world.run_for(TICK_S)
+
+    world.kill_worker(min(world.catalog.postings))
+    world.run_for(200)
+
+    assert world.catalog.pools[pool].phase is Phase.ABANDONED
+    assert (world.served(), world.refused) == ({"main": "a"}, 0)
+
+
+def test_a_model_whose_only_machine_is_lost_takes_a_spare_of_another():
+    world = World(0, [2] * 4, needs(2, rings=1))
+    world.ask("g-0", "b", needs(1), "more")
+    world.run_for(40)
+
+    world.kill_worker(min(world.catalog.postings))
+    world.run_for(30)
+
+    assert world.served() == {"main": "a", "more": "b"}
+
+
+def run_with_faults(world: World, seconds: float, *, kills_stages: bool) -> None:
+    """Most faults come just as the catalog changes, so that each step meets some."""
+    rng, version = world.rng, 0
+    for _ in range(int(seconds / TICK_S)):
+        world.run_for(TICK_S)
+        if rng.random() > (0.7 if version != (version := world.catalog.version) else 0.01):
+            continue
+        name, catalog = rng.choice(list(world.gateways)), world.catalog
+        serving = {peer.name for id in catalog.open for ring in world.rings[id] for peer in ring}
+        is_sound = all(each.deaf_until_s <= world.now_s and not each.late for each in world.gateways.values())
+        match rng.randrange(4):
+            case 0 if is_sound:
+                world.kill_gateway(name, rng.uniform(5, 60))
+            case 1:
+                world.gateways[name].deaf_until_s = world.now_s + rng.uniform(1, 30)
+            case 2:
+                world.gateways[name].pauses_next_for_s = rng.uniform(1, 90)
+            case 3 if victims := [each for each in world.workers if kills_stages or each not in serving]:
+                world.kill_worker(rng.choice(victims), rng.uniform(3, 100))
+
+
+def assert_at_rest(world: World) -> None:
+    catalog = world.catalog
+    assert all(each.catalog == catalog for each in world.gateways.values())
+    assert not (catalog.starting or catalog.retiring), world.said
+    assert all(each.pool in catalog.current for each in world.workers.values())
+    assert all(world.rings[id] for id in catalog.current), world.said
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *range(2),
+        *(pytest.param(each, marks=[pytest.mark.long, pytest.mark.untimed]) for each in range(2, 200)),
+    ],
+)
+def test_random_changes_and_faults_end_with_every_model_served_and_cut_no_stream(seed):
+    world = World(seed, [2] * 7, needs(2, rings=[None, 1, 2][seed % 3]))
+    rng, last = world.rng, FIRST.id
+    for spec in "bcde":
+        at = rng.choice(list(world.up) or list(world.gateways))
+        has_more = any("more" in each.names for each in world.catalog.live.values())
+        if rng.random() < 0.6:
+            last = world.ask(at, spec, needs(rng.randint(1, 3)))
+        elif has_more:
+            world.remove(at, "more")
+        else:
+            world.ask(at, spec, needs(1), "more")
+        run_with_faults(world, rng.choice([1, 10, 25, 80]), kills_stages=seed % 2 == 0)
+
+    world.run_for(450)
+
+    assert_at_rest(world)
+    assert last in world.catalog.current or world.catalog.pools[last].failure
+    assert "main" in world.served() and world.cut == 0
