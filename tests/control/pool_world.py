@@ -37,6 +37,7 @@ class Gateway:
     ordered: Catalog  # What its core and its front go by.
     steps: Steps = field(default_factory=Steps)
     streams: list[tuple[str, float]] = field(default_factory=list)  # Each one's pool, and when it ends.
+    is_synced: bool = True
     down_until_s: float = 0
     deaf_until_s: float = 0
     late: tuple[float, Catalog] | None = None  # A step that it was about to record as it was paused.
@@ -48,7 +49,7 @@ class Worker:
     member: Member
     pool: str | None
     wanted: str | None
-    version: int = 0
+    version: tuple[int, int] = (0, 0)
     up_at_s: float = 0
 
 
@@ -97,6 +98,7 @@ class World:
 
     def kill_gateway(self, name: str, for_s: float) -> None:
         gateway = self.gateways[name]
+        gateway.is_synced = False
         gateway.down_until_s, gateway.steps, gateway.streams, gateway.late = (
             self.now_s + for_s,
             Steps(),
@@ -142,14 +144,13 @@ class World:
                 each.spec for each in gateway.catalog.current.values()
             }:
                 gateway.ordered = gateway.catalog
+                gateway.is_synced |= gateway.catalog == self.catalog
 
     def _move_workers(self) -> None:
         for name, worker in self.workers.items():
-            if (
-                self.up
-                and (told := self.rng.choice(list(self.up.values())).catalog).version >= worker.version
-            ):
-                worker.wanted, worker.version = told.pool_of(name), told.version
+            told = self.rng.choice(list(self.up.values())).catalog if self.up else Catalog()
+            if (version := (told.times_posted(name), told.version)) > worker.version:
+                worker.wanted, worker.version = told.pool_of(name), version
             is_crashing = worker.pool and self.catalog.pools[worker.pool].spec in self.crashing
             if worker.pool is None and worker.up_at_s <= self.now_s:
                 worker.pool = worker.wanted
@@ -184,8 +185,7 @@ class World:
             streams = [(id, end_s) for id, end_s in gateway.streams if end_s > self.now_s]
             gateway.streams = [(id, end_s) for id, end_s in streams if id in live]
             self.cut += len(streams) - len(gateway.streams)
-            is_synced = self.now_s > gateway.down_until_s + 15 or not gateway.down_until_s
-            for id in gateway.ordered.current if is_synced else ():
+            for id in gateway.ordered.current if gateway.is_synced else ():
                 if self.rings[id] and id in live:
                     gateway.streams.append((id, self.now_s + self.rng.uniform(1, 20)))
                 else:

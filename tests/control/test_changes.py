@@ -10,6 +10,7 @@ from relay.control.changes.staffing import Loss, staff
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from tests.control.pool_world import FIRST, TICK_S, World, needs
 
+SEEDS = [0, *(pytest.param(each, marks=[pytest.mark.long, pytest.mark.untimed]) for each in range(1, 200))]
 REPLACEMENT, ADDITION = Pool(Phase.STARTING, 2, "b", ("main",)), Pool(Phase.STARTING, 2, "b", ("more",), 2)
 
 
@@ -67,6 +68,12 @@ def test_a_pool_that_one_gateway_opened_and_another_gave_up_is_served():
         assert merged.pool_of("w-0") == merged.pool_of("w-1") == REPLACEMENT.id
 
 
+def test_a_switch_that_spreads_late_does_not_undo_a_cancellation():
+    start = Catalog({FIRST.id: FIRST, REPLACEMENT.id: REPLACEMENT})
+    cancelled = start.merge(start.advance([REPLACEMENT.id], Phase.CANCELLED))
+    assert list(cancelled.merge(start.advance([REPLACEMENT.id], Phase.SWITCHING)).current) == [FIRST.id]
+
+
 def test_of_two_models_that_were_given_one_name_at_once_only_the_earlier_answers():
     early, late = (replace(ADDITION, phase=Phase.OPEN, stamp=stamp, lineage=stamp) for stamp in (2, 3))
     catalog = Catalog({each.id: each for each in (FIRST, late, early)})
@@ -117,7 +124,7 @@ def run_with_faults(world: World, seconds: float, *, kills_stages: bool) -> None
         if rng.random() > (0.7 if version != (version := world.catalog.version) else 0.01):
             continue
         name, catalog = rng.choice(list(world.gateways)), world.catalog
-        serving = {peer.name for id in catalog.open for ring in world.rings[id] for peer in ring}
+        serving = {peer.name for id in catalog.live for ring in world.rings[id] for peer in ring}
         is_sound = all(each.deaf_until_s <= world.now_s and not each.late for each in world.gateways.values())
         match rng.randrange(4):
             case 0 if is_sound:
@@ -138,13 +145,7 @@ def assert_at_rest(world: World) -> None:
     assert all(world.rings[id] for id in catalog.current), world.said
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        *range(2),
-        *(pytest.param(each, marks=[pytest.mark.long, pytest.mark.untimed]) for each in range(2, 200)),
-    ],
-)
+@pytest.mark.parametrize("seed", SEEDS)
 def test_random_changes_and_faults_end_with_every_model_served_and_cut_no_stream(seed):
     world = World(seed, [2] * 7, needs(2, rings=[None, 1, 2][seed % 3]))
     rng, last = world.rng, FIRST.id
@@ -164,3 +165,15 @@ def test_random_changes_and_faults_end_with_every_model_served_and_cut_no_stream
     assert_at_rest(world)
     assert last in world.catalog.current or world.catalog.pools[last].failure
     assert "main" in world.served() and world.cut == 0
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_replacements_refuse_no_request_whatever_befalls_gateways_and_moving_machines(seed):
+    world = World(seed, [2] * 7, needs(2, rings=[None, 1, 2][seed % 3]))
+    for spec in "bcd":
+        world.ask(world.rng.choice(list(world.up) or ["g-0"]), spec, needs(world.rng.randint(1, 3)))
+        while world.catalog.needs_tending:
+            run_with_faults(world, 30, kills_stages=False)
+            assert world.now_s < 3600
+
+    assert (world.refused, world.cut) == (0, 0)

@@ -48,7 +48,7 @@ class Follower:
     def on_news(self, news: News) -> None:
         now_s = time.monotonic()
         self._behind_since_s = min(self._behind_since_s, now_s)
-        if news.duties.version >= self._duties.version or now_s - self._behind_since_s >= PATIENCE_S:
+        if not news.duties.is_older_than(self._duties) or now_s - self._behind_since_s >= PATIENCE_S:
             self._duties, self._behind_since_s = news.duties, math.inf
 
     def on_failure(self) -> None:

@@ -116,7 +116,7 @@ class Models:
                 )
             await self._abandon(ids)
             await self._gossiper.spread()
-        if ids[0] in self._catalog.live:
+        if ids[0] in self._catalog.current:
             raise ApiError(409, "too_late", f"the new {asked.name} has just begun to serve")
         return self._describe(ids[0], is_settled=True)
 
@@ -127,7 +127,7 @@ class Models:
         return [id for id, pool in starting if pool.lineage == lineage and pool.id not in served]
 
     async def _abandon(self, ids: list[str]) -> None:
-        await self._record(Roster(catalog=self._catalog.advance(ids, Phase.ABANDONED)))
+        await self._record(Roster(catalog=self._catalog.advance(ids, Phase.CANCELLED)))
 
     def _pending(self, replica: Replica) -> str | None:
         """So a command that was cut off may simply be given again."""
@@ -209,8 +209,9 @@ class Models:
             detail = f"it has yet to reach {', '.join(behind)}, or a front there" if behind else None
         except EtcdError as error:
             detail = str(error)
-        info = self._describe(id, is_settled=detail is None and catalog == self._catalog)
-        return replace(info, detail=detail or info.detail)
+        is_final = catalog.pools[id].phase is not Phase.SWITCHING
+        info = self._describe(id, is_settled=detail is None and catalog == self._catalog and is_final)
+        return replace(info, detail=catalog.pools[id].failure or detail or info.detail)
 
     async def _gateways_behind(self, catalog: Catalog, lineage: int) -> list[str]:
         behind = set[str]()
@@ -224,7 +225,7 @@ class Models:
     def _describe(self, id: str, *, is_settled: bool) -> PoolInfo:
         catalog, workers = self._catalog, self._gossiper.roster.workers
         pool, step = catalog.pools[id], self._steward.step_of(id)
-        detail = step.what if step and id in catalog.live and id not in catalog.current else pool.failure
+        detail = pool.failure or (step.what if step and id in catalog.live.keys() - catalog.current else "")
         machines = sum(catalog.pool_of(machine) == id for machine in workers)
         info = PoolInfo(
             id, pool.names, _state(catalog, id), is_settled, machines=machines, detail=detail or None
@@ -237,9 +238,11 @@ class Models:
 
 
 def _state(catalog: Catalog, id: str) -> State:
+    if catalog.pools[id].phase in (Phase.CANCELLED, Phase.ABANDONED):
+        return "abandoned"
     if id in catalog.live:
         return "starting" if id in catalog.starting else "serving" if id in catalog.current else "retiring"
-    return "abandoned" if catalog.pools[id].phase is Phase.ABANDONED else "closed"
+    return "closed"
 
 
 def _about_downtime(replica: Replica) -> str:

@@ -59,7 +59,7 @@ class Member(Struct, frozen=True):
     version_seen: Id = 0  # A plan that gives it a stage must be numbered above this. A spare's is ignored.
     is_unnamed: bool = False  # This gateway, or one of its fronts, gives the pool no new requests...
     is_ready: bool = False  # ...and only then does it say whether it could serve one...
-    is_partly_named: bool = False  # ...and whether another of its fronts still gives it some.
+    is_partly_named: bool = False  # ...and whether it, or another front, does give it some.
     protocols: Protocols = SPOKEN
 
     def __post_init__(self) -> None:

@@ -257,7 +257,7 @@ class Rings:
             has_streams=holds_up_drain or holds_up_closing,
             is_unnamed=is_unnamed,
             is_ready=is_unnamed and self.ready,
-            is_partly_named=is_unnamed and any(self.fronts_naming),
+            is_partly_named=is_unnamed and (self.is_named or any(self.fronts_naming)),
         )
 
     async def _ping(self) -> None:

@@ -61,4 +61,4 @@ class Sight:
             for machine in self.posted_to(pool):
                 if machine not in view.members or (machine in staged and view.members[machine].loading):
                     return False
-        return all(map(self.sound_rings, self.catalog.current))
+        return not self.catalog.retiring and all(map(self.sound_rings, self.catalog.current))

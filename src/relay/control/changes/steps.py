@@ -1,10 +1,10 @@
 """The next step of each pool that is starting, lacks machines, or is finishing its streams.
 
-    STARTING --- it has a ring, and the gateways say that it serves ---> OPEN
-        |                                                                 | replaced or removed,
-        | it cannot, or is no longer wanted                               | and no stream is on it
-        v                                                                 v
-    ABANDONED                                                           CLOSED
+    STARTING --(it serves)--> SWITCHING --(most gateways use it)--> OPEN, and then replaced, or REMOVED
+        |                                                             |
+        | (it cannot serve, or is no longer wanted)                   | (it has no stream)
+        v                                                             v
+    CANCELLED --(it has no stream)--> ABANDONED                     CLOSED
 
 A step is one write to the catalog, and follows from the catalog and etcd alone. All that is kept here is how
 long things have lasted. So any gateway can take over at any moment, and two that step at once do no harm.
@@ -96,16 +96,16 @@ class Steps:
         kin = {
             at: each
             for at, each in catalog.live.items()
-            if each.lineage == pool.lineage and each.id != pool.id
+            if each.lineage == pool.lineage and each.id != pool.id and each.phase is not Phase.CANCELLED
         }
         if any((each.stamp, each.id) > (pool.stamp, pool.id) for each in kin.values()):
-            return Step("a later change takes its place", catalog.advance([id], Phase.ABANDONED))
+            return Step("a later change takes its place", catalog.advance([id], Phase.CANCELLED))
         if any(at in catalog.current and each.spec == pool.spec for at, each in kin.items()):
-            return Step("the same is already served", catalog.advance([id], Phase.ABANDONED))
+            return Step("the same is already served", catalog.advance([id], Phase.CANCELLED))
         return self._await_files(id, pool) or self._await_machines(id, pool) or self._await_service(id)
 
     def _abandon(self, id: str, failure: str) -> Step:
-        return Step(f"given up, since {failure}", self._sight.catalog.advance([id], Phase.ABANDONED, failure))
+        return Step(f"given up, since {failure}", self._sight.catalog.advance([id], Phase.CANCELLED, failure))
 
     def _await_files(self, id: str, pool: Pool) -> Step | None:
         """No machine moves until then, so the pools that give them up lack them for the least time."""
@@ -164,7 +164,7 @@ class Steps:
         serves = ready > 0 and bool(sight.sound_rings(id))
         is_mostly_ready = self._has_lasted("mostly ready", id, serves and 2 * ready >= everyone)
         if self._has_lasted("ready", id, serves and ready == everyone) or is_mostly_ready:
-            return Step("new requests go to it", sight.catalog.advance([id], Phase.OPEN))
+            return Step("new requests go to it", sight.catalog.advance([id], Phase.SWITCHING))
         if dying := [
             each for each in sight.posted_to(id) if len(self._lives.get((id, each), ())) > MOST_LIVES
         ]:
@@ -176,18 +176,27 @@ class Steps:
 
     def _keep(self, id: str, pool: Pool) -> Step | None:
         """Spares are the whole cluster's, so a pool that has lost its only ring takes another's."""
-        sight = self._sight
+        sight, cores = self._sight, self._sight.views[id].gateways
+        switched = sum(each.is_partly_named or not each.is_unnamed for each in cores)
+        if pool.phase is Phase.SWITCHING and 2 * switched > len(cores) + len(sight.missing_cores(id)):
+            return Step("most gateways have switched to it", sight.catalog.advance([id], Phase.OPEN))
         if sight.sound_rings(id) or pool.spec not in sight.planning:
             return None
         own, moving = self._workers_of(id)
         return None if moving else self._post(staff(id, pool, own, sight, Loss.RING).recruits, id, Loss.RING)
 
-    def _retire(self, id: str, _: Pool) -> Step:
+    def _retire(self, id: str, pool: Pool) -> Step:
         sight = self._sight
+        kin = (each for each in sight.catalog.current.values() if each.lineage == pool.lineage)
+        if {each.phase for each in kin} == {Phase.SWITCHING}:
+            return Step("it stays until most gateways have switched")
         busy = [
             each.peer.name for each in sight.views[id].gateways if each.has_streams or not each.is_unnamed
         ]
-        busy += sight.missing_cores(id)
+        is_cancelled = pool.phase is Phase.CANCELLED  # Perhaps because no core can open it.
+        restarting = () if is_cancelled else sight.missing_cores(id)
+        busy += [each for each in restarting if not self._has_lasted("absent", f"{id} {each} core")]
+        end = sight.catalog.advance([id], Phase.ABANDONED if is_cancelled else Phase.CLOSED, pool.failure)
         if self._has_lasted("busy", id) | self._has_lasted("quiet", id, not busy):
-            return Step("it is closed, and its machines move on", sight.catalog.advance([id], Phase.CLOSED))
+            return Step("it is closed, and its machines move on", end)
         return Step("it is finishing its streams")

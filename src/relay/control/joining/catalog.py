@@ -1,8 +1,8 @@
 """Which pools a cluster has, which answers to each model's name, and which each machine is in. No I/O.
 
 It is a part of the roster, and a CRDT like the rest. A pool's phase only rises, and all else is derived. So
-the one write that opens a pool also retires the pool that it replaces, and the one that ends a pool also
-sends its machines on. No merge of two gateways' steps leaves a model without a pool.
+the one write that switches to a pool also retires the pool that it replaces, and the one that ends a pool
+also sends its machines on. No merge of two gateways' steps leaves a model without a pool.
 """
 
 import hashlib
@@ -23,11 +23,15 @@ SpecId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,16}\Z")]
 
 
 class Phase(IntEnum):
+    """Of two that gateways wrote at once, or of which one was long in spreading, the higher holds."""
+
     STARTING = 0
-    ABANDONED = 1  # Below OPEN, since a gateway that opened it may already have closed the pool before it.
-    OPEN = 2
-    REMOVED = 3  # It has no name, and only finishes its streams.
-    CLOSED = 4
+    SWITCHING = 1  # It has its names, but the pool before it could still have them back.
+    CANCELLED = 2  # A gateway may have switched to it meanwhile, so it too finishes its streams.
+    ABANDONED = 3
+    OPEN = 4  # Most gateways have switched, so none will abandon it, and the pool before it may close.
+    REMOVED = 5  # It has no name, and only finishes its streams.
+    CLOSED = 6
 
 
 class Pool(Struct, frozen=True, order=True, omit_defaults=True):
@@ -97,8 +101,8 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
     @cached_property
     def current(self) -> dict[str, Pool]:
         """Those that new requests go to: of each lineage, the latest to have opened."""
-        latest = {pool.lineage: pool.id for pool in self.open.values()}
-        named = ((id, pool) for id, pool in self.open.items() if pool.phase is Phase.OPEN)
+        latest = {pool.lineage: pool.id for pool in self.open.values() if pool.phase is not Phase.CANCELLED}
+        named = ((id, pool) for id, pool in self.open.items() if pool.phase in (Phase.SWITCHING, Phase.OPEN))
         return {id: pool for id, pool in named if pool.id == latest[pool.lineage]}
 
     @cached_property
@@ -109,7 +113,8 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
     @property
     def needs_tending(self) -> bool:
         """Whether a change is under way, or one model's pool might need another's spares."""
-        return bool(self.starting or self.retiring) or len({each.lineage for each in self.live.values()}) > 1
+        is_changing = self.retiring or any(each.phase is not Phase.OPEN for each in self.live.values())
+        return bool(is_changing) or len({each.lineage for each in self.live.values()}) > 1
 
     @cached_property
     def _lineages(self) -> dict[str, int]:
@@ -134,14 +139,16 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         heirs = (id for id, pool in self.open.items() if last and pool.lineage == last.lineage)
         return next(heirs, None) or next(iter(self.open or self.live), None)
 
+    def times_posted(self, machine: str) -> int:
+        return self.postings[machine].stamp + 1 if machine in self.postings else 0
+
     def advance(self, ids: Iterable[str], phase: Phase, failure: str = "") -> "Catalog":
         """This and the next two return a change, to be merged."""
         return Catalog({id: replace(self.pools[id], phase=phase, failure=failure) for id in ids})
 
     def post(self, machines: Iterable[str], id: str) -> "Catalog":
         def posting(machine: str) -> Posting:
-            last = self.postings.get(machine)
-            return Posting(last.stamp + 1 if last else 0, id, self.pool_of(machine) or "")
+            return Posting(self.times_posted(machine), id, self.pool_of(machine) or "")
 
         return Catalog(postings={machine: posting(machine) for machine in machines})
 

@@ -37,4 +37,12 @@ class DutyTable:
 
         pools = tuple(map(duty, catalog.live if has_front else filter(None, [own])))
         needed = {each.spec: sources[each.spec] for each in pools if each.spec in sources}
-        return Duties(catalog.version, is_synced, own, pools, needed, catalog.settings.options)
+        return Duties(
+            catalog.version,
+            is_synced,
+            own,
+            pools,
+            needed,
+            catalog.settings.options,
+            catalog.times_posted(machine),
+        )

@@ -116,6 +116,11 @@ class Duties(Struct, frozen=True):
     pools: tuple[PoolDuty, ...] = ()
     sources: dict[SpecId, SpecSource] = {}
     settings: LiveOptions = LiveOptions()
+    times_posted: int = 0
+
+    def is_older_than(self, other: "Duties") -> bool:
+        """Of two gateways that each know something new, heed the one that knows where this machine goes."""
+        return (self.times_posted, self.version) < (other.times_posted, other.version)
 
 
 class News(Struct, frozen=True):
