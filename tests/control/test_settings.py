@@ -79,10 +79,10 @@ def test_a_setting_is_read_as_its_flag_is():
 @pytest.mark.parametrize(
     ("name", "value", "why"),
     [
-        ("stall-s", "-1", "not in the range"),
-        ("stall-s", "10s", "not a valid float"),
-        ("kv-disk-gb", "nan", "must be a number"),
-        ("stages", "1.5", "not a valid int"),
+        ("stall-s", "-1", "stall-s cannot be that"),
+        ("stall-s", "10s", "stall-s cannot be that"),
+        ("kv-disk-gb", "nan", "kv-disk-gb cannot be that"),
+        ("stages", "1.5", "stages cannot be that"),
         ("sites", "a b", "cannot name a site"),
         ("max-model-len", "512", "relay model replace"),
         ("max-queue", "1", "there are .*max-queue-s"),

@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
-from functools import cache
 from typing import Annotated, Any
 
 import typer
@@ -60,15 +59,14 @@ def read_settings(given: Mapping[str, Value]) -> dict[str, Any]:
 
 def _read(name: str, value: Value) -> Any:
     if name not in (*OF_CLUSTER, *OF_POOL):
-        if name in _flags():
+        if hasattr(_Flags, name):
             raise UserError(
                 f"{dashed(name)} belongs to the model; give it to `relay model replace` or `relay serve`"
             )
         known = ", ".join(map(dashed, (*OF_CLUSTER, *OF_POOL)))
         raise UserError(f"a cluster has no setting {dashed(name)[:100]!r}; there are {known}")
-    flag = _flags()[name]
     try:
-        found = flag.default if value in (None, "") else flag.type.convert(str(value), flag, None)
+        found = getattr(_Flags, name) if value in (None, "") else _parsed(name, str(value))
         if found != found:
             raise typer.BadParameter("it must be a number")
         return tuple(map(check_site, listed(found))) if name == "sites" else found
@@ -76,7 +74,11 @@ def _read(name: str, value: Value) -> Any:
         raise UserError(f"{dashed(name)} cannot be that: {error.message[:200]}") from None
 
 
-@cache
-def _flags() -> dict[str | None, Any]:
+def _parsed(name: str, text: str) -> Any:
+    if isinstance(getattr(_Flags, name), bool):  # Its flag takes no value.
+        if text.lower() not in ("true", "false"):
+            raise typer.BadParameter("it is true or false")
+        return text.lower() == "true"
     (app := typer.Typer(add_completion=False)).command()(_Flags)
-    return {each.name: each for each in typer.main.get_command(app).params}
+    flags = typer.main.get_command(app).main([f"--{dashed(name)}={text}"], standalone_mode=False)
+    return getattr(flags, name)
