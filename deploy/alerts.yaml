@@ -112,6 +112,12 @@ groups:
           summary: >
             The --api-keys file of {{ $labels.instance }} lacks {{ $value }} of the cluster's keys, which other gateways still take.
             `relay status` names the `relay keys revoke` that ends them.
+      - alert: RelayUsageUnsaved
+        expr: relay:usage_unsaved > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save usage, and would lose it if it stopped. `relay status` says why."
       - alert: RelayKeysNeedAttention
         expr: relay:key_notices{kind!="not_revoked"} > 0
         for: 1m

@@ -12,7 +12,7 @@ from packaging.utils import canonicalize_name
 ROOT = Path(__file__).parents[2]
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
 DECLARED = {each.name: each for each in map(Requirement, PROJECT["dependencies"])}
-OPTIONAL = {"torch", "matplotlib"}
+OPTIONAL = {"torch", "matplotlib", "opentelemetry-sdk"}
 BROUGHT_BY_THEIR_PARENTS = {"pydantic-core"}  # Pydantic names the one version that it works with.
 
 
@@ -25,7 +25,7 @@ def imported_packages() -> set[str]:
 
 
 def test_every_import_is_a_dependency_or_an_extra():
-    distributions = packages_distributions()
+    distributions = {**packages_distributions(), "opentelemetry": ["opentelemetry-sdk"]}  # Several share it.
 
     needed = {canonicalize_name(distributions[package][0]) for package in imported_packages()}
 

@@ -11,6 +11,7 @@ import openai
 from relay.backend.interface import Logprobs
 from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.choice import make_choices
+from relay.gateway.api.receipts import Receipts
 from relay.gateway.api.request_handler import RequestHandler
 from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
@@ -84,8 +85,14 @@ class ScriptedGateway:
     def says(self, text: str) -> None:
         self.tokens = [*self.model.encode(text), END]
 
-    async def start(self, job, committed: Sequence[int], keys) -> ScriptedStream:
+    async def start(self, job, committed: Sequence[int], keys, item) -> ScriptedStream:
         return ScriptedStream(self.tokens[len(committed) :], job, bool(committed), self.has_closed_a_stream)
+
+    async def settle(self, report, bill) -> bool:
+        return True
+
+    def report(self, report, bill) -> None:
+        """It keeps no book."""
 
     async def serve(self, path: str, body: bytes, send) -> None:
         has_ended, self.out_of_time, self.has_closed_a_stream = (asyncio.Event() for _ in range(3))
@@ -106,7 +113,8 @@ class ScriptedGateway:
             )
         except ApiError as error:
             handler = error.response()
-        await handler({"type": "http", "path": path, "keys": ()}, has_ended.wait, deliver)
+        scope = {"type": "http", "method": "POST", "path": path, "headers": [], "keys": ()}
+        await Receipts(handler, self, ROUTES)(scope, has_ended.wait, deliver)
 
     def _respond(self, request: httpx2.Request) -> httpx2.Response:
         sent = []

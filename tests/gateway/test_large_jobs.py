@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from relay.backend.interface import Sampling
+from relay.gateway.accounts.tabs import Accounts
 from relay.gateway.channel import FROM_CORE, FROM_FRONT, MAX_WAITING_BYTES, Channel
 from relay.gateway.desk import ModelLimits, RealDesk
 from relay.gateway.interface import StreamError
@@ -66,11 +67,13 @@ def test_a_tenants_grammars_count_against_its_share_of_a_core():
         SimpleNamespace(view=SimpleNamespace(plans={})),
         Hello("", "a", "http://a:1", 0, demands_keys=False),
     )
-    desk = RealDesk(rings, ApiKeys(ApiOptions(), 1), ModelLimits(100, 100), None, None)
+    desk = RealDesk(
+        rings, ApiKeys(ApiOptions(), 1), ModelLimits(100, 100), None, None, Accounts("", None, None), "toy"
+    )
     with ExitStack() as held:
         for ticket in range(2**27 // MAX_GRAMMAR_BYTES):
             held.enter_context(desk.admitted(front, Start(ticket, (), LARGE, ())))
 
         with pytest.raises(StreamError, match=r"(?i)full"):
             held.enter_context(desk.admitted(front, Start(0, (), LARGE, ())))
-        assert held.enter_context(desk.admitted(front, Start(0, (), SMALL, ()))) == SMALL
+        assert held.enter_context(desk.admitted(front, Start(0, (), SMALL, ()))).job == SMALL

@@ -15,15 +15,16 @@ from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.gateway.cores import Cores
 from relay.gateway.fronts import Fronts
+from relay.gateway.protocol.bills import Line
 from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
-from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Standing, Start
+from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Report, Standing, Start
 from relay.gateway.rings import Rings
 from relay.gateway.switchboard import Switchboard
 from relay.model.config import Config
 from relay.options import LiveOptions
 from relay.placement.placements import Effect
 from relay.placement.placer import Placer
-from relay.placement.record import Reason
+from relay.placement.record import Reason, Record
 from relay.placement.timing import Timing
 from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 from relay.transport.connection import Callbacks, OnChange, OnFrame, Redialer
@@ -114,6 +115,22 @@ class _Overheard(Placer):
         return super().receive(worker, message, now_s)
 
 
+class _Unmetered:
+    """Implements `Admitted`."""
+
+    def __init__(self, job: Job) -> None:
+        self.job = job
+
+    async def check_limits(self) -> None:
+        """There are none."""
+
+    def on_accepted(self, record: Record) -> None:
+        """Nothing is counted."""
+
+    def on_told(self, line: Line) -> None:
+        """Likewise."""
+
+
 class _OpenDesk:
     """Implements `Desk`, for a cluster with no keys."""
 
@@ -126,8 +143,11 @@ class _OpenDesk:
     def tenant_of(self, front: Hello, keys: Keys, path: str) -> None:
         return None
 
-    def admitted(self, front: Hello, start: Start) -> AbstractContextManager[Job]:
-        return nullcontext(start.job)
+    def admitted(self, front: Hello, start: Start) -> AbstractContextManager[_Unmetered]:
+        return nullcontext(_Unmetered(start.job))
+
+    async def on_report(self, front: Hello, report: Report) -> None:
+        """It keeps no book."""
 
     async def check_grammar(self, job: Job) -> None:
         """No helper process runs in virtual time."""

@@ -17,6 +17,7 @@ import msgspec
 from aiohttp import web
 
 from relay.agent import admin, draining, gossip
+from relay.agent.accounts import Accountant, Books, RecordsQuery, UsageQuery
 from relay.agent.config import Config
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
@@ -31,6 +32,7 @@ from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
 from relay.control.joining.roster import Roster
 from relay.control.joining.tenants import SetTenant
 from relay.errors import UserError
+from relay.gateway.accounts.limiter import Call
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import MAX_ADMIN_BYTES
 
@@ -53,8 +55,9 @@ class AdminApi:
         own_file: Path | None,
         etcd: EtcdInUse,
         steward: Steward,
+        accountant: Accountant,
     ) -> None:
-        self._etcd = etcd
+        self._etcd, self._accountant = etcd, accountant
         self._models = Models(gossiper, steward, self._record)
         self._config = Config(gossiper, self._models, steward.files, self._record)
         self._folder, self._gossiper, self._own_file = folder, gossiper, own_file
@@ -77,6 +80,8 @@ class AdminApi:
             ("POST", "models/cancel", partial(self._change, self._models.cancel, NameModel)),
             ("GET", "config", self._list_config),
             ("POST", "config", partial(self._change, self._config.change, SetConfig)),
+            ("GET", "usage", self._usage),
+            ("GET", "requests", self._requests),
             ("POST", "drain", self._drain),
             ("*", "{rest:.*}", _no_such_route),
         ]
@@ -86,6 +91,9 @@ class AdminApi:
                 for verb, path, route in table
             ),
             web.post("/contexts", _handler(self._contexts, check_caller)),
+            web.post("/books", _handler(self._books, check_caller)),
+            web.post("/records", _handler(self._records, check_caller)),
+            web.post("/limits", _handler(self._limits, check_caller)),
         ]
 
     async def _contexts(self, request: web.Request) -> object:
@@ -184,6 +192,24 @@ class AdminApi:
         keys = await asyncio.to_thread(self._keys.merge, change.shards)
         return [keys.tenant(each.name) for each in body]
 
+    async def _usage(self, request: web.Request) -> object:
+        query = _query(request, UsageQuery)
+        await self._sync()
+        return await self._accountant.usage(query)
+
+    async def _requests(self, request: web.Request) -> object:
+        return await self._accountant.records(_query(request, RecordsQuery))
+
+    async def _books(self, request: web.Request) -> object:
+        """This and the next two are for gateways' own use."""
+        return await self._accountant.hear(await _body(request, Books))
+
+    async def _records(self, request: web.Request) -> object:
+        return await self._accountant.own_parts(await _body(request, RecordsQuery))
+
+    async def _limits(self, request: web.Request) -> object:
+        return self._accountant.limiter.hear(await _body(request, Call), time.monotonic())
+
     @property
     def _keys(self) -> Keyring:
         return self._gossiper.keys
@@ -234,6 +260,13 @@ async def _body(request: web.Request, kind: type[Body]) -> Body:
         return msgspec.json.decode(await request.clone(client_max_size=MAX_ADMIN_BYTES).read(), type=kind)
     except (ValueError, RecursionError) as error:
         raise UserError(f"the request is malformed: {error}") from None
+
+
+def _query(request: web.Request, kind: type[Body]) -> Body:
+    try:
+        return msgspec.convert(dict(request.query), kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise UserError(f"the query is malformed: {error}") from None
 
 
 def _select_if_known(keys: Keyring, body: RevokeKeys) -> set[str] | None:

@@ -8,6 +8,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 
 from relay.agent import gossip
+from relay.agent.accounts import Accountant
 from relay.agent.admin_api import AdminApi
 from relay.agent.cell_keeper import CellKeeper
 from relay.agent.child import Child
@@ -62,6 +63,7 @@ class GatewayServices:
         self.gossiper = Gossiper(
             self._folder, self._name, catching_up, self._registrars, model_files, self._on_roster
         )
+        self._accountant = Accountant(self._folder.accounts, self.gossiper, self._registrars)
         self.ports = GatewayPorts(0, 0, 0)  # Known once it has begun.
         self._salt = hmac.digest(Authority.load(self._folder.node_authority).secret, b"salt", "sha256")
         self._refusals: dict[str, float] = {}  # When each was told.
@@ -112,7 +114,14 @@ class GatewayServices:
         gossiper, path = self.gossiper, self._folder.old_api_keys
         stray_file = str(path) if is_stray(path, self._api.options.api_keys) else None
         longest = gossiper.roster.longest_context
-        return Access(gossiper.problem, gossiper.demands_keys, longest, stray_file, salt=self._salt)
+        return Access(
+            gossiper.problem,
+            gossiper.demands_keys,
+            longest,
+            stray_file,
+            salt=self._salt,
+            arbiter=self._accountant.arbiter,
+        )
 
     def on_refusal(self, caller: str, reason: str) -> None:
         """Any stranger can be refused, and can choose some of the reason's words."""
@@ -130,12 +139,20 @@ class GatewayServices:
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
-        admin = AdminApi(folder, self.gossiper, self._api.options.api_keys, self._etcd_in_use, self.steward)
+        admin = AdminApi(
+            folder,
+            self.gossiper,
+            self._api.options.api_keys,
+            self._etcd_in_use,
+            self.steward,
+            self._accountant,
+        )
         registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin)
         context = folder.registrar.server_context(clients=folder.worker.authority)
         await stack.enter_async_context(registrar.listening(listeners.bind, self.ports.registrar, context))
         return [
             self.gossiper.run,
+            self._accountant.run,
             self._readiness.watch,
             self.steward.run,
             self._cell_keeper.run,

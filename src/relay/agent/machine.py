@@ -71,6 +71,7 @@ class Machine:
             name=self.identity.name + GATEWAY_SUFFIX,
             tls_dir=self.folder.gateway.directory,
             agent=self.listeners.from_here(ports.registrar),
+            accounts_dir=self.folder.accounts,
             listen=join_address(self.listeners.bind, ports.core),
             port=api.port,
             advertise=api.url(self.listeners.advertise),

@@ -55,6 +55,7 @@ class StateFolder:
         self.served = path / "replica.json"  # What `relay serve` was last given here.
         self.roster_file = path / "roster.json"
         self.keys_folder = path / "keys"  # A file for each shard.
+        self.accounts = path / "accounts"  # Usage, and the records of requests.
         self.old_api_keys = path / "api-keys"  # Where Relay 0.3 and 0.4 read their keys.
 
     @property

@@ -27,7 +27,7 @@ _FOR_OPERATORS = (
     "chat",
 )
 _NODES = ("worker", "gateway", "front")  # Agents start these.
-_FOR_TENANTS = ("tenants",)
+_FOR_TENANTS = ("tenants", "usage", "explain")
 COMMANDS = (*_FOR_OPERATORS, *_FOR_TENANTS, "reference", "distill", "bench", "fault", *_NODES)
 _MODULES = {"token": "join", "remove": "join", "complete": "talk", "chat": "talk"}  # Others have their own.
 # Children get only flags, so these alone read the environment: `--state-dir` is RELAY_STATE_DIR.

@@ -1,5 +1,6 @@
 """`relay gateway`: a gateway's core, which runs its fronts' streams on the rings."""
 
+from pathlib import Path
 from typing import Annotated
 
 from typer import Option
@@ -20,6 +21,7 @@ def gateway(
     advertise: node.ApiUrl,
     listen: Annotated[str, Option(help="HOST:PORT, for fronts.")],
     agent: Annotated[str, Option(help="The registrar of its agent, which says whom it may answer.")],
+    accounts_dir: Annotated[Path, Option(help="Where usage and the records of requests are kept.")],
     proxy: node.Proxy = None,
     emulated: Annotated[str | None, Option(help="What is not real about the cluster, to show.")] = None,
     drain_s: node.DrainLimit = 600,
@@ -31,6 +33,7 @@ def gateway(
     from relay.control.host import RealHost
     from relay.control.orders import OrdersFile
     from relay.gateway.access import AgentsWord
+    from relay.gateway.accounts.tabs import Accounts
     from relay.gateway.core import run_core
     from relay.gateway.keys import ApiKeys
     from relay.gateway.pools import GatewaySettings, Pools
@@ -44,4 +47,5 @@ def gateway(
         AgentsWord(agent, credentials),
     )
     pools = Pools(host, GatewaySettings(name, site, advertise, emulated), OrdersFile(orders))
-    uvloop.run(run_core(host, pools, ApiKeys(api, port, word), word, drain_s))
+    accounts = Accounts(name, accounts_dir, word.ask_arbiter)
+    uvloop.run(run_core(host, pools, ApiKeys(api, port, word), word, accounts, drain_s))

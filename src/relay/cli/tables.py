@@ -20,3 +20,8 @@ def table(heading: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
     lines = [heading, *rows]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
     return "\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines)
+
+
+def shown(tenant: str) -> str:
+    """Without keys a client names its own, so the name may be empty, or hold what would drive a terminal."""
+    return tenant if tenant.isprintable() and tenant.split() == [tenant] else ascii(tenant)

@@ -12,6 +12,7 @@ from starlette.middleware.cors import CORSMiddleware
 from relay.gateway.admin import admin_router
 from relay.gateway.api.fairness import TurnGate
 from relay.gateway.api.models import Models
+from relay.gateway.api.receipts import Receipts
 from relay.gateway.api.routes import ROUTES, Api
 from relay.gateway.browsers import BrowserRules
 from relay.gateway.errors import ApiError
@@ -30,6 +31,7 @@ def build_app(models: Models, allowed_origins: Sequence[str], *, any_host: bool)
     app.exception_handler(HTTPException)(_refuse_route)
     app.add_middleware(TurnGate)  # A request meets the last of these first.
     app.add_middleware(KeyGate, cores, BrowserRules(allowed_origins, any_host=any_host))
+    app.add_middleware(Receipts, models.cores, ROUTES)
     if allowed_origins:  # Outermost, because a browser asks for leave without sending the key.
         app.add_middleware(
             CORSMiddleware,

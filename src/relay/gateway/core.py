@@ -13,6 +13,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 
 from relay.control.host import RealHost
 from relay.gateway.access import AgentsWord
+from relay.gateway.accounts.tabs import Accounts
 from relay.gateway.core_routes import CoreRoutes
 from relay.gateway.desk import ModelLimits, RealDesk, open_form_checker
 from relay.gateway.event_loop import LAG_SECONDS, prepare_loop, settle_memory, watch_lag
@@ -28,23 +29,26 @@ DRAIN_POLL_S = 0.1
 log = structlog.get_logger()
 
 
-async def run_core(host: RealHost, pools: Pools, keys: ApiKeys, word: AgentsWord, drain_s: float) -> None:
+async def run_core(
+    host: RealHost, pools: Pools, keys: ApiKeys, word: AgentsWord, accounts: Accounts, drain_s: float
+) -> None:
     """Returns after SIGTERM once its streams have ended or moved to other cores, or after SIGINT at once."""
     prepare_loop()
     switchboard, registry, form_checker = Switchboard(host), CollectorRegistry(), open_form_checker()
     registry.register(PoolMetrics(pools))
     ProcessCollector(registry=registry)
     key_notices = KeyNotices(keys, registry)
+    registry.register(accounts.book.gauge)
     meaning = "How late a timer ran in the core."
     lag = Histogram("relay:core_loop_lag_seconds", meaning, registry=registry, buckets=LAG_SECONDS)
 
     def status() -> Status:
-        return replace(describe_all(pools.open), notices=key_notices.lines())
+        return replace(describe_all(pools.open), notices=key_notices.lines() + accounts.book.notices)
 
     def desk_for(pool: OpenPool) -> RealDesk:
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)
         routes = CoreRoutes(pool.rings, word, limits.context, status, registry)
-        return RealDesk(pool.rings, keys, limits, form_checker, routes.answer)
+        return RealDesk(pool.rings, keys, limits, form_checker, routes.answer, accounts, pool.facts.name)
 
     async with asyncio.TaskGroup() as group:
         chores = [
@@ -54,7 +58,7 @@ async def run_core(host: RealHost, pools: Pools, keys: ApiKeys, word: AgentsWord
         ]
         tasks = [group.create_task(chore) for chore in chores]
         await word.has_opened.wait()
-        chores = [watch_lag(lag.observe), key_notices.follow()]
+        chores = [watch_lag(lag.observe), key_notices.follow(), accounts.run()]
         if keys.file:
             keys.file.look()  # It may have been edited while we waited for the cluster.
             chores.append(keys.file.follow())
@@ -63,6 +67,7 @@ async def run_core(host: RealHost, pools: Pools, keys: ApiKeys, word: AgentsWord
         async with switchboard.listening():
             log.info("listening for fronts")
             await _until_stopped(pools, drain_s)
+        await accounts.finish()
         for task in tasks:
             task.cancel()
     log.info("stopped")

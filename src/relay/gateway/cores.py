@@ -17,7 +17,7 @@ from relay.gateway.channel import FROM_CORE, Channel
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import DRAINING, Problem, Progress, StreamError
 from relay.gateway.protocol.core_table import Core, CoreTable, Home, Spec
-from relay.gateway.protocol.errands import Errand, HeldStream, Question
+from relay.gateway.protocol.errands import Bill, Errand, HeldStream, Item, Question
 from relay.gateway.protocol.front import Effect, Front, Redial, Send
 from relay.gateway.protocol.messages import (
     Answer,
@@ -27,7 +27,9 @@ from relay.gateway.protocol.messages import (
     Identify,
     Identity,
     Keys,
+    Recorded,
     Refusal,
+    Report,
     ToFront,
 )
 from relay.gateway.wake_queue import WakeQueue
@@ -40,7 +42,7 @@ from relay.transport.connection import Connection, Redialer
 # stream's then leave a few at a time, and passes stay short for refusals and heartbeats.
 WAKES_A_PASS = 16
 
-Reply = TypeVar("Reply", Identity, Answer)
+Reply = TypeVar("Reply", Identity, Answer, Recorded)
 AtOnce = Callable[[Progress], bool]
 
 log = structlog.get_logger()
@@ -197,11 +199,13 @@ class Cores:
     def is_up(self, spec: Spec) -> bool:
         return any(cell.is_up(self._host.now_s()) for cell in self.front.table.serving(spec))
 
-    async def open(self, spec: Spec, job: Job, committed: Sequence[int], keys: Keys = ()) -> Stream:
+    async def open(
+        self, spec: Spec, job: Job, committed: Sequence[int], keys: Keys = (), item: Item | None = None
+    ) -> Stream:
         """Returns once a core has accepted it, to go on after `committed`. Raises StreamError or ApiError."""
         if self.refuses:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
-        held = HeldStream(keys, job, list(committed), since_s=self._host.now_s(), spec=spec)
+        held = HeldStream(keys, job, list(committed), item, since_s=self._host.now_s(), spec=spec)
         stream = self._streams[held] = Stream(self, held)
         try:
             self._perform(self.front.open(held, held.since_s))
@@ -225,6 +229,18 @@ class Cores:
     ) -> Answer:
         """Raises ApiError."""
         return await self._ask(Question(ask, own_core, pool, since_s=self._host.now_s(), spec=spec), Answer)
+
+    async def settle(self, report: Report, bill: Bill) -> bool:
+        """This and `report` implement `Bookkeeper`."""
+        try:
+            await self._ask(Question(report, bill=bill, since_s=self._host.now_s()), Recorded)
+        except ApiError:
+            return False
+        return True
+
+    def report(self, report: Report, bill: Bill) -> None:
+        question = Question(report, bill=bill, since_s=self._host.now_s())
+        self._perform(self.front.open(question, question.since_s))
 
     async def _ask(self, question: Question, kind: type[Reply]) -> Reply:
         answered = self._questions[question] = asyncio.Event()
@@ -320,7 +336,8 @@ class Cores:
                 if stream := self._streams.get(effect):
                     self._unwoken.add(stream.wake, effect.job.tenant, has_begun=stream.has_begun)
             elif isinstance(effect, Question):
-                self._questions[effect].set()
+                if answered := self._questions.get(effect):
+                    answered.set()
             elif link := self._channels.get(effect.core):
                 if isinstance(effect, Send):
                     link[1].send(effect.message)
@@ -355,8 +372,10 @@ class Cells(NamedTuple):
     def out_of_time(self) -> asyncio.Event:
         return self.cores.out_of_time
 
-    async def start(self, job: Job, committed: Sequence[int], keys: Keys = ()) -> Stream:
-        return await self.cores.open(self.spec, job, committed, keys)
+    async def start(
+        self, job: Job, committed: Sequence[int], keys: Keys = (), item: Item | None = None
+    ) -> Stream:
+        return await self.cores.open(self.spec, job, committed, keys, item)
 
     async def ask(self, ask: Ask) -> Answer:
         return await self.cores.ask(ask, self.spec)
@@ -364,7 +383,9 @@ class Cells(NamedTuple):
 
 def _error_for(failure: Ended | Refusal) -> StreamError | ApiError:
     if isinstance(failure, Refusal):
-        return ApiError(failure.status, failure.code, failure.message)
+        error = ApiError(failure.status, failure.code, failure.message)
+        error.more_headers = failure.headers
+        return error
     return StreamError(
         failure.reason, Problem(failure.problem) if failure.problem else None, failure.retry_after_s
     )

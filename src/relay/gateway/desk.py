@@ -12,15 +12,16 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from relay.gateway.accounts.tabs import Accounts, Caller, MeteredStream
 from relay.gateway.api.admission import MAX_OPEN_CHOICES, MAX_OPEN_PROMPT_TOKENS
 from relay.gateway.api.bodies import MAX_BIASED_TOKENS, MAX_NAME_CHARS
 from relay.gateway.api.fairness import Ledger, Turns
 from relay.gateway.api.parsing import MAX_PROMPT_LOGPROBS
 from relay.gateway.api.process_pool import ProcessPool, TooCostly
-from relay.gateway.errors import not_serving
+from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import Problem, StreamError
 from relay.gateway.keys import ApiKeys
-from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Standing, Start
+from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Report, Standing, Start
 from relay.gateway.rings import Rings
 from relay.grammar import forms
 from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES
@@ -58,7 +59,10 @@ class RealDesk:
         limits: ModelLimits,
         form_checker: ProcessPool,
         answer: Callable[[Ask, str | None], Awaitable[Answer]],
+        accounts: Accounts,
+        model_name: str,
     ) -> None:
+        self._accounts, self._model_name = accounts, model_name
         self._rings, self._keys, self._limits, self._answer = rings, keys, limits, answer
         self._form_checker, self._form_turns = form_checker, Turns(1)
         self._sound_forms: OrderedDict[tuple[str, bytes], None] = OrderedDict()  # By tenant and digest.
@@ -78,7 +82,7 @@ class RealDesk:
         return await self._answer(ask, tenant)
 
     @contextmanager
-    def admitted(self, front: Hello, start: Start) -> Iterator[Job]:
+    def admitted(self, front: Hello, start: Start) -> Iterator[MeteredStream]:
         job, tenant = start.job, self.tenant_of(front, start.keys, JOBS_PATH)
         terms = self._keys.of_cluster.tenant(job.tenant if tenant is None else tenant)
         job = replace(job, tenant=terms.name, weight=terms.weight)
@@ -89,8 +93,22 @@ class RealDesk:
         if has_most_choices or self._tokens.held(job.tenant) >= shares * MAX_OPEN_PROMPT_TOKENS:
             raise StreamError(Reason.FULL)
         tokens = len(start.committed) + _size_in_tokens(job)
-        with self._choices.holding(job.tenant, 1), self._tokens.holding(job.tenant, tokens):
-            yield job
+        caller = Caller(job.tenant, self._keys.id_among(start.keys), self._model_name, front.url)
+        with (
+            self._choices.holding(job.tenant, 1),
+            self._tokens.holding(job.tenant, tokens),
+            self._accounts.metering(replace(start, job=job), caller, terms) as stream,
+        ):
+            yield stream
+
+    async def on_report(self, front: Hello, report: Report) -> None:
+        try:
+            of_key = self._keys.tenant_of(report.keys, JOBS_PATH, is_demanded=front.demands_keys)
+            tenant = report.tenant if of_key is None else of_key
+        except ApiError:
+            tenant = None
+        caller = Caller(tenant, self._keys.id_among(report.keys), report.label.model, front.url)
+        await self._accounts.on_report(report, caller)
 
     async def check_grammar(self, job: Job) -> None:
         """A stage compiles a form in its own process. It runs Lark in a helper, so that needs no trial."""

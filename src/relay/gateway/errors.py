@@ -60,6 +60,7 @@ class ApiError(Exception):
         self.code = code
         self.param = param
         self.retry_after_s = RETRY_AFTER_S
+        self.more_headers: dict[str, str] = {}
 
     def body(self, extra: Mapping[str, object] | None = None) -> dict[str, object]:
         kind = _TYPES.get(self.status, "invalid_request_error")
@@ -77,7 +78,9 @@ class ApiError(Exception):
     def headers(self) -> dict[str, str]:
         if self.status == 401:
             return {"WWW-Authenticate": "Bearer"}
-        return {"Retry-After": str(self.retry_after_s)} if self.status in (429, 503) else {}
+        return (
+            {"Retry-After": str(self.retry_after_s)} | self.more_headers if self.status in (429, 503) else {}
+        )
 
     def response(self) -> Response:
         return _Refusal(self)
@@ -91,6 +94,8 @@ class _Refusal(Response):
         self._error = error
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        if receipt := scope.get("receipt"):
+            receipt.outcome = self._error.code
         if scope["path"].startswith("/v1/messages"):
             self.body = msgspec.json.encode(self._error.anthropic_body())
         elif scope["path"] in ("/completion", "/infill") and self._error.code == "context_length_exceeded":

@@ -21,6 +21,7 @@ from relay.control.protocols import SPOKEN
 from relay.gateway.channel import FROM_FRONT, Channel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES, StreamError
+from relay.gateway.protocol.bills import Line
 from relay.gateway.protocol.core_table import FrontTiming
 from relay.gateway.protocol.messages import (
     Accepted,
@@ -32,13 +33,17 @@ from relay.gateway.protocol.messages import (
     Identify,
     Identity,
     Keys,
+    Recorded,
     Refusal,
+    Report,
     Standing,
     Start,
     ToCore,
+    Told,
     Update,
 )
 from relay.gateway.rings import Reader, Rings
+from relay.placement.record import Record
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Job, ProtocolError
 from relay.transport.connection import Connection
@@ -51,6 +56,19 @@ MAX_PLAIN_PATH_CHARS = 64
 log = structlog.get_logger()
 
 
+class Admitted(Protocol):
+    """A stream, as its tenant's account follows it."""
+
+    job: Job  # As it is to run.
+
+    async def check_limits(self) -> None:
+        """Raises ApiError."""
+
+    def on_accepted(self, record: Record) -> None: ...
+
+    def on_told(self, line: Line) -> None: ...
+
+
 class Desk(Protocol):
     """All that a core decides about a front's requests. Each method raises ApiError or StreamError."""
 
@@ -58,10 +76,13 @@ class Desk(Protocol):
 
     def tenant_of(self, front: Hello, keys: Keys, path: str) -> str | None: ...
 
-    def admitted(self, front: Hello, start: Start) -> AbstractContextManager[Job]:
-        """The job as it is to run. It counts against its tenant's share until the block ends."""
+    def admitted(self, front: Hello, start: Start) -> AbstractContextManager[Admitted]:
+        """It counts against its tenant's share until the block ends."""
 
     async def check_grammar(self, job: Job) -> None: ...
+
+    async def on_report(self, front: Hello, report: Report) -> None:
+        """Returns once it is written."""
 
     async def answer(self, ask: Ask, tenant: str | None) -> Answer:
         """For a caller whom `tenant_of` has let through."""
@@ -76,10 +97,12 @@ class _Link:
     differs: bool  # In its fingerprint. It is told ours, and nothing else.
     open: dict[int, ExitStack] = field(default_factory=dict)  # By ticket, what is undone as each ends.
     readers: dict[int, Reader] = field(default_factory=dict)
+    admitted: dict[int, Admitted] = field(default_factory=dict)
     uploads: dict[int, bytearray] = field(default_factory=dict)
 
     def end(self, ticket: int) -> None:
         self.readers.pop(ticket, None)
+        self.admitted.pop(ticket, None)
         self.uploads.pop(ticket, None)
         if stack := self.open.pop(ticket, None):
             stack.close()
@@ -156,6 +179,9 @@ class Fronts:
             if message.is_answered and (reader := link.readers.get(message.ticket)):
                 reader.finish()
             link.end(message.ticket)
+        elif isinstance(message, Told):
+            if admitted := link.admitted.get(message.ticket):
+                admitted.on_told(message.line)
         elif link.differs or message.ticket in link.open or len(link.open) + len(link.uploads) > MAX_TICKETS:
             raise ProtocolError("a request under another fingerprint, or with a ticket that it may not use")
         else:
@@ -164,11 +190,18 @@ class Fronts:
             except (ApiError, StreamError) as error:
                 self._refuse(link, message.ticket, error)
 
-    def _on_request(self, link: _Link, request: Start | Identify | Ask) -> None:
+    def _on_request(self, link: _Link, request: Start | Identify | Ask | Report) -> None:
+        if isinstance(request, Report):
+            link.open[request.ticket] = ExitStack()
+            return self._spawn(link, request.ticket, self._record(link, request))
         if isinstance(request, Start):
             stack = link.open[request.ticket] = ExitStack()
-            job = stack.enter_context(self._desk.admitted(link.hello, request))
-            return self._spawn(link, request.ticket, self._start(link, replace(request, job=job, keys=())))
+            admitted = link.admitted[request.ticket] = stack.enter_context(
+                self._desk.admitted(link.hello, request)
+            )
+            return self._spawn(
+                link, request.ticket, self._start(link, replace(request, job=admitted.job, keys=()))
+            )
         tenant = self._desk.tenant_of(link.hello, request.keys, request.path)
         if isinstance(request, Identify):
             link.channel.send(Identity(request.ticket, tenant))
@@ -185,9 +218,11 @@ class Fronts:
         link.open[ticket].callback(task.cancel)
 
     async def _start(self, link: _Link, start: Start) -> None:
+        await (admitted := link.admitted[start.ticket]).check_limits()
         await self._desk.check_grammar(start.job)
         reader = link.readers[start.ticket] = await self._rings.start(start.job, start.committed)
         link.open[start.ticket].callback(reader.close)
+        admitted.on_accepted(reader.record)
         link.channel.send(Accepted(start.ticket, reader.cached_tokens))
         reader.on_news = partial(self._pass_on, link, start.ticket)
         reader.on_news()
@@ -210,13 +245,18 @@ class Fronts:
         link.channel.send(await self._desk.answer(ask, tenant))
         del link.open[ask.ticket]
 
+    async def _record(self, link: _Link, report: Report) -> None:
+        await self._desk.on_report(link.hello, report)
+        link.channel.send(Recorded(report.ticket))
+        del link.open[report.ticket]
+
     def _refuse(self, link: _Link, ticket: int, error: BaseException) -> None:
         link.end(ticket)
         if isinstance(error, StreamError):
             problem = error.problem.summary if error.problem else None
             link.channel.send(Ended(ticket, error.reason, problem, error.retry_after_s))
         elif isinstance(error, ApiError):
-            link.channel.send(Refusal(ticket, error.status, error.code, str(error)))
+            link.channel.send(Refusal(ticket, error.status, error.code, str(error), error.headers))
         else:
             log.error("request failed", front=link.name, exc_info=error)
             link.channel.send(Refusal(ticket, 500, "internal_error", "The gateway failed. Its log has more."))

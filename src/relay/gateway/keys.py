@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from urllib.parse import urlsplit
 
-from relay.control.joining.keyring import OPERATOR, Issue, Keyring, digest_of
+from relay.control.joining.keyring import OPERATOR, Issue, Keyring, digest_of, id_of
 from relay.disk import state_home, write_whole
 from relay.gateway.access import AgentsWord
 from relay.gateway.errors import ApiError
@@ -71,6 +71,13 @@ class ApiKeys:
 
     def holder(self, keys: Iterable[str], path: str = "") -> Issue | None:
         return next(filter(None, (self._look_up(digest_of(key), path) for key in keys)), None)
+
+    def id_among(self, keys: Iterable[str]) -> str | None:
+        """That of the first which is, or was, a key. Anything else may be a secret of the client's."""
+        for digest in map(digest_of, keys):
+            if self._look_up(digest, "") or digest in self.of_cluster.shard(digest).refused:
+                return id_of(digest)
+        return None
 
     def _look_up(self, digest: str, path: str) -> Issue | None:
         if digest == self._own:

@@ -51,6 +51,10 @@ class Reader:
         return self._resumed > 0 and (record.is_accepted or record.length == record.room_slots)
 
     @property
+    def record(self) -> Record:
+        return self._record
+
+    @property
     def cached_tokens(self) -> int:
         return self._record.cached_tokens
 

@@ -180,6 +180,7 @@ class Access(Struct, frozen=True):
     stray_file: str | None = None  # A file that lies where older versions read their keys.
     keys: Offer = Offer()
     salt: bytes = b""  # The same on every gateway, and known to nobody else.
+    arbiter: str = ""  # The registrar that holds tenants to their limits. Empty for its own.
 
 
 class EtcdRejoin(Struct, frozen=True):

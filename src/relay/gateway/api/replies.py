@@ -35,9 +35,8 @@ class Reply(ABC):
 
     def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ModelFacts) -> None:
         self.id = f"{self.id_prefix}{secrets.token_hex(12)}"
-        self.headers = {"x-request-id": self.id, "request-id": self.id} | ignored_header(
-            request.options.ignored
-        )
+        self.headers = ignored_header(request.options.ignored)
+        self.model_name = model.name
         self.blocks = Blocks()  # Those of this reply, in a dialect that sends blocks.
         self._fingerprint = fingerprint_with_cut(model.system_fingerprint, request.cut_to)
         self._created = int(time.time())

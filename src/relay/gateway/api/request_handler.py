@@ -18,6 +18,7 @@ from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.choice import PIECE_TOKENS, Choice, Piece
 from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.receipts import Receipt
 from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.tools.checks import SchemaCheck
@@ -53,6 +54,8 @@ class RequestHandler(Response):
         self._outcome = "disconnected"
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        self._receipt: Receipt = scope["receipt"]
+        self._receipt.on_parsed(self._request, self._choices, self._reply)
         try:
             with self._admissions.counting(self._request):
                 async with asyncio.TaskGroup() as tasks:
@@ -70,6 +73,7 @@ class RequestHandler(Response):
         if refusal := await self._for_each_choice(self._admit(choice, keys) for choice in self._choices):
             await refusal.response()(scope, receive, send)
             return
+        self._receipt.on_admitted()
         buffer = SendBuffer(
             send, self._admissions.unsent_bytes, self._request.tenant, scope.get("write_at_once")
         )
@@ -98,6 +102,7 @@ class RequestHandler(Response):
         if error := await self._for_each_choice(self._relay(each, writer, buffer) for each in self._choices):
             await writer.fail(error)
         else:
+            await self._receipt.settle()
             await self._reply.settle()
             await writer.finish()
             self._outcome = "complete"
@@ -138,7 +143,9 @@ class RequestHandler(Response):
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
         if not choice.has_ended or self._awaits_prefill(choice):
-            stream = await self._admissions.cluster.start(choice.job, resumed, keys)
+            stream = await self._admissions.cluster.start(
+                choice.job, resumed, keys, self._receipt.item(choice)
+            )
             self._streams[choice.index] = stream
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
 
@@ -171,6 +178,8 @@ class RequestHandler(Response):
     async def _pass_on(self, choice: Choice, progress: Progress, writer: Writer) -> Piece:
         piece = await choice.checked(choice.take(progress), partial(self._check_keeping_alive, writer))
         writer.put(choice, piece)
+        if piece.tokens:
+            self._receipt.on_tokens()
         if choice.error:
             raise choice.error
         return piece
@@ -207,9 +216,10 @@ class RequestHandler(Response):
 
     def _account(self) -> None:
         self._metrics.count_outcome(self._outcome)
+        self._receipt.outcome = self._outcome
         log.info(
             "request ended",
-            request_id=self._reply.id,
+            request_id=self._receipt.request_id,
             outcome=self._outcome,
             tenant=self._request.tenant,
             prompt_tokens=self._request.prompt_tokens,

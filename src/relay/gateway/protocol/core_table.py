@@ -28,6 +28,7 @@ class FrontTiming:
 
     standing_s: float = 0.2  # Between a core's heartbeats...
     hello_s: float = 0.35  # ...and between a front's.
+    tell_s: float = 0.5  # Between a front's counts of what each client has been sent.
     lag_s: float = 1.0  # A core that does worse than another for this long is left for it.
     dial_s: float = 2.0  # A core that has not answered by then is not counted on.
     leave_s: float = (

@@ -1,11 +1,12 @@
 """What a front has open: each stream with its tokens, and each question for a core."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from relay.backend.interface import Logprobs
+from relay.gateway.protocol.bills import Label, Line
 from relay.gateway.protocol.core_table import Core, CoreTable, Spec
 from relay.gateway.protocol.messages import (
     Answer,
@@ -14,11 +15,33 @@ from relay.gateway.protocol.messages import (
     Identify,
     Identity,
     Keys,
+    Recorded,
     Refusal,
+    Report,
     Start,
+    Told,
     Update,
 )
 from relay.ring.messages import Job, TraceEvent
+
+
+@dataclass(slots=True)
+class Bill:
+    """A front's own note of one request."""
+
+    label: Label
+    sends: int = 0  # Its `Start`s and `Report`s. A core that has had as many is alone in knowing of it.
+    carried: int = 0
+    core: Core | None = None  # Where a stream of it was last sent.
+
+
+@dataclass(slots=True)
+class Item:
+    """One choice's part of that."""
+
+    bill: Bill
+    line: Callable[[], Line | None]  # None while its client has had no token.
+    told: Line | None = None
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -29,6 +52,7 @@ class _Errand:
     ticket: int = 0
     retry_s: float = 0
     losses: int = 0
+    is_carried: bool = False  # It has been taken back from a core.
     refusal: Ended | Refusal | None = None  # What it ends with, if its present wait runs out.
     failure: Ended | Refusal | None = None
 
@@ -38,6 +62,7 @@ class HeldStream(_Errand):
     keys: Keys
     job: Job
     tokens: list[int]  # Committed.
+    item: Item | None = None
     is_accepted: bool = False  # By any core.
     is_running: bool = False  # Accepted by its present core.
     has_advanced: bool = False  # Beyond the tokens that it came with.
@@ -73,27 +98,49 @@ class HeldStream(_Errand):
         job = self.job
         if self.has_advanced:  # The prompt's scores came with the first token.
             job = replace(job, sampling=replace(job.sampling, prompt_logprobs=None))
-        return Start(self.ticket, self.keys, job, tuple(self.tokens))
+        start = Start(self.ticket, self.keys, job, tuple(self.tokens), is_carried=self.is_carried)
+        if self.item is None:
+            return start
+        self.item.bill.sends += 1
+        self.item.bill.core = self.core
+        return replace(start, label=self.item.bill.label)
+
+    def take_told(self) -> Told | None:
+        """What its client has been sent, if that is news."""
+        if not (self.item and self.is_running and (line := self.item.line()) and line != self.item.told):
+            return None
+        self.item.told = line
+        return Told(self.ticket, line)
+
+    def on_carried(self) -> None:
+        if self.spec:
+            self.spec.on_carried()
+        if self.item:
+            self.item.bill.carried += 1
 
 
 @dataclass(slots=True, eq=False)
 class Question(_Errand):
-    asked: Identify | Ask
+    asked: Identify | Ask | Report
     is_for_own_core: bool = False
     pool: str | None = None  # Only a core of this one can answer.
+    bill: Bill | None = None  # That of a `Report`.
     parts: list[bytes] = field(default_factory=list)
-    answer: Identity | Answer | None = None
+    answer: Identity | Answer | Recorded | None = None
 
     @property
     def may_be_repeated(self) -> bool:
-        return isinstance(self.asked, Identify) or self.asked.method in ("GET", "PUT")
+        return not isinstance(self.asked, Ask) or self.asked.method in ("GET", "PUT")
 
     @property
     def keys(self) -> Keys:
         return self.asked.keys
 
-    def message(self) -> Identify | Ask:
+    def message(self) -> Identify | Ask | Report:
         self.parts.clear()
+        if self.bill:
+            self.bill.sends += 1
+            return replace(self.asked, ticket=self.ticket, sends=self.bill.sends)
         return replace(self.asked, ticket=self.ticket)
 
 

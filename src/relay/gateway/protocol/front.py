@@ -8,7 +8,7 @@ or is waiting for one, and no wait is without end.
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,6 +22,7 @@ from relay.gateway.protocol.messages import (
     Close,
     Ended,
     Identity,
+    Recorded,
     Refusal,
     Standing,
     ToCore,
@@ -69,6 +70,7 @@ class Front:
         self._tickets = itertools.count(1)
         self._placed: dict[Core, dict[int, Errand]] = defaultdict(dict)
         self._waiting: dict[Errand, None] = {}
+        self._tell_s = 0.0  # When cores are next told what clients have been sent.
         self._streams: set[HeldStream] = set()
         self._conversations: Counter[bytes] = Counter()
 
@@ -91,8 +93,8 @@ class Front:
             self._streams.remove(errand)
             if (others := self._conversations.pop(errand.conversation, 1) - 1) > 0:
                 self._conversations[errand.conversation] = others
-        core = self._withdraw(errand)
-        return [Send(core, Close(errand.ticket, is_answered))] if core else []
+        told, core = _told([errand]), self._withdraw(errand)
+        return [*told, Send(core, Close(errand.ticket, is_answered))] if core else []
 
     def has_streams_for(self, cell: CoreTable) -> bool:
         """Any that is there, or is waiting and may go there."""
@@ -142,8 +144,8 @@ class Front:
     def _on_reply(self, errand: Errand, message: ToFront, now_s: float) -> list[Effect]:
         match errand, message:
             case HeldStream() as stream, Accepted(cached_tokens=cached_tokens):
-                if stream.is_accepted and stream.spec:
-                    stream.spec.on_carried()
+                if stream.is_accepted:
+                    stream.on_carried()
                 stream.cached_tokens = stream.cached_tokens if stream.has_advanced else cached_tokens
                 stream.is_accepted, stream.is_running, stream.refusal = True, True, None
             case HeldStream() as stream, (Ended() | Refusal()) as refusal:
@@ -154,8 +156,8 @@ class Front:
             case Question() as question, Answer() as last:
                 question.answer = replace(last, body=b"".join([*question.parts, last.body]))
                 self._withdraw(question)
-            case Question() as question, Identity() as identity:
-                question.answer = identity
+            case Question() as question, (Identity() | Recorded()) as answer:
+                question.answer = answer
                 self._withdraw(question)
             case Question(), Refusal() as refusal:
                 return self.fail(errand, refusal)
@@ -205,6 +207,9 @@ class Front:
                 effects += self._lose(core, now_s)
             elif self._placed[core]:
                 effects += self._leave_core(core, now_s) + self._move_stuck(core, now_s)
+        if now_s >= self._tell_s:
+            self._tell_s = now_s + self._timing.tell_s
+            effects += _told(each for errands in self._placed.values() for each in errands.values())
         dead = [Redial(core) for cell in table.linked for core in cell.cores.values() if cell.is_dead(core)]
         return [*effects, *self._place_waiting(now_s), *dead]
 
@@ -264,6 +269,7 @@ class Front:
 
     def _take_back(self, errand: Errand, now_s: float) -> None:
         self._withdraw(errand)
+        errand.is_carried = True
         if not (isinstance(errand, HeldStream) and errand.is_complete):
             errand.since_s = errand.since_s if errand.refusal else now_s
             self._waiting[errand] = None
@@ -312,6 +318,13 @@ class Front:
         return min(equals, key=lambda each: len(self._placed[each]))
 
     def _core_for_question(self, question: Question, now_s: float) -> Core | None:
+        if (
+            question.bill
+            and (core := question.bill.core)
+            and core in core.cell.usable
+            and core.fitness.hears_us
+        ):
+            return core
         is_homebound = self._is_homebound(question)
         if is_homebound or question.is_for_own_core:
             own = next(filter(None, (cell.own for cell in self._serving(question))), None)
@@ -373,6 +386,11 @@ class Front:
     def _give_up(self, errand: Errand) -> list[Effect]:
         unserved = Ended(0, Reason.STALLED) if _is_accepted(errand) else Ended(0, Reason.UNAVAILABLE, NO_CORE)
         return self.fail(errand, errand.refusal or unserved)
+
+
+def _told(errands: Iterable[Errand]) -> list[Effect]:
+    streams = (each for each in errands if isinstance(each, HeldStream))
+    return [Send(each.core, told) for each in streams if each.core and (told := each.take_told())]
 
 
 def _is_well(cell: CoreTable, now_s: float) -> bool:

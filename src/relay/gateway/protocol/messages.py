@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 from relay.backend.interface import Logprobs
 from relay.control.protocols import SPOKEN, Protocols
 from relay.fields import Count, Id, Text, Tokens
+from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.options import SITE_PATTERN
 from relay.placement.pool_load import PoolLoad
 from relay.placement.record import Reason
@@ -67,6 +68,31 @@ class Start(_Message, frozen=True, forbid_unknown_fields=True):
     keys: Keys
     job: Job  # Its tenant counts only where no key is demanded.
     committed: Tokens
+    label: Label = Label()
+    is_carried: bool = False  # Another link has had it, so no tenant's limit may refuse it.
+
+
+class Told(_Message, frozen=True):
+    """What a stream's client has been sent so far."""
+
+    ticket: Id
+    line: Line
+
+
+class Report(_Message, frozen=True):
+    """A request's usage, or with a `summary` that it is over. The core answers with `Recorded`."""
+
+    ticket: Id
+    keys: Keys
+    tenant: Text  # It counts only where no key is demanded.
+    label: Label
+    lines: Annotated[tuple[Line, ...], Meta(max_length=2**10)]
+    summary: Summary | None = None
+    sends: Count = 0  # As in `Bill`, counting this.
+
+
+class Recorded(_Message, frozen=True):
+    ticket: Id
 
 
 class Close(_Message, frozen=True):
@@ -143,7 +169,8 @@ class Refusal(_Message, frozen=True):
     status: Count
     code: str
     message: str
+    headers: dict[str, str] = {}
 
 
-ToCore = Hello | Start | Close | Identify | Ask
-ToFront = Standing | Accepted | Update | Ended | Identity | Answer | Refusal
+ToCore = Hello | Start | Close | Identify | Ask | Told | Report
+ToFront = Standing | Accepted | Update | Ended | Identity | Answer | Recorded | Refusal

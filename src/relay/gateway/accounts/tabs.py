@@ -1,0 +1,221 @@
+"""The requests that a core knows of, in all its pools. Each has a *tab*, until its front says it is over.
+
+What must always hold: a request joins the book's sums only if no other book can have a line of it.
+"""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from functools import reduce
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from relay.control.joining.tenants import Tenant
+from relay.gateway.accounts.book import Book
+from relay.gateway.accounts.limiter import Denial
+from relay.gateway.accounts.limits import Arbiter, Hold, Limits, over_limit
+from relay.gateway.accounts.records import COMPLETE, Part, RequestRecord
+from relay.gateway.accounts.spans import Spans, open_spans
+from relay.gateway.accounts.totals import Counts, Heading, Row
+from relay.gateway.protocol.bills import Label, Line, Summary
+from relay.gateway.protocol.messages import Report, Start
+from relay.placement.record import Record
+from relay.ring.messages import Job
+
+# Of each choice's output, so many count against a limit from its start. What it does not use is refunded.
+RESERVED_TOKENS = 512
+IDLE_S = 20.0  # A tab with no stream is closed after this. Its front has been lost, or has left us.
+SWEEP_EVERY_S = 5.0
+
+
+class Caller(NamedTuple):
+    tenant: str | None  # None without a valid key.
+    key: str | None
+    model: str
+    front: str
+
+
+class Tab:
+    def __init__(self, label: Label, caller: Caller) -> None:
+        self.label, self.caller, self.name = label, caller, secrets.token_hex(8)
+        self.since, self.active_s = datetime.now(UTC), time.monotonic()
+        self.sends = 0  # As in `Bill`: those that came here.
+        self.lines: dict[int, Row] = {}  # By choice.
+        self.streams: set[MeteredStream] = set()  # Those that are open.
+        self.started = 0  # Since it last had none.
+        self.hold: Hold | None = None  # If its tenant has a limit.
+        self.verdict: asyncio.Future[Denial | None] | None = None
+        self.prompt_tokens = 0  # Zero until a ring has accepted it.
+        self.generated_tokens = self.accepted_drafts = self.recoveries = 0  # Of streams that have ended.
+        self.rings: dict[int, None] = {}
+
+    def measure(self) -> tuple[int, int]:
+        """For `Hold`. Choices that have yet to arrive are taken to be like those that have."""
+        if not self.streams:
+            return 0, self.prompt_tokens + self.generated_tokens
+        any_stream, unseen = next(iter(self.streams)), max(self.label.choices - self.started, 0)
+        output = sum(max(each.generated_tokens, each.reserved_tokens) for each in self.streams)
+        output += self.generated_tokens + unseen * any_stream.reserved_tokens
+        return len(self.streams) + unseen, any_stream.prompt_tokens + output
+
+    def row_for(self, line: Line) -> Row:
+        assert self.caller.tenant is not None
+        tenant = self.caller.tenant.replace("\0", "\ufffd")  # SQLite would end the name there.
+        heading = Heading(self.since.date().isoformat(), tenant, self.caller.model)
+        counts = Counts(int(line.choice == 0), line.prompt_tokens, line.cached_tokens, line.output_tokens)
+        name = f"{line.choice}/{self.label.serial}"
+        row = self.lines[line.choice] = Row(heading, counts, name, line.digest, line.resumed_tokens, True)
+        return row
+
+    def record(self, gateway: str) -> RequestRecord:
+        counts = reduce(Counts.plus, (row.counts for row in self.lines.values()), Counts())
+        return RequestRecord(
+            request_id=self.label.request_id,
+            serial=self.label.serial,
+            arrived=self.since,
+            **self.caller._asdict(),
+            prompt_tokens=self.label.prompt_tokens,
+            cached_tokens=counts.cached_tokens,
+            output_tokens=counts.output_tokens,
+            resumed_tokens=sum(row.resumed_tokens for row in self.lines.values()),
+            generated_tokens=self.generated_tokens,
+            accepted_drafts=self.accepted_drafts,
+            recoveries=self.recoveries,
+            gateways=(gateway,),
+            rings=tuple(self.rings),
+        )
+
+
+class MeteredStream:
+    """Implements `Admitted`."""
+
+    def __init__(self, accounts: "Accounts", tab: Tab, start: Start) -> None:
+        self.job: Job = start.job
+        self._accounts, self._tab, self.committed = accounts, tab, len(start.committed)
+        self.record: Record | None = None
+        self.prompt_tokens = max(tab.label.prompt_tokens, len(start.job.prompt)) + self.committed
+        self.reserved_tokens = min(start.job.max_tokens - self.committed, RESERVED_TOKENS)
+
+    @property
+    def generated_tokens(self) -> int:
+        return len(self.record.tokens) - self.committed if self.record else 0
+
+    async def check_limits(self) -> None:
+        hold, verdict = self._tab.hold, self._tab.verdict
+        if hold and verdict and (denial := await asyncio.shield(verdict)):
+            raise over_limit(hold.tenant, denial)
+
+    def on_accepted(self, record: Record) -> None:
+        is_first, self._tab.prompt_tokens, self.record = (
+            not self._tab.prompt_tokens,
+            self.prompt_tokens,
+            record,
+        )
+        if is_first:
+            self._accounts.write_record(self._tab)
+
+    def on_told(self, line: Line) -> None:
+        self._accounts.book.put(self._tab.row_for(line))
+
+
+class Accounts:
+    def __init__(self, gateway: str, folder: Path, arbiter: Arbiter) -> None:
+        self._gateway, self.book, self._limits = gateway, Book(folder), Limits(arbiter)
+        self._spans: Spans | None = None
+        self._tabs: dict[str, Tab] = {}  # By serial.
+
+    async def run(self) -> None:
+        """For ever. It starts threads."""
+        self._spans = open_spans()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.book.run())
+            tasks.create_task(self._limits.run())
+            while True:
+                await asyncio.sleep(SWEEP_EVERY_S)
+                since_s = time.monotonic() - IDLE_S
+                for tab in [tab for tab in self._tabs.values() if not tab.streams and tab.active_s < since_s]:
+                    self._close(tab, is_whole=False)
+
+    async def finish(self) -> None:
+        """Before the core exits."""
+        await self.book.written()
+        if self._spans:
+            await asyncio.to_thread(self._spans.flush)
+
+    @contextmanager
+    def metering(self, start: Start, caller: Caller, tenant: Tenant) -> Iterator[MeteredStream]:
+        tab = self._tab_for(start.label, caller)
+        tab.started = tab.started + 1 if tab.streams else 1
+        tab.streams.add(stream := MeteredStream(self, tab, start))
+        if tab.started == 1 and tenant.is_limited:
+            self._hold(tab, tenant, stream, is_carried=start.is_carried)
+        try:
+            yield stream
+        finally:
+            tab.streams.remove(stream)
+            tab.active_s = time.monotonic()
+            if record := stream.record:
+                tab.generated_tokens += stream.generated_tokens
+                tab.accepted_drafts += record.accepted_drafts
+                tab.recoveries += record.recoveries
+                tab.rings |= dict.fromkeys(record.rings)
+                if not tab.streams and tab.label.serial in self._tabs:
+                    self.write_record(tab)
+
+    def _hold(self, tab: Tab, tenant: Tenant, first: MeteredStream, *, is_carried: bool) -> None:
+        """One that is carried has been let start by its last core, and charged there if it has any tokens."""
+        tab.hold = tab.hold or Hold(
+            tenant, tab.measure, first.prompt_tokens if is_carried and first.committed else 0
+        )
+        if is_carried:
+            tab.verdict, tab.started = None, max(tab.label.choices, 1)  # Some may have ended there.
+            self._limits.count(tab.hold)
+        else:
+            tab.verdict = self._limits.claim(tab.hold)
+
+    async def on_report(self, report: Report, caller: Caller) -> None:
+        """Returns once the client may be told these lines."""
+        tab = self._tab_for(report.label, caller)
+        for line in report.lines if tab.caller.tenant is not None else ():
+            self.book.put(tab.row_for(line))
+        if summary := report.summary:
+            # A report with lines may be repeated to another core, if our answer to it is lost.
+            is_alone = tab.sends == report.sends and not report.lines
+            self._close(tab, is_whole=is_alone and summary.outcome == COMPLETE)
+            self.write_record(tab, summary)
+        if report.lines:
+            await self.book.written()
+            if tab.hold and not summary:
+                await self._limits.shared()
+
+    def write_record(self, tab: Tab, summary: Summary | None = None) -> None:
+        record = tab.record(self._gateway)
+        if summary:
+            told = "path", "status", "outcome", "queued_s", "first_token_s", "duration_s", "carried"
+            arrived = datetime.now(UTC) - timedelta(seconds=summary.duration_s)
+            record = replace(record, arrived=arrived, **{name: getattr(summary, name) for name in told})
+            if self._spans:
+                self._spans.send(record, summary)
+        self.book.record(tab.name, Part(tab.since, record), is_refusal=not (tab.prompt_tokens or tab.lines))
+
+    def _tab_for(self, label: Label, caller: Caller) -> Tab:
+        """A request stays its first caller's if that key is revoked. No other tenant can join it."""
+        tab = self._tabs.get(label.serial)
+        if not label.serial or (tab and caller.tenant not in (None, tab.caller.tenant)):
+            tab, label = None, replace(label, serial=secrets.token_hex(12))
+        tab = self._tabs[label.serial] = tab or Tab(label, caller)
+        tab.sends, tab.active_s = tab.sends + 1, time.monotonic()
+        return tab
+
+    def _close(self, tab: Tab, *, is_whole: bool) -> None:
+        del self._tabs[tab.label.serial]
+        if is_whole and not any(row.resumed_tokens for row in tab.lines.values()):
+            self.book.add_to_sums(tab.lines.values())
+        else:
+            for row in tab.lines.values():
+                self.book.put(row._replace(is_open=False))

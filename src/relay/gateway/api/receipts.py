@@ -1,0 +1,136 @@
+"""A front's side of the accounts: it names each request, and tells a core its usage and how it went.
+
+What must always hold: every request to a route of the API is reported once it is over, however it ended.
+"""
+
+import hashlib
+import secrets
+import time
+from collections.abc import Container, Sequence
+from functools import partial
+from typing import Protocol
+
+import msgspec
+import structlog
+from starlette.datastructures import Headers, MutableHeaders
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from relay.gateway.api.choice import Choice
+from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.replies import Reply
+from relay.gateway.key_gate import keys_in
+from relay.gateway.protocol.bills import MAX_REQUEST_ID_CHARS, Label, Line, Summary
+from relay.gateway.protocol.errands import Bill, Item
+from relay.gateway.protocol.messages import Report
+
+log = structlog.get_logger()
+
+
+class Bookkeeper(Protocol):
+    async def settle(self, report: Report, bill: Bill) -> bool:
+        """Whether a core has written it."""
+
+    def report(self, report: Report, bill: Bill) -> None:
+        """Nobody waits for this one."""
+
+
+class Receipt:
+    def __init__(self, headers: Headers, bookkeeper: Bookkeeper) -> None:
+        self._headers, self._bookkeeper, self._arrived_s = headers, bookkeeper, time.monotonic()
+        given, serial = headers.get("x-request-id", ""), secrets.token_hex(12)
+        is_usable = given.isascii() and given.isprintable() and len(given) <= MAX_REQUEST_ID_CHARS
+        self._given_id = given if is_usable else ""
+        self._bill = Bill(Label(serial, self._given_id or f"req_{serial}"))
+        self._keys = keys_in(headers)
+        self.status: int | None = None
+        self.outcome: str | None = None
+        self._queued_s: float | None = None
+        self._first_token_s: float | None = None
+        self._request: ParsedRequest | None = None
+        self._choices: Sequence[Choice] = ()
+        self._digests: dict[int, str] = {}  # By prompt.
+        self._is_settled = False
+
+    @property
+    def request_id(self) -> str:
+        return self._bill.label.request_id
+
+    @property
+    def _age_s(self) -> float:
+        return round(time.monotonic() - self._arrived_s, 4)
+
+    def on_parsed(self, request: ParsedRequest, choices: Sequence[Choice], reply: Reply) -> None:
+        self._request, self._choices = request, choices
+        names = self._bill.label.serial, self._given_id or reply.id
+        self._bill.label = Label(*names, len(choices), request.prompt_tokens, reply.model_name)
+
+    def item(self, choice: Choice) -> Item:
+        return Item(self._bill, partial(self._streamed, choice))
+
+    def on_admitted(self) -> None:
+        self._queued_s = self._age_s
+
+    def on_tokens(self) -> None:
+        if self._first_token_s is None:
+            self._first_token_s = self._age_s
+
+    async def settle(self) -> None:
+        """Call before the client is told its usage."""
+        self._is_settled = await self._bookkeeper.settle(self._report(has_lines=True), self._bill)
+
+    def close(self, path: str) -> None:
+        outcome = self.outcome or ("complete" if self.status else "disconnected")
+        times = self._queued_s, self._first_token_s, self._age_s
+        trace = self._headers.get("traceparent", "")[:256], self._headers.get("tracestate", "")[:512]
+        summary = Summary(path, self.status, outcome, *times, self._bill.carried, *trace)
+        was_served = outcome == "complete" or self._first_token_s is not None
+        report = self._report(summary, has_lines=was_served and not self._is_settled)
+        self._bookkeeper.report(report, self._bill)
+        if self._request is None and outcome != "complete":  # Even if no core can be told.
+            log.info("request refused", request_id=self.request_id, outcome=outcome)
+
+    def _report(self, summary: Summary | None = None, *, has_lines: bool) -> Report:
+        lines = tuple(map(self._line, self._choices)) if has_lines else ()
+        tenant = self._request.tenant if self._request else ""
+        return Report(0, self._keys, tenant, self._bill.label, lines, summary)
+
+    def _streamed(self, choice: Choice) -> Line | None:
+        assert self._request
+        has_sent = self._request.options.stream and choice.committed_tokens > len(self._request.resumed)
+        return self._line(choice) if has_sent else None
+
+    def _line(self, choice: Choice) -> Line:
+        """As in a reply's `usage`, each prompt counts once, as its first choice found it."""
+        assert self._request
+        job, (prompt, rank) = choice.job, divmod(choice.index, len(self._request.seeds))
+        if prompt not in self._digests:
+            self._digests[prompt] = hashlib.sha256(msgspec.msgpack.encode(job.prompt)).hexdigest()[:24]
+        digest = f"{self._digests[prompt]}{job.sampling.seed:x}"
+        of_prompt = (0, 0) if rank else (len(job.prompt), choice.cached_tokens)
+        return Line(choice.index, digest, len(self._request.resumed), *of_prompt, choice.committed_tokens)
+
+
+class Receipts:
+    """Leaves a `receipt` in the scope of each POST to one of these paths, and puts its id in the reply."""
+
+    def __init__(self, app: ASGIApp, bookkeeper: Bookkeeper, paths: Container[str]) -> None:
+        self._app, self._bookkeeper, self._paths = app, bookkeeper, paths
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["method"] != "POST" or scope["path"] not in self._paths:
+            return await self._app(scope, receive, send)
+        receipt = Receipt(Headers(scope=scope), self._bookkeeper)
+
+        async def send_with_id(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                receipt.status, headers = message["status"], MutableHeaders(scope=message)
+                headers["x-request-id"] = headers["request-id"] = receipt.request_id
+            await send(message)
+
+        try:
+            await self._app({**scope, "receipt": receipt}, receive, send_with_id)
+        except Exception:
+            receipt.outcome = "internal_error"
+            raise
+        finally:
+            receipt.close(scope["path"])

@@ -1,0 +1,261 @@
+"""On three real gateways and a front: usage is what clients were told (P113), and limits hold (P114)."""
+
+import json
+import resource
+import shutil
+import signal
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+
+import httpx
+import psutil
+import pytest
+
+from relay.control.joining.keyring import digest_of, id_of
+from tests.agent.machines import is_whole, power_off, status_for
+from tools.machines import Machine, Machines
+
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("tenants")]
+
+COUNTS = "requests", "prompt_tokens", "cached_tokens", "output_tokens"
+PROMPT = "def add(a, b):\n    return a + b\n\n" * 6
+LONG = {"prompt": PROMPT, "max_tokens": 300, "ignore_eos": True, "seed": 1, "return_token_ids": True}
+STREAMED = {"stream": True, "stream_options": {"include_usage": True}}
+
+
+def told(usage: dict) -> Counter:
+    cached = usage["prompt_tokens_details"]["cached_tokens"]
+    return Counter(
+        dict(zip(COUNTS, (1, usage["prompt_tokens"], cached, usage["completion_tokens"]), strict=True))
+    )
+
+
+class Stream:
+    def __init__(self, http: httpx.Client, through: Machine, request_id: str = "", **fields: object) -> None:
+        url, headers = f"{through.url}/v1/completions", {"X-Request-Id": request_id}
+        asked = http.build_request("POST", url, json=LONG | STREAMED | fields, headers=headers)
+        self.response, self.tokens, self.usage = http.send(asked, stream=True), [], None
+        self._lines, self.close = self.response.iter_lines(), self.response.close
+
+    def until(self, tokens: float = float("inf")) -> "Stream":
+        for chunk in (json.loads(line[6:]) for line in self._lines if line.startswith("data: {")):
+            self.tokens += [token for choice in chunk["choices"] for token in choice["token_ids"]]
+            self.usage = chunk.get("usage")
+            if len(self.tokens) >= tokens:
+                break
+        return self
+
+
+@dataclass
+class Cluster:
+    machines: Machines
+    gateways: list[Machine]  # The first has the only stage. The front prefers the second.
+    front: Machine
+    admin: httpx.Client
+
+    def client(self, tenant: str) -> httpx.Client:
+        key = self.admin.post("/admin/keys", json={"tenant": tenant}).json()["key"]
+        self.machines.wait_until(lambda: all(status_for(each, key) == 200 for each in self.gateways))
+        return httpx.Client(headers={"x-api-key": key}, timeout=120, trust_env=False)
+
+    def usage(self, tenant: str, gateway: int = 0) -> Counter:
+        reply = self.admin.get(f"{self.gateways[gateway].url}/admin/usage", params={"tenant": tenant})
+        return sum(
+            (Counter({name: row[name] for name in COUNTS}) for row in reply.raise_for_status().json()),
+            Counter(),
+        )
+
+    def explain(self, request_id: str) -> dict:
+        return json.loads(self.gateways[2].operate("explain", request_id, "--json").stdout)
+
+    def core(self, gateway: int) -> psutil.Process:
+        machine = self.gateways[gateway]
+        return psutil.Process(machine.nodes()[f"{machine.name}-gateway"].pid)
+
+    def is_whole(self) -> bool:
+        return is_whole(self.gateways) and all(len(each.nodes()) == 4 for each in self.gateways)
+
+
+@pytest.fixture(scope="module")
+def running(tmp_path_factory) -> Iterator[Cluster]:
+    with closing(Machines(tmp_path_factory.mktemp("tenants"))) as machines:
+        gateways = [machines.serve("toy", "--site=a", "--speculation=off", "--layer-step-ms=2")]
+        for site in "bc":
+            token = gateways[0].token("--gateway")
+            gateways.append(machines.join(site, token, "--gateway", "--no-worker", f"--site={site}"))
+        front = machines.join(
+            "front", gateways[0].token("--front"), "--front", "--site=b", "--front-processes=1"
+        )
+        machines.wait_until(lambda: is_whole(gateways) and front.is_serving())
+        headers = {"x-api-key": gateways[0].operate("keys", "create", "root", "--admin").stdout.strip()}
+        with httpx.Client(base_url=gateways[0].url, headers=headers, timeout=120, trust_env=False) as admin:
+            yield Cluster(machines, gateways, front, admin)
+
+
+@pytest.fixture
+def billed(running: Cluster) -> Cluster:
+    running.machines.wait_until(running.is_whole)
+    return running
+
+
+def test_usage_is_what_clients_were_told_as_soon_as_they_were(billed):
+    http, expected = billed.client("mixed"), Counter()
+    kinds = [
+        {"max_tokens": 20},
+        {"stop": [" ", "e"]},
+        {"n": 3, "max_tokens": 30, "stop": "\n"},
+        {"prompt": [PROMPT, "x = 1"], "n": 2, "max_tokens": 5},
+        {"max_tokens": 0},
+        {"max_tokens": 0, "echo": True},
+    ]
+    for number, fields in enumerate(kinds):
+        through = billed.gateways[number % 3]
+        expected += told(http.post(f"{through.url}/v1/completions", json=LONG | fields).json()["usage"])
+        expected += told(Stream(http, billed.front, **fields).until().usage)
+        assert http.post(f"{through.url}/v1/completions", json={"prompt": 7}).status_code == 400
+
+        assert billed.usage("mixed", (number + 1) % 3) == expected
+    printed = json.loads(billed.gateways[1].operate("usage", "--tenant=mixed", "--json").stdout)
+    assert (
+        printed == [{"tenant": "mixed", "model": printed[0]["model"], **expected}]
+        and expected["cached_tokens"]
+    )
+
+
+@pytest.mark.parametrize(
+    "fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM], ids=lambda each: each.name
+)
+def test_streams_that_are_carried_to_another_core_count_once_and_pass_any_limit(billed, fault):
+    http, core = billed.client(fault.name), billed.core(1)
+    billed.gateways[0].operate("tenants", "set", fault.name, "--max-streams=2", "--tokens-per-minute=1")
+    stream = Stream(http, billed.gateways[1], fault.name, n=2).until(200)
+
+    core.send_signal(fault)
+    stream.until()
+    if fault == signal.SIGSTOP:
+        core.resume()
+    billed.machines.wait_until(billed.is_whole)
+
+    assert len(stream.tokens) == 600
+    assert [billed.usage(fault.name, gateway) for gateway in range(3)] == [told(stream.usage)] * 3
+    record = billed.explain(fault.name)
+    assert (record["outcome"], record["output_tokens"]) == ("complete", 600) and record["recoveries"] >= 2
+
+
+def test_a_resumed_stream_counts_once_and_a_forged_resume_in_full(billed):
+    http = billed.client("resumer")
+    with closing(Stream(http, billed.gateways[1])) as broken:
+        tokens = broken.until(100).tokens[:60]
+    whole = told(Stream(http, billed.gateways[2], resume={"token_ids": tokens}).until().usage)
+    assert billed.usage("resumer") == whole
+
+    forged = Stream(http, billed.front, prompt="other", max_tokens=9, resume={"token_ids": [5]}).until()
+    assert billed.usage("resumer") == whole + told(forged.usage)
+
+
+def test_a_burst_through_three_gateways_is_held_to_the_limit_on_streams(billed):
+    http = billed.client("burst")
+    assert billed.gateways[2].operate("tenants", "set", "burst", "--max-streams=4").returncode == 0
+    with ThreadPoolExecutor(18) as threads, ExitStack() as stack:
+        asked = threads.map(lambda through: Stream(http, through), billed.gateways * 6)
+        streams = sorted(
+            (stack.enter_context(closing(each)) for each in asked), key=lambda s: s.response.status_code
+        )
+
+        assert [each.response.status_code for each in streams] == [200] * 4 + [429] * 14
+        assert [len(each.until().tokens) for each in streams[:4]] == [300] * 4
+    headers = streams[-1].response.headers
+    assert (headers["retry-after"], headers["x-ratelimit-limit-requests"]) == ("1", "4")
+    assert billed.usage("burst")["requests"] == 4
+    assert billed.explain(headers["x-request-id"])["outcome"] == "rate_limit_exceeded"
+
+
+def test_a_client_with_one_stream_may_start_its_next_at_once_on_any_gateway(billed):
+    http = billed.client("single")
+    billed.gateways[0].operate("tenants", "set", "single", "--max-streams=1")
+
+    assert all(Stream(http, through, max_tokens=2).until().usage for through in billed.gateways * 5)
+
+
+def test_a_limit_on_tokens_cuts_no_stream_and_refuses_the_next_everywhere(billed):
+    http = billed.client("thrifty")
+    billed.gateways[0].operate("tenants", "set", "thrifty", "--tokens-per-minute=60")
+    billed.gateways[1].operate("tenants", "set", "thrifty", "--weight=2.5")
+
+    assert len(Stream(http, billed.front).until().tokens) == 300
+    for through in billed.gateways:
+        refusal = http.post(f"{through.url}/v1/completions", json=LONG)
+        assert (refusal.status_code, refusal.headers["x-ratelimit-remaining-tokens"]) == (429, "0")
+        assert int(refusal.headers["retry-after"]) > 200
+    listed = json.loads(billed.gateways[2].operate("tenants", "list", "--json").stdout)
+    assert {"name": "thrifty", "weight": 2.5, "max_streams": None, "tokens_per_minute": 60} in listed
+
+    billed.gateways[0].operate("tenants", "set", "thrifty", "--tokens-per-minute=0")
+    assert Stream(http, billed.gateways[0], max_tokens=2).until().usage
+
+
+def test_every_request_has_a_record_under_its_callers_id_and_none_has_its_text(billed):
+    http, url = billed.client("curious"), f"{billed.front.url}/v1/completions"
+    cases = {
+        "good/1 ?": ({}, {"prompt": "swordfish", "max_tokens": 3}, 200, "complete", "curious"),
+        "bad body": ({}, {"prompt": "x", "swordfish": 1}, 400, None, "curious"),
+        "no key": ({"x-api-key": "swordfish"}, {"prompt": "x"}, 401, "invalid_api_key", None),
+    }
+    for name, (headers, body, status, outcome, tenant) in cases.items():
+        reply = http.post(url, json=body, headers=headers | {"X-Request-Id": name})
+        record = billed.explain(name)
+
+        assert (reply.status_code, reply.headers["x-request-id"]) == (status, name)
+        assert (record["status"], record["tenant"]) == (status, tenant)
+        assert record["outcome"] == (outcome or reply.json()["error"]["code"])
+        assert record["key"] == (tenant and id_of(digest_of(http.headers["x-api-key"])))
+    good = billed.explain("good/1 ?")
+    assert 0 < good["queued_s"] <= good["first_token_s"] <= good["duration_s"] and good["rings"]
+    assert "It was complete after" in billed.gateways[0].operate("explain", "good/1 ?").stdout
+    assert billed.gateways[0].operate("explain", "unheard of").returncode == 1
+    files = (file for each in billed.gateways for file in each.folder.accounts.iterdir())
+    assert not any(b"swordfish" in file.read_bytes() for file in files)
+
+
+def test_on_a_full_disk_serving_goes_on_with_an_alert_and_no_usage_is_lost(billed):
+    http, core, through = billed.client("crowded"), billed.core(2), billed.gateways[2]
+
+    def is_alerting() -> bool:
+        return "relay:usage_unsaved 1.0" in billed.admin.get(f"{through.url}/metrics").text
+
+    core.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    expected = sum((told(Stream(http, through, max_tokens=80).until().usage) for _ in range(3)), Counter())
+    assert is_alerting() and not billed.usage("crowded")
+
+    core.rlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    billed.machines.wait_until(lambda: billed.usage("crowded") == expected, 60)
+    assert not is_alerting()
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty", "damaged"])
+def test_a_gateway_that_loses_power_or_its_disk_loses_no_usage_and_counts_none_twice(billed, disk, tmp_path):
+    http, machine, machines = billed.client(disk), billed.gateways[1], billed.machines
+    shutil.copytree(folder := machine.folder.accounts, old := tmp_path / "old")
+    expected = told(Stream(http, machine, max_tokens=5).until().usage)
+    with closing(Stream(http, machine, seed=2, max_tokens=600)) as cut:
+        machines.wait_until(lambda: billed.usage(disk)["output_tokens"] > 5)
+        power_off(machines, machine)
+        with pytest.raises(httpx.TransportError):
+            cut.until()
+    assert 5 < billed.usage(disk)["output_tokens"] <= 5 + len(cut.tokens)
+
+    if disk != "kept":
+        shutil.rmtree(folder)
+    if disk == "old":
+        shutil.copytree(old, folder)
+    if disk == "damaged":
+        folder.mkdir()
+        (folder / "accounts.sqlite").write_bytes(b"rubbish" * 1000)
+    machines.reboot(machine)
+    machines.wait_until(billed.is_whole)
+    resumed = Stream(http, machine, seed=2, max_tokens=600, resume={"token_ids": cut.tokens}).until()
+
+    assert [billed.usage(disk, gateway) for gateway in range(3)] == [expected + told(resumed.usage)] * 3
