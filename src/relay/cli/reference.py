@@ -94,4 +94,5 @@ def _task(fields: dict[str, Any], defaults: dict[str, Any], tokenizer: "Tokenize
         raise UserError(f"the prompt and max_tokens of {line.id} do not fit the model's {context} positions")
     recast = {"seed": line.seed % 2**64, "logit_bias": list(line.logit_bias.items()), "logprobs": None}
     recast["allowed_tokens"] = line.allowed_token_ids
-    return Task(prompt, msgspec.convert(fields | recast, Sampling), line.max_tokens)
+    sampling = {name: value for name, value in fields.items() if name in Sampling.__struct_fields__}
+    return Task(prompt, msgspec.convert(sampling | recast, Sampling), line.max_tokens)
