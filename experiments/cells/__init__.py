@@ -1,0 +1,1 @@
+"""The options that journal/cells.md compares."""
