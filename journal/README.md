@@ -43,6 +43,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   token carries the rollback, so a reject costs no repair trip.
 - [Who owns the committed tokens](committed-prefix.md). The gateway does, and behind it the client. Nothing on a token's
   path is replicated.
+- [Live settings and upgrades](settings-and-upgrades.md). Four limits change in place, and the rest by a new pool. Each edition of the tokens has its own rings.
 - [Fronts and cores](fronts.md). The process that holds a client's socket holds its tokens too, and carries on through any
   gateway's core.
 - [A prefix cache spread over four machines](prefix-cache.md). The first stage assumes that the others hold what it

@@ -41,7 +41,9 @@ On `steady`, the medians of three runs were 8.36 tokens a second without spares 
   3.8 and 5.2 s. With prompts sent at once it is 2.9 s.
 - A ring of one stage forwards nothing, so it never reported on its partner, and each drain waited for its whole 60 s.
 - A rolling restart keeps only two thirds of the throughput. Each switch ends every sequence on the ring, and the drill restarts a worker every 8 s, on the cluster's own cores.
-  We did not separate those causes. Handing over open sequences, with no new generation, would remove the first.
+  Virtual time has only the first cause. There, under 300 streams, one move costs 0.65 to 0.73 s of the ring's output, and eight moves in 27 s keep about 0.8 of it. So a move every 8 s should keep 0.91.
+  Sending drafts at once after a move, with no slow start and no price for a takeover, made that 0.55 s in one run. We left both, since they protect thin links and late streams.
+  Handing over open sequences, with no new generation, could reach about one trip, 0.2 s.
 
 ## Twins
 

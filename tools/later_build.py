@@ -18,7 +18,7 @@ SOURCE = Path(relay.__file__).parent
 EDITED = ("agent", "control", "gateway", "placement", "ring", "store", "options.py")
 
 
-def later_build(folder: Path) -> dict[str, str]:
+def later_build(folder: Path, *, gives_other_tokens: bool = False) -> dict[str, str]:
     """Returns the environment in which `relay` is that build."""
     (root := folder / "relay").mkdir(parents=True)
     for each in SOURCE.iterdir():
@@ -30,6 +30,7 @@ def later_build(folder: Path) -> dict[str, str]:
         _add_fields(path, ".".join(path.relative_to(folder).with_suffix("").parts))
     with (root / "control" / "protocols.py").open("a") as file:
         file.write(f"\nSPOKEN = Protocols({SPOKEN.newest}, {SPOKEN.newest + 1})\n")
+        file.write(f"EDITION += {int(gives_other_tokens)}\n")
     return {"PYTHONPATH": str(folder)}
 
 

@@ -13,7 +13,7 @@ import pytest
 from typer.testing import CliRunner
 
 from experiments.own_etcd import Etcd
-from relay.agent.etcd_connection import pool_prefix, prefix_of
+from relay.agent.etcd_connection import pool_prefix, prefix_of, with_edition
 from relay.cli import build_app
 from relay.control.joining.keyring import digest_of, id_of
 from relay.processes import wait_until
@@ -90,7 +90,7 @@ def ask(gateway: Machine, caller: Credentials, path: str) -> int | None:
 
 def is_in(etcd: Etcd, machine: Machine, key: bytes, member: int = 0) -> bool:
     assert machine.folder.identity
-    pool = pool_prefix(next(iter(machine.folder.roster.catalog.current)))
+    pool = pool_prefix(with_edition(next(iter(machine.folder.roster.catalog.current))))
     query = {"key": b64encode(prefix_of(machine.folder.identity.pin) + pool + key).decode()}
     return "kvs" in etcd.ask(etcd.members[member], "kv/range", query)
 

@@ -61,3 +61,27 @@ def test_no_stock_client_notices_an_upgrade_of_one_machine_at_a_time(machines, t
     machines.wait_until(front.is_serving)
     assert fingerprint_at(front) == fingerprint
     assert len(first.folder.roster.catalog.pools) == 1
+
+
+def test_a_build_that_gives_other_tokens_forms_its_own_ring_beside_the_old(machines, tmp_path):
+    """Each machine holds a whole ring, and either could be the other's spare."""
+    old = machines.serve("toy", "--layer-step-ms=2")
+    new = machines.join("new", old.token("--gateway"), "--gateway", "--layer-step-ms=2")
+    machines.wait_until(lambda: is_whole([old, new]) and len(old.nodes()) == 4)
+    import_keys(old, f"{KEY} alice\n")
+    build = later_build(tmp_path / "later", gives_other_tokens=True)
+
+    with stock_load(old.url, len(KINDS), TOKENS, KEY) as calls:
+        machines.upgrade(new, build)
+        machines.wait_until(new.is_serving)
+
+    assert calls and harmed(calls, TOKENS) == []
+    assert all(each.nodes().keys() == {each.name, f"{each.name}-gateway"} for each in (old, new))
+    resume = {"token_ids": [5], "system_fingerprint": fingerprint_at(old)}
+    for machine, status in ((old, 200), (new, 400)):
+        with connect(machine.url, KEY) as http:
+            assert http.post("/v1/completions", json=request(resume=resume)).status_code == status
+
+    machines.upgrade(old, build)
+    machines.wait_until(lambda: old.is_serving() and len(new.nodes()) == 4)
+    assert fingerprint_at(old) == fingerprint_at(new)

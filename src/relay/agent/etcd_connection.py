@@ -17,6 +17,7 @@ from relay.agent.etcd_watches import SharedWatches
 from relay.control.etcd.bodies import EtcdError, Range, parse, snapshot_of, under
 from relay.control.keys import ROOT, view_of
 from relay.control.plan import View
+from relay.control.protocols import EDITION
 
 CALL_TIMEOUT_S = 3.0
 CONNECT_TIMEOUT_S = 1.0
@@ -28,6 +29,11 @@ _LATE_ERROR = re.compile(rb'^\{\s*"error"', re.MULTILINE)  # Watches and renewal
 def prefix_of(pin: bytes) -> bytes:
     """What stands before a cluster's keys in an etcd that others may use too."""
     return ROOT + pin.hex()[:14].encode() + b"/"
+
+
+def with_edition(pool: str, edition: int = EDITION) -> str:
+    """As `call` and `watch` name a pool. The other methods see only this build's edition."""
+    return f"{pool}/{edition}" if pool else ""
 
 
 def pool_prefix(pool: str) -> bytes:
@@ -110,11 +116,11 @@ class EtcdConnection:
             response.close()
 
     async def ask(self, path: str, pool: str = "", **request: object) -> Any:
-        return msgspec.json.decode(await self.call(path, msgspec.json.encode(request), pool))
+        return msgspec.json.decode(await self.call(path, msgspec.json.encode(request), with_edition(pool)))
 
     async def view(self, pool: str) -> View:
         """Raises EtcdError."""
-        reply = await self.call("kv/range", msgspec.json.encode(under(ROOT)), pool)
+        reply = await self.call("kv/range", msgspec.json.encode(under(ROOT)), with_edition(pool))
         return view_of(snapshot_of(parse(reply.decode(), Range)))
 
     async def has_quorum(self) -> bool:

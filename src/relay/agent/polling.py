@@ -17,12 +17,17 @@ from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.control.joining.client import NewsSource, NoAnswerError
 from relay.control.joining.messages import NEWS_HELD_S, News
+from relay.control.protocols import EDITION
 from relay.transport.certificates import is_due
 
 EVERY_S = 0.5
 TIMEOUT_S = 3.0
 # Of a certificate's life. By a clock that is far ahead of a gateway's, even a new one is due.
 LEAST_SHARE_BETWEEN_RENEWALS = 0.01
+OTHER_EDITION = (
+    "this machine's gateway runs a version of Relay that gives other tokens; "
+    "each version serves only with its own gateways, so install the same on every machine"
+)
 
 
 class NewsPoller:
@@ -72,7 +77,7 @@ class NewsPoller:
     def _take(self, source: str, news: News) -> None:
         if self._witness:
             self._witness.on_news(source, news)
-        self._printer.on_news(news.problem)
+        self._printer.on_news(news.problem if news.edition == EDITION else OTHER_EDITION)
         self._follower.on_news(news)
         for credentials in self._machine.nodes_credentials:
             credentials.removed.add(news.removed)  # So a gateway that is behind cannot let a node back in.

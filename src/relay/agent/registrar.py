@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from relay.agent import etcd_guard
 from relay.agent.admin_api import AdminApi
-from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd_connection import EtcdConnection, with_edition
 from relay.agent.etcd_in_use import MEMBER_PATH, EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
@@ -42,6 +42,7 @@ from relay.control.joining.messages import (
 from relay.control.joining.replica import SPEC_HEADER, Replica
 from relay.control.joining.roster import Roster, machine_of
 from relay.control.joining.sealing import SealedCopy, unseal
+from relay.control.protocols import EDITION
 from relay.errors import UserError
 from relay.transport.certificates import Authority, key_digest_in
 from relay.transport.door import Door
@@ -102,7 +103,9 @@ class Registrar:
         app.router.add_get("/spec", self._spec)
         app.router.add_get("/files/{name:.+}", self._file)
         app.router.add_post("/v3/{call:.+}", self._etcd)
-        app.router.add_post(f"/pools/{{pool:{POOL_PATTERN}}}/v3/{{call:.+}}", self._etcd)
+        app.router.add_post(
+            f"/pools/{{pool:{POOL_PATTERN}}}/{{edition:[0-9]{{1,6}}}}/v3/{{call:.+}}", self._etcd
+        )
         app.router.add_post(
             f"{MEMBER_PATH}/v3/{{call:kv/(range|txn|put|deleterange)|lease/[a-z]+|watch}}", self._member
         )
@@ -265,7 +268,8 @@ class Registrar:
                 raise NotYetError("this node is calling etcd too often")
         body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
         pool = self._pool(request.match_info.get("pool"), holder)
-        return await self._pass_on(request, self._in_use.connection(), body, pool)
+        edition = int(request.match_info.get("edition", EDITION))
+        return await self._pass_on(request, self._in_use.connection(), body, with_edition(pool, edition))
 
     async def _member(self, request: web.Request) -> web.StreamResponse:
         """For a gateway that has no member of its own, and has checked its node's call."""

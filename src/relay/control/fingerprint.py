@@ -10,13 +10,12 @@ from importlib.metadata import version
 
 import msgspec
 
+from relay.control.protocols import EDITION
 from relay.grammar.states import RECOGNIZER_VERSION
 from relay.model.checkpoint import Checkpoint
 
-PROMPTING_VERSION = 3  # Raise it when the same request would become another job: other tokens or settings.
-
-# These decide only how a request becomes a job.
-_GATEWAY_PARTS = ("template", "sampling", "context", "prompting")
+# Workers have none of these. Those of another edition never meet ours.
+_GATEWAY_PARTS = ("template", "sampling", "context", "edition")
 
 
 def worker_fingerprint(checkpoint: Checkpoint) -> str:
@@ -45,7 +44,7 @@ def front_fingerprint(
     template = _digest([chat_template, sorted(checkpoint.special_tokens.items())])
     limit = "full" if context in (None, checkpoint.config.context) else context
     settings = f"template={template} sampling={_digest(sampling)} context={limit}"
-    return f"{_model_fingerprint(checkpoint)} {settings} prompting={PROMPTING_VERSION}"
+    return f"{_model_fingerprint(checkpoint)} {settings} edition={EDITION}"
 
 
 def workers_share(fingerprint: str) -> str:

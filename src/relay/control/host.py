@@ -10,6 +10,7 @@ from typing import Protocol, Unpack
 
 from relay.control.etcd.client import Etcd
 from relay.control.etcd.endpoint import Endpoint
+from relay.control.protocols import EDITION
 from relay.errors import UserError
 from relay.transport.connection import Callbacks, Dialer, OnChange, OnFrame, Redialer, listen
 from relay.transport.datagrams import parity
@@ -55,7 +56,7 @@ class RealHost:
         self._datagrams, self._listen_at = datagrams, listen_at
         if datagrams:
             parity.load()
-        self._route = f"/pools/{pool}" if pool else ""  # Without one, a registrar takes our machine's pool.
+        self._route = f"/pools/{pool}/{EDITION}" if pool else ""  # By default, our machine's pool.
 
     def in_pool(self, pool: str, *, datagrams: bool) -> "RealHost":
         return RealHost(self.credentials, self._etcd_urls, self._proxy, datagrams=datagrams, pool=pool)

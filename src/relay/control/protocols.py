@@ -1,10 +1,13 @@
-"""Whether two builds can talk. Whether they give the same tokens is `fingerprint`'s question.
+"""Two questions about builds, kept apart: can they talk, and do they give the same tokens?
 
 Each node states the range of protocols that it speaks, and two nodes talk if their ranges meet. A release
 speaks its own and the last release's, so a cluster is upgraded one machine at a time.
 
 A build ignores an unknown field of a report, and refuses one of any message that decides a token. So a
 newer build may send a new kind of message, or set such a field, only to a peer that speaks its protocol.
+
+Builds of one *edition* give the same tokens, which `fingerprint` checks on each machine. In every pool, each
+edition has its own part of etcd, and so its own planner and rings. They share the roster and the keys.
 """
 
 from collections.abc import Collection
@@ -37,3 +40,5 @@ class Protocols(Struct, frozen=True, array_like=True):
 
 # Raise the newest when a message, or what one means, changes. CONTRIBUTING.md has the steps.
 SPOKEN = Protocols(oldest=10, newest=10)
+# Raise it when any request would get other tokens: by its prompt, the arithmetic or a grammar.
+EDITION = 3

@@ -13,7 +13,7 @@ from relay.control.joining.catching_up import Standing
 from relay.control.joining.keyring import SHARD_DIGITS, Offer
 from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
-from relay.control.protocols import Protocols
+from relay.control.protocols import EDITION, Protocols
 from relay.disk import NAME_PATTERN
 from relay.options import SITE_PATTERN, LiveOptions, ServingOptions
 from relay.transport.tls import Role
@@ -132,6 +132,7 @@ class News(Struct, frozen=True):
     duties: Duties = Duties()
     sealed: bytes = b""  # The digest of the sealed copy. Empty if this gateway wants to see the caller's.
     silent: list[str] = []  # The registrars that this one does not hear.
+    edition: int = EDITION
 
 
 class EtcdState(Struct, frozen=True):

@@ -1,11 +1,12 @@
-"""Under one `system_fingerprint`, a request is one job. So another job needs a new `PROMPTING_VERSION`."""
+"""Under one `system_fingerprint`, a request is one job. So another job needs a new `EDITION`."""
 
 import hashlib
 
 import msgspec
 from tokenizers import Tokenizer
 
-from relay.control.fingerprint import PROMPTING_VERSION
+from relay.control.fingerprint import worker_fingerprint
+from relay.control.protocols import EDITION
 from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.gateway.conversations import EVERYWHERE, HELLO, ORDINARY, called, parse
@@ -44,4 +45,10 @@ def test_requests_become_the_jobs_that_they_did_when_this_version_was_named(tmp_
             job = parse(model, seed=1, max_tokens=8, **fields).prompts[0].job
             digest.update(msgspec.json.encode([() if is_dated else job.prompt, job.sampling.grammar]))
 
-    assert digest.hexdigest()[:16] == DIGESTS[PROMPTING_VERSION]
+    assert digest.hexdigest()[:16] == DIGESTS[EDITION]
+
+
+def test_other_arithmetic_or_grammars_need_a_new_edition_too():
+    assert worker_fingerprint(open_checkpoint()).endswith(
+        {3: "recognizer=1 llguidance=1.9.1 arithmetic=495847611aae15af"}[EDITION]
+    )
