@@ -43,6 +43,10 @@ class Rules(NamedTuple):
     # How fast a late draft loses its gain. At two, the gain is gone once the draft is late by half the time
     # between its stream's tokens, since its parent's verdict is then near.
     lateness: float = 2.0
+    # A stream that weighs more than the mean has this power of the ratio, up to the most. Each further draft
+    # gains less, so at a power of one a weight of 4 was only a sixth faster: see journal/tenants.md.
+    weight_power: float = 2.0
+    max_weight_boost: float = 16.0
 
 
 class Terms(NamedTuple):
@@ -135,16 +139,22 @@ def _fairness_boost(tree: Tree, terms: Terms) -> float:
     It protects the slowest streams when rows are scarce, and keeps predictable streams from taking all
     drafts. It does not apply against the part of the price that is due to waiting prompts. A stream that is
     catching up is spared the floor's charge.
-
-    A stream that weighs more than the mean pays that much less for the load, and one that weighs less pays
-    more, unless it is catching up. Weight spares none the floor's charge, so it puts none under the floor.
     """
     relative = speed(tree, terms.mean_speed, terms.now_s) / terms.mean_speed if terms.mean_speed else 1.0
     relative = min(max(relative, 1 / terms.rules.max_boost), 1)
     waived_share = terms.floor_share if tree.state[0].is_catching_up else 0.0
-    least_weight = 1.0 if tree.state[0].is_catching_up else 1 / terms.rules.max_boost
-    weight: float = min(max(tree.state[0].weight / terms.mean_weight, least_weight), terms.rules.max_boost)
-    return 1 / (terms.load_share * relative / weight + 1 - terms.load_share - waived_share)
+    return 1 / (
+        terms.load_share * relative / _weight_boost(tree, terms) + 1 - terms.load_share - waived_share
+    )
+
+
+@inline
+def _weight_boost(tree: Tree, terms: Terms) -> float:
+    """It counts only against the load, and never the floor's charge, so it puts no stream under the floor."""
+    weight, rules = float(tree.state[0].weight / terms.mean_weight), terms.rules
+    if weight > 1:
+        return min(float(weight**rules.weight_power), rules.max_weight_boost)
+    return 1.0 if tree.state[0].is_catching_up else max(weight, 1 / rules.max_boost)
 
 
 @kernel
