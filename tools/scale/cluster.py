@@ -7,27 +7,25 @@ import sys
 from collections.abc import Callable, Collection, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import psutil
 
+from relay.control.joining.cells import CELL_RINGS
 from relay.errors import UserError
-from relay.gateway.monitoring.status import Node
 from relay.options import arguments, flags
 from relay.processes import NODE_ENVIRONMENT, Process, ProcessGroup, last_line
 from relay.testbed.cluster import probes
 from tools.machines import Machine, Machines
 from tools.scale.machines import SEEDS, TO_LOSE
-from tools.scale.options import SITES, Pace
+from tools.scale.options import SITES, Loss, Pace
 
 PART = (sys.executable, "-m", "tools", "scale")
 ENVIRONMENT = NODE_ENVIRONMENT | {"PYTHONPATH": str(Path(__file__).parents[2])}
 STAGES = 4
 MACHINES_A_PROCESS = 48
 RINGS_A_SPARE = 6
-
-Loss = Literal["stage", "gateway", "cell", "etcd"]
 
 
 class Layout(NamedTuple):
@@ -39,9 +37,11 @@ class Layout(NamedTuple):
 
     @classmethod
     def of(cls, rings: int, gateways: int | None) -> "Layout":
-        sites = SITES[: STAGES if rings <= 24 else None]
+        sites = SITES[: STAGES if rings <= CELL_RINGS else None]
         spares = max(math.ceil(rings / RINGS_A_SPARE), len(sites))
-        return cls(rings, gateways or 3 * math.ceil(rings / 24), rings * STAGES + spares, sites)
+        return cls(
+            rings, gateways or max(2 * math.ceil(rings / CELL_RINGS), 3), rings * STAGES + spares, sites
+        )
 
 
 class Lost(NamedTuple):
@@ -103,13 +103,17 @@ class HollowCluster:
         if not (status := probes.status(self.gateways[0].url)):
             return 0, 0
         serving = sum(ring.state == "serving" for ring in status.rings)
-        return serving, sum(node.role in ("stage", "spare") for node in status.nodes)
+        return serving, len({node.name for node in status.nodes if node.role in ("stage", "spare")})
 
     def prepare_loss(self, what: Loss) -> Callable[[], Lost]:
         """Choosing takes a moment, so it is done beforehand."""
         workers = [node for node in self.gateways[0].nodes().values() if node.role != "gateway"]
-        victim = next(node for node in reversed(workers) if node.stage == self.layout.stages // 2)
-        cell = [node.name for node in workers if _cell_of(node) == _cell_of(victim)]
+        victim = next(
+            node
+            for node in reversed(workers)
+            if node.stage == self.layout.stages // 2 and node.health == "healthy"
+        )
+        cell = [node.name for node in workers if node.pool == victim.pool]
         if what == "cell" and len(cell) == len(workers):
             raise UserError(
                 "this cluster has only one cell, so none could take its streams; give more --rings"
@@ -146,7 +150,3 @@ class HollowCluster:
                     if process.name() == "etcd":
                         process.suspend()
         return Lost()
-
-
-def _cell_of(node: Node) -> object:
-    return getattr(node, "pool", None)

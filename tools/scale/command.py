@@ -6,7 +6,7 @@ import time
 from collections.abc import Mapping
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 from typer import Argument, Option
@@ -14,7 +14,7 @@ from typer import Argument, Option
 from relay.cli.groups import with_groups
 from relay.errors import UserError
 from relay.options import NodeOptions, check_site, listed
-from tools.scale.options import SITES, Pace, Traffic
+from tools.scale.options import SITES, Loss, Pace, Traffic
 
 FIRST_PORT = 16000
 Json = Annotated[bool, Option("--json", help="Print the figures as one line of JSON.")]
@@ -30,11 +30,13 @@ def whole_run(
     traffic: Traffic,
     pace: Pace,
     rings: Annotated[int, Option(min=1, max=1000, help="Of four hollow stages each.")] = 4,
-    gateways: Annotated[int | None, Option(min=1, max=100, show_default="three for 24 rings")] = None,
+    gateways: Annotated[int | None, Option(min=1, max=100, show_default="two for each cell, or 3")] = None,
     tenants: Annotated[int, Option(min=1, max=100_000, help="Each has an API key.")] = 10_000,
     lose: Annotated[
-        Literal["stage", "gateway", "cell", "etcd"] | None, Option(help="After a third of --seconds.")
+        list[Loss] | None,
+        Option(help="After a third of --seconds. If repeated, each has a run, on what the last one left."),
     ] = None,
+    idle_s: Annotated[int, Option(min=0, help="First, a run of this long with no streams.")] = 0,
     state_dir: Annotated[Path | None, Option(help="A new folder, in which the logs are kept.")] = None,
     node_port: FirstPort = FIRST_PORT,
     as_json: Json = False,
@@ -47,7 +49,7 @@ def whole_run(
     from tools.scale.run import await_forming, measure
 
     layout, began_s = Layout.of(rings, gateways), time.monotonic()
-    if lose == "gateway" and layout.gateways < 3:
+    if Loss.GATEWAY in (lose or ()) and layout.gateways < 3:
         raise UserError("a cluster outlives a gateway only if it has three; give more --gateways")
     if state_dir and state_dir.exists():
         raise UserError(f"{state_dir} exists; give --state-dir a new folder")
@@ -64,9 +66,13 @@ def whole_run(
         cluster.start_workers(pace, node_port)
         await_forming(cluster, tell)
         formed_s = round(time.monotonic() - began_s, 1)
-        tell(f"Running {traffic.streams:,} streams")
-        figures = measure(cluster, traffic, pace, lose) | {"formed_s": formed_s}
-    _conclude(figures, as_json=as_json)
+        runs = [(Traffic(streams=0, seconds=idle_s), Loss.NOTHING)] if idle_s else []
+        runs += [(traffic, loss) for loss in lose or [Loss.NOTHING]]
+        has_failed = False
+        for load, loss in runs:
+            tell(f"Running {load.streams:,} streams, and losing {loss}")
+            has_failed |= _show(measure(cluster, load, pace, loss) | {"formed_s": formed_s}, as_json=as_json)
+    raise typer.Exit(has_failed)
 
 
 @scale.command()
@@ -124,7 +130,7 @@ def clients(
         raise UserError(f"{api_keys} lists no key")
     outcomes = uvloop.run(Clients(urls, tenants, traffic, pace).run(start or time.time()))
     write_outcomes(out, outcomes)
-    _conclude(summary(outcomes), as_json=True)
+    raise typer.Exit(_show(summary(outcomes), as_json=True))
 
 
 @scale.command()
@@ -134,9 +140,10 @@ def report(
     """Add up the outcomes that `clients` wrote."""
     from tools.scale.outcomes import read_outcomes, summary
 
-    _conclude(summary(read_outcomes(files)), as_json=as_json)
+    raise typer.Exit(_show(summary(read_outcomes(files)), as_json=as_json))
 
 
-def _conclude(figures: Mapping[str, object], *, as_json: bool) -> None:
+def _show(figures: Mapping[str, object], *, as_json: bool) -> bool:
+    """Returns whether any stream was wrong or cut."""
     typer.echo(json.dumps(figures, indent=None if as_json else 2))
-    raise typer.Exit(bool(figures["wrong"] or figures["cut"]))
+    return bool(figures["wrong"] or figures["cut"])

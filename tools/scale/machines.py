@@ -8,7 +8,10 @@ import gc
 import os
 import secrets
 import signal
+import sys
+import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import cache, partial
 from pathlib import Path
@@ -27,7 +30,7 @@ from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import footprint_of
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions
-from relay.placement.timing import Timing
+from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.processes import ProcessGroup
 from relay.ring.interface import Effect
 from relay.ring.messages import Cost
@@ -36,10 +39,17 @@ from relay.transport.tcp import allow_many_connections
 from relay.transport.tls import Credentials
 from relay.worker.process import Worker
 from tools.scale.engine import HollowEngine
-from tools.scale.host import HollowHost
+from tools.scale.host import HEARTBEATS_FOR_ONE, HollowHost
 from tools.scale.options import Pace
 
 LAYER_COST, MEMORY_BYTES = Cost(0.0025, 20e-6), 2**35
+SWITCH_INTERVAL_S = (
+    0.0002  # Or each of the loop's system calls would wait 5 ms for a machine that is joining.
+)
+JOINING_AT_ONCE = 3
+STARTING_CORES = (
+    0.6  # No machine starts while the process is busier, since those that it has would seem dead.
+)
 # At SIGUSR1, the seeds of every machine's streams are written down, and those that are listed lose power.
 SEEDS, TO_LOSE = "seeds.json", "to-lose"
 
@@ -73,7 +83,7 @@ class HollowWorker(Worker):
             toy.config,
             toy.footprints,
             cast(Any, self.hollow),
-            Timing(),
+            Timing(suspect_s=Timing().suspect_s + (HEARTBEATS_FOR_ONE - 1) * HEARTBEAT_S),
             start_disk=lambda _: lambda _: None,
             make_engine=self._connect_engine,
         )
@@ -147,8 +157,9 @@ async def run_machines(token: Token, nodes: Sequence[NodeOptions], pace: Pace, f
     """For ever. They share the first one's copy of the tokenizer. Raises UserError."""
     logs.configure("hollow")
     allow_many_connections()
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
     gc.set_threshold(100_000, 50, 1000)  # A full collection would pause all these machines at once.
-    toy, machines, files = Toy(), dict[str, HollowMachine](), None
+    machines: dict[str, HollowMachine] = {}
 
     def lose_some() -> None:
         seeds = {name: machine.seeds for name, machine in machines.items()}
@@ -159,10 +170,31 @@ async def run_machines(token: Token, nodes: Sequence[NodeOptions], pace: Pace, f
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, lose_some)
     with ExitStack() as stack:
+        joined = await asyncio.to_thread(_admit, token, nodes, partial(HollowMachine, Toy(), pace), stack)
         async with asyncio.TaskGroup() as group:
-            for node in nodes:
-                machine = HollowMachine(toy, pace)
-                await asyncio.to_thread(machine.join, token, node, files, stack)
+            for machine in joined:
+                clocks = time.monotonic(), time.process_time()
                 machines[machine.agent.machine.identity.name] = machine
-                files = files or machine.agent.machine.folder.replicas()[0]
                 group.create_task(machine.agent.run())
+                await asyncio.sleep(HEARTBEAT_S)
+                await _until_calm(*clocks)
+
+
+def _admit(
+    token: Token, nodes: Sequence[NodeOptions], new: Callable[[], HollowMachine], stack: ExitStack
+) -> list[HollowMachine]:
+    """All before any runs, as with real machines that join together, whose workers start slowly."""
+
+    def join(files: Replica | None, node: NodeOptions) -> HollowMachine:
+        (machine := new()).join(token, node, files, stack)
+        return machine
+
+    first = join(None, nodes[0])
+    with ThreadPoolExecutor(JOINING_AT_ONCE) as threads:
+        return [first, *threads.map(partial(join, first.agent.machine.folder.replicas()[0]), nodes[1:])]
+
+
+async def _until_calm(since_s: float, used_s: float) -> None:
+    while time.process_time() - used_s > STARTING_CORES * (time.monotonic() - since_s):
+        since_s, used_s = time.monotonic(), time.process_time()
+        await asyncio.sleep(2 * HEARTBEAT_S)

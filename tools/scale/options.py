@@ -1,11 +1,20 @@
 """The options that the whole run and its parts share."""
 
 from dataclasses import dataclass
+from enum import StrEnum
 from typing import Annotated
 
 from typer import Option
 
 SITES = ("sydney", "melbourne", "perth", "brisbane", "adelaide", "hobart", "darwin", "canberra")
+
+
+class Loss(StrEnum):
+    NOTHING = "nothing"
+    STAGE = "stage"
+    GATEWAY = "gateway"
+    CELL = "cell"  # All its workers.
+    ETCD = "etcd"  # All its members, which every cell shares.
 
 
 @dataclass(frozen=True, kw_only=True)

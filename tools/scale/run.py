@@ -9,8 +9,8 @@ from pathlib import Path
 from relay.errors import UserError
 from relay.options import arguments, flags
 from relay.processes import Process, last_line
-from tools.scale.cluster import HollowCluster, Loss, Lost
-from tools.scale.options import Pace, Traffic
+from tools.scale.cluster import HollowCluster, Lost
+from tools.scale.options import Loss, Pace, Traffic
 from tools.scale.outcomes import AFTER_LOSS_S, Outcome, bystanders, read_outcomes, summary
 from tools.scale.usage import Meter
 
@@ -46,6 +46,7 @@ class Load:
         for number in range(processes):
             share = replace(traffic, streams=len(range(number, traffic.streams, processes)))
             out = cluster.folder / f"clients-{number}.jsonl"
+            out.unlink(missing_ok=True)
             own = [*flags(api_keys=cluster.api_keys, start=start_s, out=out), *arguments(share)]
             self._clients[out] = cluster.spawn(out.stem, "clients", *urls, *own, *arguments(pace))
 
@@ -62,10 +63,10 @@ def sleep_until(at_s: float) -> None:
     time.sleep(max(at_s - time.time(), 0))
 
 
-def measure(cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss | None) -> dict[str, object]:
+def measure(cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss) -> dict[str, object]:
     """A loss comes after a third of the steady time."""
     layout, (rings, workers) = cluster.layout, cluster.progress()
-    lose = cluster.prepare_loss(loss) if loss else None
+    lose = None if loss == "nothing" else cluster.prepare_loss(loss)
     load = Load(cluster, traffic, pace)
     sleep_until(load.steady.start)
     meter, lost_s = Meter(), load.steady.start + traffic.seconds // 3

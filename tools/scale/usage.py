@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import psutil
 
-# By a word of the command line. A process that has none is a helper of its parent's.
+# By a word of the command line. A process that has none, or was forked, is a helper of its parent's.
 KINDS = {
     "serve": "agent",
     "join": "agent",
@@ -59,5 +59,7 @@ def _processor_s() -> dict[psutil.Process, float]:
 def _kind(process: psutil.Process) -> str | None:
     if process.name() == "sh":  # A watchman.
         return None
+    if (parent := process.parent()) and parent.cmdline() == process.cmdline():
+        return "helper"
     named = (KINDS[word] for word in process.cmdline() if word in KINDS)
     return "etcd" if process.name() == "etcd" else next(named, "helper")

@@ -15,6 +15,7 @@ import msgspec
 
 from relay.agent.etcd_watches import SharedWatches
 from relay.control.etcd.bodies import EtcdError, Range, parse, snapshot_of, under
+from relay.control.etcd.endpoint import whole_lines
 from relay.control.keys import ROOT, view_of
 from relay.control.plan import View
 from relay.control.protocols import EDITION
@@ -78,11 +79,8 @@ class EtcdConnection:
         prefix = self._prefix + b64encode(pool_prefix(pool))
         async with self._posted("watch", _prefixed(body, prefix), timeout_s=None) as response:
             self._watches.add(response)
-            unfinished = b""
-            async for chunk in response.content.iter_any():
-                lines, end, unfinished = (unfinished + chunk).rpartition(b"\n")
-                if end:
-                    yield _taken(lines + end, prefix)
+            async for lines in whole_lines(response):
+                yield _taken(lines, prefix)
 
     @asynccontextmanager
     async def _posted(

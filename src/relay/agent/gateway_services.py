@@ -21,6 +21,7 @@ from relay.agent.first_keys import is_stray
 from relay.agent.gossip import Gossiper
 from relay.agent.machine import GatewayPorts, HttpApi, Machine
 from relay.agent.model_files import ModelFiles
+from relay.agent.pool_status import PoolStatus
 from relay.agent.readiness import Readiness
 from relay.agent.registrar import Registrar
 from relay.agent.steward import Steward
@@ -147,7 +148,8 @@ class GatewayServices:
             self.steward,
             self._accountant,
         )
-        registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin)
+        pool_status = PoolStatus(self._api.url(LOOPBACK), self.gossiper, self._registrars)
+        registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin, pool_status)
         context = folder.registrar.server_context(clients=folder.worker.authority)
         await stack.enter_async_context(registrar.listening(listeners.bind, self.ports.registrar, context))
         return [

@@ -50,7 +50,9 @@ class NewsPoller:
                     self._printer.on_news(f"no gateway answers this machine ({error})")
                     if self._witness:
                         self._witness.on_no_news()
-                await asyncio.sleep(began_s + EVERY_S - time.monotonic())
+                # In a large cluster that machines are joining, there is always news.
+                pause_s = min(self._witness.pause_s(), NEWS_HELD_S) if self._witness else EVERY_S
+                await asyncio.sleep(began_s + pause_s - time.monotonic())
 
     async def _ask(self, source: NewsSource) -> tuple[str, News]:
         """A machine with a front is not held, since what it prints depends on that front too."""

@@ -70,7 +70,7 @@ class Readiness:
 
     async def _tell_drafters(self, http: httpx.AsyncClient) -> None:
         with suppress(httpx.HTTPError, msgspec.DecodeError):
-            status = msgspec.json.decode((await http.get(f"{self._url}/status")).content, type=Status)
+            status = msgspec.json.decode((await http.get(f"{self._url}/status?pool=")).content, type=Status)
             for line in status.about_drafters():
                 if line not in self._drafters:
                     self._tell(line)

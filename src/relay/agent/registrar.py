@@ -26,6 +26,7 @@ from relay.agent.etcd_in_use import MEMBER_PATH, EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
 from relay.agent.news_desk import NewsDesk
+from relay.agent.pool_status import PoolStatus
 from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.catalog import POOL_PATTERN
@@ -82,6 +83,7 @@ class Registrar:
         gossiper: Gossiper,
         etcd: EtcdInUse,
         admin: AdminApi,
+        pool_status: PoolStatus,
     ) -> None:
         self._host, self._gossiper, self._in_use = host, gossiper, etcd
         self._allowances = etcd_guard.Allowances()
@@ -91,7 +93,7 @@ class Registrar:
         self._sealed = SealedCopy(gossiper.roster, gossiper.keys, self._seal_secret)
         self._reading_a_large_copy, self._keys_changed = asyncio.Lock(), asyncio.Event()
         gossiper.key_store.on_change = self._keys_changed.set
-        self._admin = admin
+        self._admin, self._pool_status = admin, pool_status
         self.news_desk = NewsDesk(lambda: (gossiper.roster, self._news_for(gossiper.name)))
 
     @asynccontextmanager
@@ -114,6 +116,7 @@ class Registrar:
         app.router.add_post("/access", self._access)
         app.router.add_post("/readmit", self._readmit)
         app.add_routes(self._admin.routes(partial(self._identify, roles=GATEWAYS)))
+        app.add_routes(self._pool_status.routes(partial(self._identify, roles=GATEWAYS)))
         runner = web.AppRunner(
             app,
             access_log=None,

@@ -58,7 +58,7 @@ class Witness:
             return self._credentials.gateways()
         return [*([] if self._news.sealed == self._whole else [self._source]), *self._news.silent]
 
-    def _pause_s(self) -> float:
+    def pause_s(self) -> float:
         share = len(self._held.get(ROSTER, Sealed()).content) / ROSTER_BYTES_PER_S
         return max(EVERY_S, share * random.uniform(0.5, 1.5))
 
@@ -71,7 +71,7 @@ class Witness:
                     if idle := [each for each in self._to_call() if each not in calls or calls[each].done()]:
                         address = idle[turn % len(idle)]
                         calls[address] = group.create_task(asyncio.to_thread(self._tell, registrars, address))
-                    await asyncio.sleep(self._pause_s())
+                    await asyncio.sleep(self.pause_s())
 
     def tell_all(self) -> None:
         """Blocks. Raises RefusedError."""

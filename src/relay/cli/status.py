@@ -8,6 +8,7 @@ from relay.cli.client_options import DEFAULT_URL, ApiKey, Url
 from relay.errors import UserError
 
 if TYPE_CHECKING:
+    from rich.console import Console
     from rich.table import Table
 
     from relay.control.plan import Why
@@ -15,6 +16,7 @@ if TYPE_CHECKING:
     from relay.ring.messages import DraftLimit
 
 TIMEOUT_S = 10.0
+MOST_LISTED_NODES = 60  # With more, only those in trouble are listed, unless a pool is asked for.
 PIPE_COLUMNS = 200  # A pipe has no edge to wrap at.
 
 DRAFT_LIMITS: "dict[DraftLimit, str]" = {
@@ -46,16 +48,16 @@ def status(
     # Output that a program can read. There is no gain to measure, and no journal entry. Off because people
     # read tables more easily. Turn it on in scripts.
     as_json: Annotated[bool, Option("--json", help="Print JSON instead of tables.")] = False,
+    pool: Annotated[str | None, Option(help="Show this pool or cell alone, and in full.")] = None,
     api_key: ApiKey = None,
 ) -> None:
     """Show the nodes and rings of a running cluster."""
     import msgspec
     from rich.console import Console
 
-    from relay.gateway.monitoring.links import WHY_TCP
     from relay.gateway.monitoring.status import Status
 
-    document = fetch_status(url, api_key)
+    document = fetch_status(url, api_key, pool)
     if as_json:
         print(msgspec.json.format(document).decode())
         return
@@ -70,6 +72,62 @@ def status(
     why = cluster.problem and f"Why: {cluster.problem}"
     for line in filter(None, (why, cluster.next_ring, *cluster.notices, *cluster.about_drafters())):
         console.print(line, markup=False, soft_wrap=True)
+    is_large = pool is None and len(cluster.nodes) > MOST_LISTED_NODES
+    if is_large or len(cluster.pools) > 1:
+        _print_pools(console, cluster, is_large=is_large)
+    else:
+        _print_pool(console, cluster)
+
+
+def _print_pools(console: "Console", cluster: "Status", *, is_large: bool) -> None:
+    from msgspec.structs import replace
+
+    console.print(_pool_table(cluster))
+    for pool in cluster.pools:
+        if pool.problem:
+            console.print(f"{pool.id} is not serving: {pool.problem}", markup=False, soft_wrap=True)
+    if not is_large:
+        console.print(_node_table(_part_of(cluster, None)))
+        for pool in cluster.pools:
+            console.print(f"The pool {pool.id}, of {pool.model}:", markup=False, style="bold")
+            _print_pool(console, _part_of(cluster, pool.id))
+        return
+    if troubled := [node for node in cluster.nodes if node.health != "healthy"]:
+        console.print(_node_table(replace(cluster, nodes=troubled[:MOST_LISTED_NODES], rings=[])))
+    gateways = sum(node.role == "gateway" for node in cluster.nodes)
+    console.print(f"Gateways: {gateways}. Nodes that are not healthy: {len(troubled)}.")
+    console.print("`relay status --pool POOL` lists a pool's rings, nodes and links.")
+
+
+def _part_of(cluster: "Status", pool: str | None) -> "Status":
+    from msgspec.structs import replace
+
+    return replace(
+        cluster,
+        nodes=[each for each in cluster.nodes if each.pool == pool],
+        rings=[each for each in cluster.rings if each.pool == pool],
+        links=[each for each in cluster.links if each.pool == pool],
+    )
+
+
+def _pool_table(cluster: "Status") -> "Table":
+    table = _table("pool", "model", "state", "rings serving", "streams", "stages", "spares", "not healthy")
+    for pool in sorted(cluster.pools, key=lambda each: (each.model, len(each.id), each.id)):
+        part = _part_of(cluster, pool.id)
+        counts = (
+            sum(ring.report["sequences"] for ring in part.rings if ring.report and ring.state != "down"),
+            *(sum(node.role == role for node in part.nodes) for role in ("stage", "spare")),
+            sum(node.health != "healthy" for node in part.nodes),
+        )
+        state = _coloured("down" if pool.problem else "serving") if pool.is_named else "starting or retiring"
+        serving = sum(ring.state == "serving" for ring in part.rings)
+        table.add_row(pool.id, pool.model, state, f"{serving} of {len(part.rings)}", *map(str, counts))
+    return table
+
+
+def _print_pool(console: "Console", cluster: "Status") -> None:
+    from relay.gateway.monitoring.links import WHY_TCP
+
     console.print(_ring_table(cluster))
     console.print(_draft_limits(cluster), end="", soft_wrap=True)
     console.print(_node_table(cluster))
@@ -83,7 +141,7 @@ def status(
             console.print(f"{link.source} > {link.target} is on TCP: {why}.", markup=False)
 
 
-def fetch_status(url: str, api_key: str | None) -> bytes:
+def fetch_status(url: str, api_key: str | None, pool: str | None = None) -> bytes:
     import httpx
 
     from relay.gateway.keys import own_headers
@@ -91,7 +149,7 @@ def fetch_status(url: str, api_key: str | None) -> bytes:
 
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
     try:
-        with client_for(url, timeout=TIMEOUT_S) as http:
+        with client_for(url, timeout=TIMEOUT_S, params={} if pool is None else {"pool": pool}) as http:
             response = http.get(f"{url}/status", headers=headers)
             if response.status_code in (401, 403) and (own := own_headers(url)):
                 response = http.get(f"{url}/status", headers=own)
@@ -101,6 +159,10 @@ def fetch_status(url: str, api_key: str | None) -> bytes:
         ) from None
     if response.status_code in (401, 403):
         raise UserError("The gateway wants an operator's API key. Pass --api-key, or set RELAY_API_KEY.")
+    if response.status_code == 404 and pool:
+        raise UserError(f"The cluster has no pool {pool}. `relay status` lists them.")
+    if response.status_code == 503 and pool:
+        raise UserError(f"No gateway of the pool {pool} answers just now.")
     if response.status_code != 200:
         raise UserError(f"{url}/status answered {response.status_code}. Is --url a gateway's?")
     return response.content

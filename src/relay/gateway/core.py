@@ -42,8 +42,9 @@ async def run_core(
     meaning = "How late a timer ran in the core."
     lag = Histogram("relay:core_loop_lag_seconds", meaning, registry=registry, buckets=LAG_SECONDS)
 
-    def status() -> Status:
-        return replace(describe_all(pools.open), notices=key_notices.lines() + accounts.book.notices)
+    def status(pool: str) -> Status | None:
+        found = describe_all(pools.open, pool)
+        return replace(found, notices=key_notices.lines() + accounts.book.notices) if found else None
 
     def desk_for(pool: OpenPool) -> RealDesk:
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)

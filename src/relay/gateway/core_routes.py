@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from urllib.parse import quote
+from urllib.parse import parse_qsl, quote
 
 import httpx
 import msgspec
@@ -26,7 +26,7 @@ class CoreRoutes:
         rings: Rings,
         word: AgentsWord,
         most_context: int,
-        status: Callable[[], Status],
+        status: Callable[[str], Status | None],
         registry: CollectorRegistry,
     ) -> None:
         self._rings, self._word, self._most_context = rings, word, most_context
@@ -46,7 +46,7 @@ class CoreRoutes:
         async with self._turn:  # Each takes milliseconds, so only one runs in a pass of the event loop.
             await asyncio.sleep(0)
         if ask.path == "/status":
-            return _json(ask, self._status())
+            return await self._describe(ask)
         if ask.path == "/metrics":
             return Answer(ask.ticket, 200, CONTENT_TYPE_PLAIN_0_0_4, generate_latest(self._registry))
         raise ApiError(404, "not_found", f"Not Found: {ask.method} {ask.path}")
@@ -54,6 +54,15 @@ class CoreRoutes:
     @property
     def _context(self) -> int:
         return min(self._most_context, max(self._rings.cache_slots, default=self._most_context))
+
+    async def _describe(self, ask: Ask) -> Answer:
+        """One pool, or else all of ours. With `here`, another gateway has already passed the question on."""
+        query = dict(parse_qsl(ask.query))
+        if status := self._status(query.get("pool", "")):
+            return _json(ask, status)
+        if query.keys() == {"pool"}:
+            return await self._ask_agent(ask)
+        raise not_serving(Problem("this gateway is between two models"), to_operator=False)
 
     async def _contexts(self, ask: Ask) -> object:
         if ask.method == "GET":

@@ -68,6 +68,10 @@ class Pools:
     def are_idle(self) -> bool:
         return all(pool.fronts.are_idle for pool in self._open.values())
 
+    @property
+    def are_others_elsewhere(self) -> bool:
+        return not all(order.is_held for order in self._orders().pools)
+
     def drain(self) -> None:
         self._is_draining = True
         self._instruct()

@@ -391,7 +391,7 @@ class Dialer(Redialer):
         **callbacks: Unpack[Callbacks],
     ) -> None:
         self.address, self._proxy, self.wants_datagrams = address, proxy, datagrams
-        self._context, self._allowances = credentials.client_context(), _allowances()
+        self._context, self._allowances = credentials.links_context, _allowances()
         super().__init__(**callbacks)
 
     async def _connect(self) -> None:

@@ -11,7 +11,7 @@ import asyncio
 import ssl
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Literal, NamedTuple, Self
 from weakref import WeakSet
@@ -83,6 +83,11 @@ class Credentials:
 
     def client_context(self) -> ssl.SSLContext:
         return self._show_certificate(trusting(self.authority.read_bytes()))
+
+    @cached_property
+    def links_context(self) -> ssl.SSLContext:
+        """One for all the links that a node dials. Each takes a millisecond to make."""
+        return self.client_context()
 
     def registrar_context(self) -> ssl.SSLContext:
         """Registrars have an authority of their own, so that no worker can pose as one."""

@@ -6,14 +6,14 @@ const GAIN_OVER_S = 10;
 const MIN_TRIPS = 5; // Over fewer, tokens a trip is noise, and the last figure stands.
 
 const samples = []; // { atS, committed, trips, plainTrips, speed, down }, oldest first. Counts are totals.
-let lastReports = new Map(); // By generation, since a ring's totals start again with each.
+let lastReports = new Map(); // By pool and generation, since a ring's totals start again with each.
 let plainStreams = 0; // Of this page's own race. They gain one token a trip by design, so they are left out.
 
 function sample(status) {
   const reporting = status.rings.filter((ring) => ring.state !== "down" && ring.report.trip_s);
   const atS = performance.now() / 1000;
   const last = samples.at(-1) ?? { atS, committed: 0, trips: 0, plainTrips: 0 };
-  const gained = ({ generation, report }) => report.tally.committed - (lastReports.get(generation) ?? report).tally.committed;
+  const gained = ({ pool, generation, report }) => report.tally.committed - (lastReports.get(`${pool} ${generation}`) ?? report).tally.committed;
   const tripsOf = (streams, report) => (streams * (atS - last.atS)) / report.trip_s;
   const decoding = ({ report }) => Math.max(0, report.sequences - report.waiting_prompts);
   const now = {
@@ -23,7 +23,7 @@ function sample(status) {
     plainTrips: last.plainTrips + (reporting.length && tripsOf(plainStreams, reporting[0].report)),
     down: status.rings.some((ring) => ring.state === "down"),
   };
-  lastReports = new Map(reporting.map((ring) => [ring.generation, ring.report]));
+  lastReports = new Map(reporting.map((ring) => [`${ring.pool} ${ring.generation}`, ring.report]));
   const since = (agoS, count) => now[count] - (samples.findLast((past) => past.atS <= atS - agoS) ?? samples[0] ?? now)[count];
   samples.push({ ...now, speed: since(SMOOTHING_S, "committed") / (since(SMOOTHING_S, "atS") || 1) });
   while (samples[0].atS < atS - HISTORY_S) samples.shift();

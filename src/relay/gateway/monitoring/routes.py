@@ -11,6 +11,7 @@ from prometheus_client import generate_latest
 from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
 from relay.gateway.live_page import live_page
+from relay.gateway.monitoring.gathering import gather_status
 from relay.gateway.monitoring.request_metrics import FrontMetrics
 from relay.gateway.monitoring.status import Status
 from relay.gateway.protocol.messages import Answer, Ask
@@ -23,9 +24,9 @@ def monitoring_router(cores: Cores, own_metrics: FrontMetrics) -> APIRouter:
     router = APIRouter()
 
     @router.get("/status")
-    async def status(request: Request) -> Response:
-        answer = await _ask(cores, request, "/status")
-        return Response(answer.body, media_type=answer.content_type)
+    async def status(request: Request, pool: str | None = None, here: bool = False) -> Response:
+        found = await gather_status(cores, request.scope["keys"], pool, here=here)
+        return Response(msgspec.json.encode(found), media_type="application/json")
 
     @router.get("/metrics")
     async def metrics(request: Request) -> Response:

@@ -1,6 +1,6 @@
 """The document behind `/status`, `relay status` and the live page: every node's role, every ring's state."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal
 
 from msgspec import Struct
@@ -55,6 +55,7 @@ class PoolSummary(Struct, frozen=True):
     model: str
     is_named: bool  # Otherwise it is starting, or only finishing its streams.
     problem: str | None
+    is_stuck: bool = False
 
 
 class Status(Struct, frozen=True):
@@ -71,7 +72,8 @@ class Status(Struct, frozen=True):
     queued: int = 0  # Requests that wait at this gateway to begin.
     next_ring: str | None = None  # Why spares that could be another ring are not.
     notices: list[str] = []  # What its operator should put right about its API keys.
-    pools: list[PoolSummary] = []
+    pools: list[PoolSummary] = []  # Those that it describes.
+    all_pools: list[str] = []  # The ids of the cluster's.
 
     def about_drafters(self) -> list[str]:
         """Those that the rings do use, which depends on their first stages' memory."""
@@ -89,6 +91,28 @@ def describe(cluster: "Rings", model_name: str, fronts: Mapping[str, "Hello"]) -
     if problem := cluster.problem:
         return replace(status, problem=problem.told(to_operator=True), is_stuck=problem.is_final)
     return status
+
+
+def merged(parts: Sequence[Status]) -> Status:
+    """What concerns one model, like the fingerprint, is the first's. A model needs one serving pool."""
+    first, pools = parts[0], [pool for part in parts for pool in part.pools]
+    nodes = {(node.name, node.pool, node.role): node for part in parts for node in part.nodes}
+    named = [pool for pool in pools if pool.is_named] or pools[:1]
+    served = {pool.model for pool in named if not pool.problem}
+    worst = next((pool for pool in named if pool.model not in served), None)
+    whose = f"{worst.model}: " if worst and worst.model != first.model else ""
+    return replace(
+        first,
+        ready=worst is None,
+        problem=f"{whose}{worst.problem}" if worst else None,
+        is_stuck=worst is not None and worst.is_stuck,
+        recoveries=sum(part.recoveries for part in parts),
+        queued=sum(part.queued for part in parts),
+        nodes=sorted(nodes.values(), key=lambda node: (node.role != "gateway", node.role == "front")),
+        rings=[ring for part in parts for ring in part.rings],
+        links=[link for part in parts for link in part.links],
+        pools=pools,
+    )
 
 
 def list_nodes(view: View, unheard: Container[Peer] = ()) -> list[Node]:
