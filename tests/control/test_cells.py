@@ -6,7 +6,13 @@ from random import Random
 
 import pytest
 
-from relay.control.changes.growth import admission, may_regroup, regrouping, staffing_with_gateways
+from relay.control.changes.growth import (
+    admission,
+    may_regroup,
+    opening,
+    regrouping,
+    staffing_with_gateways,
+)
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.joining.cell_gateways import gateways_of, share_out
 from relay.control.joining.cells import SEED_RINGS, Shape, members_of
@@ -32,8 +38,8 @@ def view_of(machines: list[str]) -> View:
     return View({peer.name: Member(peer, "worker", 0, "") for peer in peers}, plans)
 
 
-def admitted(roster: Roster, machine: str, shape: Shape) -> Roster:
-    return roster.merge(Roster({machine: machine}, catalog=admission(roster, machine, shape.sites)))
+def admitted(roster: Roster, machine: str, shape: Shape, newcomers=()) -> Roster:
+    return roster.merge(Roster({machine: machine}, catalog=admission(roster, machine, shape, newcomers)))
 
 
 def regrouped(roster: Roster, shape: Shape, down: frozenset[str] = frozenset()) -> Roster:
@@ -66,6 +72,31 @@ def test_joiners_make_cells_of_a_hundred_and_few_of_them_ever_move():
     assert sizes(roster) == [100, 100, 100, 50]
     assert [roster.catalog.names_of(id) for id in cells(roster)] == [("toy",)] * 4
     assert sum(each.stamp > 0 for each in roster.catalog.postings.values()) <= 3 * 4 * SEED_RINGS
+
+
+@pytest.mark.parametrize("shape", [Shape(4, 168), Shape(4, sites=SITES[:4])])
+def test_a_crowd_is_in_its_cells_before_any_of_its_workers_has_started(shape):
+    roster, crowd = FOUNDED, names(700, SITES[:4])
+    for number, machine in enumerate(crowd):
+        roster = admitted(roster, machine, shape, crowd[:number][-40:])
+
+    assert sizes(roster) == [100] * 7
+
+
+def test_an_admission_moves_no_machine_that_may_be_in_a_ring():
+    flat = FOUNDED.merge(Roster({each: each for each in names(200)}))
+
+    assert sizes(admitted(flat, "a-new", Shape(4), names(5))) == [201]
+
+
+def test_the_machines_of_a_replaced_model_keep_their_cells():
+    roster = regrouped(FOUNDED.merge(Roster({each: each for each in names(250)})), Shape(4))
+    old, new = cells(roster), Pool(Phase.SWITCHING, 2, "5bed", ("toy",))
+    catalog = roster.catalog.merge(Catalog({new.id: new}))
+
+    catalog = catalog.merge(opening(catalog, new.id)).merge(catalog.advance(old, Phase.CLOSED))
+
+    assert [*members_of(roster.merge(Roster(catalog=catalog)), new.id).values()] == [*old.values()]
 
 
 def test_too_few_for_a_new_cell_stay_in_the_old():

@@ -39,17 +39,16 @@ class CellKeeper:
                             await self._keep(id, replica)
 
     async def _keep(self, pool: str, replica: Replica) -> None:
-        roster, layout = self._gossiper.roster, replica.spec.layout
-        shape = Shape(layout.stages, layout.rings, layout.sites, replica.serving.standby)
+        roster, shape = self._gossiper.roster, Shape.of(replica.spec)
         live, cells = self._gateways_with(replica.spec.id), roster.catalog.cells_of(pool)
-        if not may_regroup(roster, pool, shape) and staffing_with_gateways(roster, pool, live) == Catalog():
+        due = staffing_with_gateways(roster, pool, live)
+        if due == Catalog() and not may_regroup(roster, pool, shape):
             return
         views = dict(zip(cells, await asyncio.gather(*map(self._steward.view, cells)), strict=True))
         catalog = (roster := self._gossiper.roster).catalog
         if pool not in catalog.current or catalog.cells_of(pool) != cells:
             return
-        # A pool that is starting may be about to take the same machines.
-        change = Catalog() if catalog.starting else regrouping(roster, pool, shape, views)
+        change = regrouping(roster, pool, shape, views)
         change = change.merge(staffing_with_gateways(roster.merge(Roster(catalog=change)), pool, live))
         for id in change.pools.keys() - cells:
             self._tell(f"{catalog.pools[pool].names[0]} has grown another cell, {id}")

@@ -12,6 +12,8 @@ from msgspec.structs import replace
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
 from relay.control.changes.growth import admission
+from relay.control.joining.catalog import Catalog
+from relay.control.joining.cells import Shape
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import FRONT_SUFFIX, Roster, machine_of, rumour_of, site_of
 from relay.control.joining.token import parse_token
@@ -24,6 +26,7 @@ from relay.transport.tls import Role
 CERTIFICATE_LIFE_S = 30 * 24 * 3600
 CALL_BACK_TIMEOUT_S = 4.0
 NAME_DIGITS = 5
+NEWCOMER_S = 30.0  # For this long, a machine loses little by changing cells.
 
 
 def certificate_life() -> timedelta:
@@ -50,6 +53,7 @@ class JoinHandler:
     def __init__(self, folder: StateFolder, gossiper: Gossiper) -> None:
         self._folder, self._gossiper = folder, gossiper
         self._authority = Authority.load(folder.node_authority)
+        self._admitted_s: dict[str, float] = {}
 
     async def admit(self, join_request: JoinRequest, sites: Sequence[str]) -> JoinResponse:
         """Raises UserError, having changed nothing, and ValueError for a malformed application."""
@@ -73,7 +77,7 @@ class JoinHandler:
             if join_request.token is None:
                 raise UserError("another machine has this one's name; join again with an empty --state-dir")
             vacancy = None if role == "front" else _vacant_site(sites, roster)
-            name = self._enter(digest, join_request.site or vacancy or join_request.hostname, role, sites)
+            name = self._enter(digest, join_request.site or vacancy or join_request.hostname, role)
             await self._gossiper.spread()
         if name in roster.removed:
             raise UserError(removal_notice(name))
@@ -131,14 +135,26 @@ class JoinHandler:
             raise NotYetError("this machine is not on the roster here")
         return Roster(), "front" if name in roster.fronts else "worker"
 
-    def _enter(self, digest: str, site: str, role: Role, sites: Sequence[str]) -> str:
+    def _enter(self, digest: str, site: str, role: Role) -> str:
         name, roster = name_for(site, digest, self._authority.secret), self._gossiper.roster
         if name in roster.machines or name in roster.fronts:
             raise UserError(f"by rare chance the name {name} is taken; run the same command again")
-        posting = admission(roster, name, sites)
-        entry = Roster(fronts={name: digest}) if role == "front" else Roster({name: digest}, catalog=posting)
+        entry = (
+            Roster(fronts={name: digest})
+            if role == "front"
+            else Roster({name: digest}, catalog=self._posting(name))
+        )
         self._gossiper.record(entry)
         return name
+
+    def _posting(self, name: str) -> Catalog:
+        catalog, now_s = (roster := self._gossiper.roster).catalog, time.monotonic()
+        newcomers = {each: at_s for each, at_s in self._admitted_s.items() if now_s - at_s < NEWCOMER_S}
+        self._admitted_s = newcomers | {name: now_s}
+        replica = (
+            self._folder.replica_of(catalog.pools[pool].spec) if (pool := catalog.pool_of(name)) else None
+        )
+        return admission(roster, name, Shape.of(replica.spec), list(newcomers)) if replica else Catalog()
 
     def _with_secrets(self, response: JoinResponse) -> JoinResponse:
         root = self._folder.secrets

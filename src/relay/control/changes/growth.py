@@ -1,9 +1,9 @@
 """The changes to the catalog by which a model grows into cells, and each cell keeps its gateways."""
 
-from collections.abc import Collection, Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from functools import reduce
 
-from relay.control.joining.catalog import Catalog, Phase
+from relay.control.joining.catalog import Catalog, Phase, suffix_of
 from relay.control.joining.cell_gateways import share_out
 from relay.control.joining.cells import (
     CELL_RINGS,
@@ -12,24 +12,58 @@ from relay.control.joining.cells import (
     in_order_of_need,
     members_of,
     regroup,
+    share_surplus,
+    within_quota,
 )
 from relay.control.joining.roster import Roster
 from relay.control.plan import View
 
 
-def admission(roster: Roster, machine: str, sites: Collection[str]) -> Catalog:
-    """A joiner goes to the oldest model. Another that lacks a machine then takes it from there."""
-    catalog = roster.catalog
-    if (first := catalog.pool_of(machine)) is None:
+def admission(roster: Roster, machine: str, shape: Shape, newcomers: Sequence[str]) -> Catalog:
+    """A joiner goes to the oldest model, whose `shape` this is. Another that lacks one takes it from there.
+
+    `newcomers` have just been admitted too. A crowd founds its cells now, before its workers have started.
+    """
+    if (first := roster.catalog.pool_of(machine)) is None:
         return Catalog()
-    cell = cell_for_joiner(members_of(roster, first), machine, sites)
-    return Catalog() if cell == first else catalog.post([machine], cell)
+    catalog, members = roster.catalog, dict(members_of(roster, first))
+    cell = cell_for_joiner(members, machine, shape.sites)
+    members[cell], turns = (
+        [*members[cell], machine],
+        {each: at for at, each in enumerate([*newcomers, machine])},
+    )
+    in_turn = {id: sorted(own, key=lambda each: turns.get(each, -1)) for id, own in members.items()}
+    # Others may be down, or in rings, so it is for `regrouping` to move them.
+    up = {id: within_quota(shape, id, own, but_for=turns) for id, own in in_turn.items()}
+    moves = share_surplus(shape, members, up, catalog.pools) if _is_settled(catalog, first) else {}
+    if cell != first and not any(machine in each for each in moves.values()):
+        moves[cell] = [*moves.get(cell, ()), machine]
+    return _moving(catalog, first, moves)
+
+
+def _is_settled(catalog: Catalog, pool: str) -> bool:
+    """No change of models is about to bring it machines, or to take some."""
+    own = catalog.pools[pool]
+    is_inheriting = any(each.lineage == own.lineage for each in catalog.retiring.values())
+    return own.phase is Phase.OPEN and not (catalog.starting or is_inheriting)
+
+
+def _moving(catalog: Catalog, pool: str, moves: Mapping[str, Sequence[str]]) -> Catalog:
+    founded = Catalog({id: catalog.pools[pool] for id in moves if id not in catalog.pools})
+    return reduce(Catalog.merge, (catalog.post(machines, id) for id, machines in moves.items()), founded)
+
+
+def opening(catalog: Catalog, pool: str) -> Catalog:
+    """With a cell for each of the pool that it replaces, so that their machines do not all come to one."""
+    old = (id for id, each in catalog.retiring.items() if each.lineage == catalog.pools[pool].lineage)
+    opened = catalog.advance([pool], Phase.OPEN).pools[pool]
+    return Catalog(dict.fromkeys([pool, *(opened.id + suffix_of(id) for id in old)], opened))
 
 
 def may_regroup(roster: Roster, pool: str, shape: Shape) -> bool:
     """Whether there would be a change if every machine were up. Only then need etcd be read."""
     members = members_of(roster, pool)
-    return bool(regroup(shape, members, members, roster.catalog.pools))
+    return _is_settled(roster.catalog, pool) and bool(regroup(shape, members, members, roster.catalog.pools))
 
 
 def regrouping(roster: Roster, pool: str, shape: Shape, views: Mapping[str, View]) -> Catalog:
@@ -38,12 +72,12 @@ def regrouping(roster: Roster, pool: str, shape: Shape, views: Mapping[str, View
         up[id] = in_order_of_need(
             views[id], machines, (shape.rings_in(id) or CELL_RINGS) * (1 + shape.standby)
         )
-    moves = regroup(shape, members, up, catalog.pools)
+    moves = regroup(shape, members, up, catalog.pools) if _is_settled(catalog, pool) else {}
+    if not moves:
+        return Catalog()
     moved = {machine for machines in moves.values() for machine in machines}
     emptied = (id for id in list(members)[1:] if id not in moves and moved.issuperset(members[id]))
-    founded = Catalog({id: catalog.pools[pool] for id in moves if id not in members})
-    postings = (catalog.post(machines, id) for id, machines in moves.items())
-    return reduce(Catalog.merge, postings, founded.merge(catalog.advance(emptied, Phase.CLOSED)))
+    return _moving(catalog, pool, moves).merge(catalog.advance(emptied, Phase.CLOSED))
 
 
 def staffing_with_gateways(roster: Roster, pool: str, live: Set[str]) -> Catalog:

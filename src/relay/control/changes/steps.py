@@ -13,6 +13,7 @@ long things have lasted. So any gateway can take over at any moment, and two tha
 from collections import defaultdict
 from typing import Literal, NamedTuple
 
+from relay.control.changes.growth import opening
 from relay.control.changes.sight import Sight
 from relay.control.changes.staffing import Loss, staff
 from relay.control.joining.catalog import Catalog, Phase, Pool
@@ -179,7 +180,7 @@ class Steps:
         sight, cores = self._sight, self._sight.views[id].gateways
         switched = sum(each.is_partly_named or not each.is_unnamed for each in cores)
         if pool.phase is Phase.SWITCHING and 2 * switched > len(cores) + len(sight.missing_cores(id)):
-            return Step("most gateways have switched to it", sight.catalog.advance([id], Phase.OPEN))
+            return Step("most gateways have switched to it", opening(sight.catalog, id))
         if sight.sound_rings(id) or pool.spec not in sight.planning:
             return None
         own, moving = self._workers_of(id)

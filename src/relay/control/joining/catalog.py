@@ -56,6 +56,11 @@ class Posting(Struct, frozen=True, order=True, omit_defaults=True):
     former: str = ""  # The pool that it was taken from, whose rings must not wait for it.
 
 
+def suffix_of(id: str) -> str:
+    """What a later cell's id adds to the first's, such as `.2`."""
+    return "".join(id.partition(".")[1:])
+
+
 class Holding(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int
     gateways: tuple[str, ...]  # The machines whose cores hold a cell.
@@ -131,13 +136,16 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         return [each for each in self.live if each.partition(".")[0] == id.partition(".")[0]]
 
     def pool_of(self, machine: str) -> str | None:
-        """If the one that it was posted to has ended, the oldest of that lineage, or else of all."""
+        """If its own has ended: in that lineage, the cell of the same number or the oldest; else any."""
         posting = self.postings.get(machine)
         if posting and posting.pool in self.live:
             return posting.pool
         last = self.pools.get(posting.pool) if posting else None
         heirs = (id for id, pool in self.open.items() if last and pool.lineage == last.lineage)
-        return next(heirs, None) or next(iter(self.open or self.live), None)
+        like = suffix_of(posting.pool if posting else "")
+        return min(heirs, key=lambda id: suffix_of(id) != like, default=None) or next(
+            iter(self.open or self.live), None
+        )
 
     def times_posted(self, machine: str) -> int:
         return self.postings[machine].stamp + 1 if machine in self.postings else 0

@@ -7,6 +7,7 @@ The choice is recorded and amended, since a hash would move several for each tha
 from collections import Counter
 from collections.abc import Collection, Mapping, Set
 
+from relay.control.joining.catalog import suffix_of
 from relay.control.joining.roster import Roster, site_of
 
 LEAST_GATEWAYS = 2
@@ -16,9 +17,11 @@ Holders = dict[str, set[str]]  # Gateways' machines, by cell.
 
 
 def gateways_of(roster: Roster, pool: str) -> Set[str]:
-    """All of them hold a model that has one pool."""
+    """Until that is recorded, all hold a model's first cell, and none a later one."""
     everyone, recorded = roster.current_gateways.keys(), roster.catalog.holders.get(pool)
-    return (everyone & recorded.gateways if recorded else None) or everyone
+    if recorded:
+        return everyone & recorded.gateways
+    return set() if suffix_of(pool) else everyone
 
 
 def share_out(held: Mapping[str, Collection[str]], live: Set[str]) -> Holders:

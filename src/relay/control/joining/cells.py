@@ -11,6 +11,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from relay.control.joining.messages import ClusterSpec
 from relay.control.joining.roster import Roster, site_of
 from relay.control.plan import View
 
@@ -29,6 +30,12 @@ class Shape(NamedTuple):
     rings: int | None = None  # In all its cells.
     sites: tuple[str, ...] = ()
     standby: bool = False
+
+    @classmethod
+    def of(cls, spec: ClusterSpec) -> "Shape":
+        return cls(
+            spec.layout.stages, spec.layout.rings, spec.layout.sites, bool(spec.options.get("standby"))
+        )
 
     def place_of(self, machine: str) -> str:
         return site if (site := site_of(machine)) in self.sites else ANYWHERE
@@ -92,10 +99,10 @@ def regroup(shape: Shape, members: Members, up: Members, used_ids: Collection[st
     """
     if shape.most_cells == 1:
         return {}
-    return _share_surplus(shape, members, up, used_ids) or _rescue(shape, members, up)
+    return share_surplus(shape, members, up, used_ids) or _rescue(shape, members, up)
 
 
-def _share_surplus(
+def share_surplus(
     shape: Shape, members: Members, up: Members, used_ids: Collection[str]
 ) -> dict[str, list[str]]:
     surplus = [machine for id in members for machine in _beyond(shape, shape.quota(id), up[id])]
@@ -124,6 +131,11 @@ def _rescue(shape: Shape, members: Members, up: Members) -> dict[str, list[str]]
         return {first: list(members[lacking])}
     donor, wanted = max(others, key=lambda id: len(up[id])), shape.machines_for(SEED_RINGS).total()
     return {first: list(up[donor][-wanted:])} if up[donor] else {}
+
+
+def within_quota(shape: Shape, cell: str, machines: Sequence[str], but_for: Collection[str]) -> list[str]:
+    beyond = set(_beyond(shape, shape.quota(cell), machines)).difference(but_for)
+    return [each for each in machines if each not in beyond]
 
 
 def _beyond(shape: Shape, quota: Counter[str], machines: Iterable[str]) -> list[str]:
