@@ -80,6 +80,7 @@ class Chaos:
             findings = examine(records, self.oracle.expected, judge)
             findings.faults, findings.load_average = injector.faults, load_average
             findings.breaches += _aftermath(cluster, gateways, injector)
+            findings.carried = round(gateways.total("relay:carried_streams_total"))
             findings.replaced = sorted(name for name, _ in assigned - _assigned(cluster))
             shutil.copytree(cluster.log("up").parent, self.out / "logs", dirs_exist_ok=True)
         return findings, records
@@ -113,6 +114,8 @@ def _untested(drill: Drill, findings: Findings) -> Iterator[Breach]:
         yield Breach(Promise.UNTESTED, "the drill", "a fault found no node to land on")
     if findings.stall is None:
         yield Breach(Promise.UNTESTED, "the drill", "no stream went on across the fault")
+    if drill.loses_a_core and not findings.carried:
+        yield Breach(Promise.UNTESTED, "the drill", "no stream was carried to another core")
     for end in drill.provokes:
         if end not in findings.ends:
             yield Breach(Promise.UNTESTED, "the drill", f"no exchange ended as {end}")

@@ -42,6 +42,10 @@ _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
     ),
     "relay:rebuilds": ("Epochs opened by a gap or an overdue verdict.", lambda ring: ring.tally.rebuilds),
     "relay:spoiled_sequences": ("Run again after a non-finite value.", lambda ring: ring.tally.spoiled),
+    "relay:dropped_trials": (
+        "Unusual spellings that a schema then refused.",
+        lambda ring: ring.tally.dropped_trials,
+    ),
     "relay:fenced_windows": (
         "Stale windows dropped.",
         lambda ring: sum(load.fenced_windows for load in ring.loads),

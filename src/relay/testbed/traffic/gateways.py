@@ -5,10 +5,11 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
-from typing import Any, Self
+from typing import Self
 
 import httpx
 import msgspec
+from prometheus_client.parser import text_string_to_metric_families
 
 from relay.errors import UserError
 from relay.gateway.keys import own_headers
@@ -50,7 +51,7 @@ class Gateways:
     def model(self) -> str:
         for url in self.urls:
             try:
-                return str(self._get(f"{url}/v1/models", FIRST_ANSWER_S)["data"][0]["id"])
+                return str(self._get(f"{url}/v1/models", FIRST_ANSWER_S).json()["data"][0]["id"])
             except httpx.HTTPStatusError as error:
                 problem = f"{url} answered {error.response.status_code}"
             except httpx.HTTPError as error:
@@ -62,13 +63,24 @@ class Gateways:
         views = []
         for url in self.urls:
             with suppress(httpx.HTTPError):
-                views.append(msgspec.convert(self._get(f"{url}/status", ANSWER_S, own_headers(url)), Status))
+                reply = self._get(f"{url}/status", ANSWER_S, own_headers(url))
+                views.append(msgspec.json.decode(reply.content, type=Status))
         return max(views, key=lambda view: (sum(r.generation for r in view.rings), view.ready), default=None)
 
-    def _get(self, url: str, timeout_s: float, headers: dict[str, str] | None = None) -> Any:
+    def total(self, metric: str) -> float:
+        """Over those that answer."""
+        total = 0.0
+        for url in self.urls:
+            with suppress(httpx.HTTPError):
+                text = self._get(f"{url}/metrics", FIRST_ANSWER_S, own_headers(url)).text
+                samples = (each for family in text_string_to_metric_families(text) for each in family.samples)
+                total += sum(each.value for each in samples if each.name == metric)
+        return total
+
+    def _get(self, url: str, timeout_s: float, headers: dict[str, str] | None = None) -> httpx.Response:
         # The environment names authorities, as it does for the streams, but no proxy.
         authorities = httpx.create_ssl_context() if url.startswith("https:") else False
         reply = httpx.get(
             url, headers=headers or self.headers, timeout=timeout_s, trust_env=False, verify=authorities
         )
-        return reply.raise_for_status().json()
+        return reply.raise_for_status()
