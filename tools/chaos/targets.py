@@ -7,6 +7,7 @@ from typing import Any
 
 import httpx
 
+from relay.agent.etcd_connection import pool_prefix, with_edition
 from relay.control.keys import PLANNER
 from relay.testbed.cluster.local import LocalCluster
 from relay.testbed.traffic.gateways import ANSWER_S, Gateways
@@ -18,7 +19,9 @@ class Targets:
         self._gateways = gateways
         self._members = {node.name: node.url for node in cluster.nodes() if node.kind == "etcd"}
         self._sites = {node.name: node.site for node in cluster.nodes() if node.kind == "worker"}
-        self._tls = cluster.folder(cluster.gateway()).registrar.client_context()
+        folder = cluster.folder(cluster.gateway())
+        self._tls = folder.registrar.client_context()
+        self._election = pool_prefix(with_edition(next(iter(folder.roster.catalog.current)))) + PLANNER
 
     def nodes(self, target: Target) -> list[str]:
         match target.role:
@@ -56,7 +59,7 @@ class Targets:
         return len(list(self._read_planner())) == len(self._members)
 
     def _read_planner(self) -> Iterator[tuple[str, Any]]:
-        return self._ask_etcd("kv/range", {"key": base64.b64encode(PLANNER).decode()})
+        return self._ask_etcd("kv/range", {"key": base64.b64encode(self._election).decode()})
 
     def _ask_etcd(self, path: str, body: dict[str, str]) -> Iterator[tuple[str, Any]]:
         """Each member that answers, with its answer."""
