@@ -16,6 +16,7 @@ from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
 from relay.control.joining.client import NoAnswerError
 from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty, SpecSource
+from relay.errors import UserError
 from relay.processes import wait_until
 from relay.terminal import Terminal
 from tests.agent.machines import power_off
@@ -103,6 +104,18 @@ def test_a_fetch_gives_way_to_a_later_spec(
     follow(gateway, folder, files, story)
 
     assert contents(folder.files) == contents(tmp_path / "next")
+
+
+def test_what_was_fetched_of_a_cancelled_model_is_deleted(
+    gateway: FickleGateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    files = join(folder, first := gateway.serve_next(tmp_path, "first"))
+    mistake, gateway.is_sound = gateway.serve_next(tmp_path, "mistake"), False
+    with pytest.raises(UserError, match="corrupted"):
+        asyncio.run(files.adopt(mistake, Terminal()))
+
+    assert files.keep_only({first.id, mistake.id}) and len(list(folder.files.iterdir())) == 2
+    assert files.keep_only({first.id}) and contents(folder.files) == contents(tmp_path / "first")
 
 
 def test_so_does_that_of_a_machine_that_is_joining(

@@ -89,7 +89,7 @@ def test_a_model_is_replaced_and_no_request_fails_whoever_dies(changing: Changin
 
 
 def test_one_rings_machines_are_changed_only_with_consent_and_a_reboot_undoes_nothing(
-    machines: Machines,
+    machines: Machines, tmp_path: Path
 ) -> None:
     first = machines.serve("toy")
     machines.wait_until(first.is_serving)
@@ -104,13 +104,21 @@ def test_one_rings_machines_are_changed_only_with_consent_and_a_reboot_undoes_no
     assert "downtime" in refusal(first, "replace", "toy", SIBLING)
     assert serves(first.url, TOY)
 
-    change(first, "replace", "toy", SIBLING, "--yes")
-    assert serves(first.url, SIBLING)
+    with stock_load(first.url, 6, TOKENS) as calls:
+        change(first, "replace", "toy", copy := shutil.copytree(SIBLING, tmp_path / "copy"), "--yes")
+        changed_s = time.monotonic()
+    assert harmed_by_change(calls, TOY, SIBLING, changed_s) == [] and serves(first.url, SIBLING)
 
     power_off(machines, first)
     machines.reboot(first)
     machines.wait_until(first.is_serving)
     assert serves(first.url, SIBLING)
+
+    power_off(machines, first)
+    shutil.rmtree(copy)
+    machines.reboot(first)
+    machines.wait_until(first.is_serving)
+    assert serves(first.url, TOY)
 
 
 def test_serving_again_with_too_many_stages_waits_for_machines_and_serves_meanwhile(

@@ -17,21 +17,19 @@ from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
 from relay.agent.polling import NewsPoller
+from relay.agent.posted_worker import DRAIN_LIMIT_S, PostedWorker
 from relay.agent.served import until_decided
 from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.control.orders import CANNOT_OPEN
 from relay.errors import UserError, first_of
 from relay.logs import log_impatiently, report
-from relay.options import ComputeOptions
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
 
-DRAIN_LIMIT_S = 600.0
 # For a core to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of that.
 GATEWAY_GRACE_S = 8.0
-MOVING = "This machine's model or settings have changed, so it hands over its stage"
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
 
@@ -140,35 +138,15 @@ class Agent:
         await self._follower.has_ordered.wait()
         async with asyncio.TaskGroup() as group:
             if machine.compute:
-                group.create_task(self._keep_worker(machine.compute))
+                group.create_task(
+                    PostedWorker(machine, machine.compute, self._worker, self._follower, self._printer).run(
+                        self._drain
+                    )
+                )
             if machine.api and self.services:
                 group.create_task(self._keep_gateway(machine.api, self.services))
             if machine.api:
                 group.create_task(self._keep_front(machine.api))
-
-    async def _keep_worker(self, compute: ComputeOptions) -> None:
-        """One that is posted to another pool hands its stage over, and starts again there."""
-        follower, worker = self._follower, self._worker
-        while not self._drain.is_set():
-            if posting := follower.posting:
-                pool, replica = posting
-                command, follower.workers_spec = (
-                    self.machine.worker_command(*posting, compute),
-                    replica.spec.id,
-                )
-                async with asyncio.TaskGroup() as group:
-                    kept = group.create_task(
-                        worker.keep(command, self._printer.on_worker_event, follower.on_failure)
-                    )
-                    while (now := follower.posting or posting)[0] == pool and now[1].paths == replica.paths:  # noqa: ASYNC110
-                        await asyncio.sleep(EVERY_S)
-                    self._terminal.say(MOVING)
-                    with suppress(TimeoutError):
-                        await asyncio.wait_for(worker.drain(), DRAIN_LIMIT_S)
-                    kept.cancel()
-                worker.is_wanted = not self._drain.is_set()
-            else:
-                await asyncio.sleep(EVERY_S)
 
     async def _keep_gateway(self, api: HttpApi, services: GatewayServices) -> None:
         await services.catch_up_on_keys()
@@ -183,6 +161,8 @@ class Agent:
     async def _keep_front(self, api: HttpApi) -> None:
         if self.services:
             await until_decided(self.machine.folder, self.services.steward, self.services.gossiper)
+        while not self._follower.has_every_model:  # noqa: ASYNC110
+            await asyncio.sleep(EVERY_S)
         command = self.machine.front_command(api, self.services.ports if self.services else None)
         await self._front.keep(command, self._on_front_event, self._follower.on_failure)
 

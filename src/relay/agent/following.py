@@ -36,7 +36,8 @@ class Follower:
         self._duties = Duties()
         self._behind_since_s = math.inf  # Since when all news has been older than our duties.
         self._doubted: set[str] = set()
-        self._kept: set[str] = set()  # The specs that were wanted when the rest were last deleted.
+        self._failed: set[str] = set()
+        self._tidied: object = None  # What was wanted, and what awaited, when the rest was last deleted.
 
     @property
     def posting(self) -> tuple[str, Replica] | None:
@@ -44,6 +45,14 @@ class Follower:
         own = next((each for each in self._duties.pools if each.id == self._duties.own_pool), None)
         replica = self._files.replicas.get(own.spec) if own else None
         return (own.id, replica) if own and replica else None
+
+    @property
+    def has_every_model(self) -> bool:
+        """Or all that it can get. Until then its front would say that there is no such model."""
+        lacking = {each.spec for each in self._duties.pools if each.names} - self._files.replicas.keys()
+        return not any(
+            id in self._duties.sources or self._folder.record_of(id).exists() for id in lacking - self._failed
+        )
 
     def on_news(self, news: News) -> None:
         now_s = time.monotonic()
@@ -83,6 +92,7 @@ class Follower:
             except (UserError, OSError) as error:
                 self._terminal.say(f"This machine goes on as it was, and will try again: {error}")
                 await self._fall_back(id)
+                self._failed.add(id)
                 await asyncio.sleep(RETRY_S)
             await asyncio.sleep(EVERY_S)
 
@@ -96,8 +106,9 @@ class Follower:
 
     async def _adopt(self, spec: ClusterSpec) -> None:
         """It gives way to a later revision, since no gateway need have the drafter of this one."""
+        has_source = spec.id in self._duties.sources
         with self._printer.aside():
-            task = asyncio.create_task(self._files.adopt(spec, self._terminal))
+            task = asyncio.create_task(self._files.adopt(spec, self._terminal, has_source=has_source))
             try:
                 while not task.done() and not self._is_outdated(spec):
                     await asyncio.wait([task], timeout=EVERY_S)
@@ -119,10 +130,10 @@ class Follower:
 
     def _delete_unwanted(self, wanted: set[str]) -> None:
         self._files.unannounced -= wanted
-        kept = {*wanted, self.workers_spec}
-        is_settled = self._duties.is_synced and wanted <= self._files.replicas.keys()
-        if is_settled and kept != self._kept and self._files.keep_only(kept):
-            self._kept = kept
+        kept = wanted | set(filter(None, [self.workers_spec]))
+        state = kept, kept - self._files.replicas.keys()
+        if self._duties.is_synced and wanted and state != self._tidied and self._files.keep_only(kept):
+            self._tidied = state
 
     def _give_orders(self) -> None:
         held = [each for each in self._duties.pools if each.spec in self._files.replicas]

@@ -6,7 +6,8 @@ use is changed. A folder goes only once no record names it.
 
 import asyncio
 import hashlib
-from collections.abc import Container
+from collections import Counter
+from collections.abc import Set
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path, PurePosixPath
@@ -29,12 +30,15 @@ ASK_AGAIN_S = 2.0
 
 
 class ModelFiles:
-    def __init__(self, folder: StateFolder, own_copy: Path | Replica | None = None) -> None:
-        self._folder, self._own_copy = folder, own_copy
+    def __init__(
+        self, folder: StateFolder, own_copy: Path | Replica | None = None, *, is_copy_new: bool = False
+    ) -> None:
+        self._folder, self._own_copy, self._is_copy_new = folder, own_copy, is_copy_new
         self.replicas: dict[str, Replica] = {}  # By spec. These have been checked since the agent started.
         self.unannounced: set[str] = set()  # Specs that were written here, and have yet to be in any news.
         self._drafters_written_ns: dict[str, int | None] = {}
-        self._laying_out = 0
+        self._roots: dict[str, Path] = {}  # By spec, from when its fetch begins.
+        self._fetching = Counter[str]()
 
     def use(self, replica: Replica) -> None:
         """Raises OSError."""
@@ -49,19 +53,28 @@ class ModelFiles:
         self.unannounced.add(replica.spec.id)
         self.use(replica)
 
-    async def adopt(self, spec: ClusterSpec, terminal: Terminal) -> None:
+    async def adopt(self, spec: ClusterSpec, terminal: Terminal, *, has_source: bool = True) -> None:
         """Check a spec's files, and fetch what they lack. Raises UserError, and then nothing has changed."""
         last = self._folder.replica_of(spec.id)
-        if last and last.is_original and last.spec == spec and await asyncio.to_thread(last.is_intact):
-            return self.use(last)
-        self._laying_out += 1
+        if last and last.is_original and last.spec == spec:
+            if await asyncio.to_thread(last.is_intact):
+                return self.use(last)
+            if not has_source:
+                raise UserError(f"{last.path(spec.model)} has changed or gone, and no other gateway has it")
+        self._roots[spec.id] = _root_of(self._folder, spec)
+        self._fetching[spec.id] += 1
         try:
-            if self._own_copy:
+            if self._own_copy and (self._is_copy_new or not self._has_fetched_weights(spec)):
                 with suppress(UserError):  # It is a copy of another model.
                     return self.use(await copy_files(self._folder, spec, self._own_copy, terminal))
             return self.use(await copy_files(self._folder, spec, None, terminal))
         finally:
-            self._laying_out -= 1
+            self._fetching -= Counter([spec.id])
+            self._is_copy_new = False
+
+    def _has_fetched_weights(self, spec: ClusterSpec) -> bool:
+        paths = (inside(self._roots[spec.id], name) for name, file in spec.files.items() if file.has_tensors)
+        return any(path.exists() and not path.is_symlink() for path in paths)
 
     async def look_for_new_drafters(self) -> None:
         for id, replica in self.replicas.items():
@@ -73,17 +86,18 @@ class ModelFiles:
                     self.use(revised)
                     self._drafters_written_ns[id] = written_ns
 
-    def keep_only(self, specs: Container[str]) -> bool:
-        """Returns whether the rest are gone. While a folder is being laid out, no record names it yet."""
-        kept = {id for id in self._folder.recorded_specs() if id in specs or id in self.unannounced}
-        self.replicas = {id: each for id, each in self.replicas.items() if id in kept}
-        for id in self._folder.recorded_specs() - kept:
+    def keep_only(self, specs: Set[str]) -> bool:
+        """False if it is too soon. Other whole specs stay until these are here, as they may share files."""
+        awaited = specs - self.replicas.keys()
+        if awaited - self._roots.keys() or self._fetching.keys() - specs:
+            return False
+        for id in () if awaited else self._folder.recorded_specs() - specs - self.unannounced:
+            self.replicas = {other: each for other, each in self.replicas.items() if other != id}
             self._folder.record_of(id).unlink(missing_ok=True)
-        if not self._laying_out:
-            paths = [Path(path) for each in self._folder.replicas() for path in each.paths.values()]
-            own = [self._own_copy] if isinstance(self._own_copy, Path) else []
-            remove_digests(self._folder.files, but_holding=[*paths, *own])
-        return not self._laying_out
+        paths = [Path(path) for each in self._folder.replicas() for path in each.paths.values()]
+        own = [self._own_copy] if isinstance(self._own_copy, Path) else []
+        remove_digests(self._folder.files, but_holding=[*paths, *own, *(self._roots[id] for id in awaited)])
+        return True
 
 
 async def copy_to_start(
@@ -157,11 +171,15 @@ def _check_options(spec: ClusterSpec) -> None:
         )
 
 
+def _root_of(folder: StateFolder, spec: ClusterSpec) -> Path:
+    lasting = {name: file for name, file in spec.files.items() if name != spec.drafter}
+    return folder.files / hashlib.sha256(msgspec.json.encode(lasting, order="sorted")).hexdigest()[:16]
+
+
 def _place(folder: StateFolder, spec: ClusterSpec, own_copy: Path | None) -> Replica:
     """Decide where each file goes, and put there those that this machine already has."""
     is_gateway = folder.node_authority.exists()
-    lasting = {name: file for name, file in spec.files.items() if name != spec.drafter}
-    root = folder.files / hashlib.sha256(msgspec.json.encode(lasting, order="sorted")).hexdigest()[:16]
+    root = _root_of(folder, spec)
     names = (*spec.files, spec.model, spec.drafter, *spec.file_options.values())
     paths = {name: inside(root, name) for name in names}
     held = _held_files(folder)

@@ -90,9 +90,13 @@ class Models:
     async def _replace(self, name: str, replica: Replica, *, allow_downtime: bool) -> str:
         async with self._deciding:
             old, spec = self._named(name), replica.spec.id
-            if old.spec == spec:
+            pools = self._catalog.open
+            sure = [
+                id for id, each in pools.items() if (each.lineage, each.phase) == (old.lineage, Phase.OPEN)
+            ]
+            if sure and pools[sure[-1]].spec == spec:
                 await self._abandon(self._starting_in(old.lineage))
-                return next(id for id, each in self._catalog.current.items() if each == old)
+                return sure[-1]
             pool = Pool(Phase.STARTING, self._next_stamp(), spec, old.names, old.lineage, allow_downtime)
             return self._pending(replica) or await self._begin(pool, replica)
 
@@ -105,7 +109,7 @@ class Models:
                 )
             ids = [id for id, pool in catalog.live.items() if pool.lineage == lineage]
             await self._record(Roster(catalog=catalog.advance(ids, Phase.REMOVED)))
-        return [await self._settled(id, wait=asked.wait) for id in ids if id in catalog.current][0]  # noqa: RUF015
+        return await self._settled(ids[0], wait=asked.wait)
 
     async def cancel(self, asked: NameModel) -> PoolInfo:
         async with self._deciding:
@@ -121,17 +125,16 @@ class Models:
         return self._describe(ids[0], is_settled=True)
 
     def _starting_in(self, lineage: int) -> list[str]:
-        """But for new cells of the model that is served."""
-        served = {pool.id for pool in self._catalog.current.values()}
-        starting = self._catalog.starting.items()
-        return [id for id, pool in starting if pool.lineage == lineage and pool.id not in served]
+        return [id for id, pool in self._catalog.unconfirmed.items() if pool.lineage == lineage]
 
     async def _abandon(self, ids: list[str]) -> None:
         await self._record(Roster(catalog=self._catalog.advance(ids, Phase.CANCELLED)))
 
     def _pending(self, replica: Replica) -> str | None:
         """So a command that was cut off may simply be given again."""
-        return next((id for id, pool in self._catalog.starting.items() if pool.spec == replica.spec.id), None)
+        return next(
+            (id for id, pool in self._catalog.unconfirmed.items() if pool.spec == replica.spec.id), None
+        )
 
     def _named(self, name: str) -> Pool:
         catalog = self._catalog
@@ -248,7 +251,7 @@ def _state(catalog: Catalog, id: str) -> State:
 def _about_downtime(replica: Replica) -> str:
     size_bytes = sum(file.size_bytes for file in replica.spec.files.values())
     return (
-        "nothing has changed: with machines for only one ring, expect downtime. Requests would fail until "
-        f"open streams have ended, and then for about {RESTART_S + size_bytes / FETCHED_BYTES_PER_S:.0f} s, "
-        f"as the machines restart and fetch {size_bytes / 1e9:.2f} GB at 1 Gbit/s"
+        "nothing has changed: with machines for only one ring, expect downtime until the open streams have "
+        f"ended, and then for about {RESTART_S + size_bytes / FETCHED_BYTES_PER_S:.0f} s, as the machines "
+        f"restart and fetch {size_bytes / 1e9:.2f} GB at 1 Gbit/s. New requests wait for up to --stall-s"
     )

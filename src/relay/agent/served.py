@@ -51,11 +51,15 @@ def ask_for(
     roster, spec = folder.roster, replica.spec.id
     asked = (each for each in roster.catalog.pools.values() if each.is_from_serve)
     last, live = max(asked, key=lambda each: each.stamp, default=None), roster.catalog.live.values()
-    if not (last and last.spec == spec and not last.failure and live):
+    is_as_before = last is not None and last.spec == spec and not last.failure
+    is_served = any(each.spec == spec for each in live)
+    if not (
+        is_as_before and (is_served or any(_has_files(folder.replica_of(each.spec), roster) for each in live))
+    ):
         change = _replacement(replica, names, folder, roster)
         files.announce(replica)
         folder.save_roster(roster.merge(Roster(catalog=change)))
-    elif any(each.spec == spec for each in live):
+    elif is_served:
         files.use(replica)
     else:
         terminal.say(OVERRULED)
@@ -94,6 +98,10 @@ def _could_serve(held: Replica | None, roster: Roster) -> bool:
         return False
     if held and len(roster.workers) < held.spec.layout.stages:
         return False
+    return _has_files(held, roster)
+
+
+def _has_files(held: Replica | None, roster: Roster) -> bool:
     return len(roster.current_gateways) > 1 or (held is not None and held.is_intact())
 
 

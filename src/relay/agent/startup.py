@@ -183,11 +183,9 @@ def _files_to_start_with(
 
     Only a copy that is named for the first time must be of this spec. The cluster may since have moved on.
     """
-    files, held = ModelFiles(folder, own_copy), folder.replicas()
-    is_copy_new = isinstance(own_copy, Path) and not (
-        folder.node_authority.exists() or folder.has_checked(own_copy)
-    )
-    if not held or is_copy_new:
+    is_copy_new = isinstance(own_copy, Path) and not folder.has_checked(own_copy)
+    files = ModelFiles(folder, own_copy, is_copy_new=is_copy_new)
+    if not folder.replicas() or (is_copy_new and not folder.node_authority.exists()):
         files.use(asyncio.run(copy_to_start(folder, spec, own_copy, terminal)))
     if isinstance(own_copy, Path):
         folder.note_checked(own_copy)

@@ -68,6 +68,9 @@ class StatusPrinter:
             self._front_problem = FRONT_IS_STARTING if event["event"] == "starting" else None
         self.on_gateway_event(event)
 
+    def on_moving(self) -> None:
+        self._terminal.say("This machine's model or settings have changed, so it hands over its stage")
+
     def on_leaving(self) -> None:
         self._is_aside = False
         self._own_wait = "Handing over this machine's work; Ctrl-C stops at once", 0, 0

@@ -47,6 +47,12 @@ class Sight:
         plans = (plan for _, plan in sorted(view.plans.items()) if plan.generation not in doubted)
         return [plan for plan in plans if plan.stages and all(each.worker in ready for each in plan.stages)]
 
+    def gateways_using(self, pool: str) -> list[str]:
+        """Those that have a stream on it, or may yet."""
+        return [
+            each.peer.name for each in self.views[pool].gateways if each.has_streams or not each.is_unnamed
+        ]
+
     def missing_cores(self, pool: str) -> list[str]:
         """The gateways that are up and have its files, but whose cores are not in it."""
         spec, registered = self.catalog.pools[pool].spec, self.views[pool].gateways

@@ -6,6 +6,8 @@
         v                                                             v
     CANCELLED --(it has no stream)--> ABANDONED                     CLOSED
 
+A pool that must take the last ring of the one before it switches first, so that requests wait for it.
+
 A step is one write to the catalog, and follows from the catalog and etcd alone. All that is kept here is how
 long things have lasted. So any gateway can take over at any moment, and two that step at once do no harm.
 """
@@ -23,6 +25,7 @@ from relay.control.stopwatch import Stopwatch
 Condition = Literal[
     "ready",
     "mostly ready",
+    "in use",
     "quiet",
     "vanished",
     "restless",
@@ -37,6 +40,7 @@ Condition = Literal[
 LIMITS_S: dict[Condition, float] = {
     "ready": 1,  # Every gateway could serve from a starting pool. Fronts link to it meanwhile.
     "mostly ready": 30,  # Most could. The rest are broken, or cut off.
+    "in use": 30,  # A ring that is to be taken still has streams. Its workers then wait for those themselves.
     "quiet": 5,  # No stream is on a retiring pool. A front whose core has restarted is back by then.
     "vanished": 10,  # A worker that was in its pool has gone, and is no longer counted on.
     "absent": 60,  # Likewise one that has yet to arrive.
@@ -73,18 +77,20 @@ class Steps:
             for member in sight.arrived_in(id):
                 if len(lives := self._lives[id, member.peer.name]) <= MOST_LIVES:
                     lives.add(member.peer.incarnation)
-            decide = (
-                self._start
-                if id in catalog.starting
-                else self._keep
-                if id in catalog.current
-                else self._retire
-            )
-            if step := decide(id, pool):
+            if step := self._step(id, pool):
                 is_second = any(each.change for each in steps.values())  # Both might take one machine.
                 steps[id] = step._replace(change=None) if is_second else step
         self._lasting.observe(self._holding, now_s)
         return steps
+
+    def _step(self, id: str, pool: Pool) -> Step | None:
+        if id in self._sight.catalog.retiring:
+            return self._retire(id, pool)
+        if pool.phase is Phase.OPEN:
+            return self._keep(id, pool)
+        if pool.phase is Phase.SWITCHING and self._sight.sound_rings(id) and not self._dying_in(id):
+            return self._confirm(id)
+        return self._start(id, pool)
 
     def _has_lasted(self, condition: Condition, subject: str, holds: bool = True) -> bool:
         """A condition that a decision does not ask about starts again."""
@@ -122,24 +128,38 @@ class Steps:
         if moving:
             return Step(f"machines are moving to it: {', '.join(moving)}")
         has_begun = any(posting.pool == id for posting in sight.catalog.postings.values())
-        is_settled = sight.is_at_rest or self._has_lasted("restless", id)
+        is_settled = pool.phase is Phase.SWITCHING or sight.is_at_rest or self._has_lasted("restless", id)
+        replaced = [
+            at for at, each in sight.catalog.open.items() if each.lineage == pool.lineage and at != id
+        ]
         # A pool that has lost the machines that it began on may be what kills them.
-        replaced = (at for at, each in sight.catalog.current.items() if each.lineage == pool.lineage)
-        may_interrupt = (
-            pool.may_interrupt and is_settled and not (has_begun and any(map(sight.sound_rings, replaced)))
-        )
+        is_suspect = has_begun and any(map(sight.sound_rings, replaced))
+        may_interrupt = pool.may_interrupt and is_settled and not is_suspect
         found = staff(id, pool, own, sight, Loss.SERVICE if may_interrupt else Loss.RING)
+        if found.loss is Loss.SERVICE and (step := self._empty(replaced, id, pool)):
+            return step
         if found.lack is None:
-            return self._post(found.recruits, id, found.loss)
+            return self._post(found.recruits, id)
         awaits_joiners = pool.is_from_serve and not has_begun
         if self._has_lasted("lacking", id, not awaits_joiners):
             return self._abandon(id, found.lack)
         return Step(found.lack, is_stuck=True) if is_settled else Step("waiting for the workers to start")
 
-    def _post(self, machines: list[str], id: str, loss: Loss) -> Step | None:
-        pause = ". No other ring is left, so requests fail until it serves" if loss is Loss.SERVICE else ""
+    def _empty(self, replaced: list[str], id: str, pool: Pool) -> Step | None:
+        sight = self._sight
+        if pool.phase is Phase.STARTING:
+            if not sight.views[id].gateways:
+                return self._unless_idle(id, "the gateways are opening it")
+            pause = "it needs the only ring's machines, so new requests wait until it serves"
+            return Step(pause, sight.catalog.advance([id], Phase.SWITCHING))
+        is_in_use = any(map(sight.gateways_using, replaced))
+        if is_in_use and not self._has_lasted("in use", id):
+            return Step("the last model is finishing its streams")
+        return None
+
+    def _post(self, machines: list[str], id: str) -> Step | None:
         return (
-            Step(f"it takes {', '.join(machines)}{pause}", self._sight.catalog.post(machines, id))
+            Step(f"it takes {', '.join(machines)}", self._sight.catalog.post(machines, id))
             if machines
             else None
         )
@@ -166,34 +186,42 @@ class Steps:
         is_mostly_ready = self._has_lasted("mostly ready", id, serves and 2 * ready >= everyone)
         if self._has_lasted("ready", id, serves and ready == everyone) or is_mostly_ready:
             return Step("new requests go to it", sight.catalog.advance([id], Phase.SWITCHING))
-        if dying := [
-            each for each in sight.posted_to(id) if len(self._lives.get((id, each), ())) > MOST_LIVES
-        ]:
-            return self._abandon(id, f"the worker of {dying[0]} keeps stopping; see its worker.log")
-        is_loading = any(each.loading and view.generation_of(each.peer) for each in view.members.values())
-        if self._has_lasted("idle", id, not is_loading):
-            return self._abandon(id, "its machines did not come to serve; see their logs")
-        return Step("its stages are loading" if is_loading else "its ring is starting")
+        if dying := self._dying_in(id):
+            return self._abandon(id, f"the worker of {dying} keeps stopping; see its worker.log")
+        if any(each.loading and view.generation_of(each.peer) for each in view.members.values()):
+            return Step("its stages are loading")
+        return self._unless_idle(id, "its ring is starting")
+
+    def _dying_in(self, id: str) -> str | None:
+        machines = self._sight.posted_to(id)
+        return next((each for each in machines if len(self._lives.get((id, each), ())) > MOST_LIVES), None)
+
+    def _unless_idle(self, id: str, what: str) -> Step:
+        if self._has_lasted("idle", id):
+            return self._abandon(id, "it did not come to serve; see the gateway's and its workers' logs")
+        return Step(what)
+
+    def _confirm(self, id: str) -> Step:
+        sight, cores = self._sight, self._sight.views[id].gateways
+        switched = sum(each.is_partly_named or not each.is_unnamed for each in cores)
+        have_most = 2 * switched > len(cores) + len(sight.missing_cores(id))
+        change = opening(sight.catalog, id) if self._has_lasted("ready", id, have_most) else None
+        return Step("new requests go to it", change)
 
     def _keep(self, id: str, pool: Pool) -> Step | None:
         """Spares are the whole cluster's, so a pool that has lost its only ring takes another's."""
-        sight, cores = self._sight, self._sight.views[id].gateways
-        switched = sum(each.is_partly_named or not each.is_unnamed for each in cores)
-        if pool.phase is Phase.SWITCHING and 2 * switched > len(cores) + len(sight.missing_cores(id)):
-            return Step("most gateways have switched to it", opening(sight.catalog, id))
+        sight = self._sight
         if sight.sound_rings(id) or pool.spec not in sight.planning:
             return None
         own, moving = self._workers_of(id)
-        return None if moving else self._post(staff(id, pool, own, sight, Loss.RING).recruits, id, Loss.RING)
+        return None if moving else self._post(staff(id, pool, own, sight, Loss.RING).recruits, id)
 
     def _retire(self, id: str, pool: Pool) -> Step:
         sight = self._sight
         kin = (each for each in sight.catalog.current.values() if each.lineage == pool.lineage)
         if {each.phase for each in kin} == {Phase.SWITCHING}:
-            return Step("it stays until most gateways have switched")
-        busy = [
-            each.peer.name for each in sight.views[id].gateways if each.has_streams or not each.is_unnamed
-        ]
+            return Step("it stays until its successor is sure to serve")
+        busy = sight.gateways_using(id)
         is_cancelled = pool.phase is Phase.CANCELLED  # Perhaps because no core can open it.
         restarting = () if is_cancelled else sight.missing_cores(id)
         busy += [each for each in restarting if not self._has_lasted("absent", f"{id} {each} core")]

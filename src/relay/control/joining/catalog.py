@@ -29,7 +29,7 @@ class Phase(IntEnum):
     SWITCHING = 1  # It has its names, but the pool before it could still have them back.
     CANCELLED = 2  # A gateway may have switched to it meanwhile, so it too finishes its streams.
     ABANDONED = 3
-    OPEN = 4  # Most gateways have switched, so none will abandon it, and the pool before it may close.
+    OPEN = 4  # It has served, and most gateways have switched, so the pool before it may close.
     REMOVED = 5  # It has no name, and only finishes its streams.
     CLOSED = 6
 
@@ -98,6 +98,13 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
     @cached_property
     def starting(self) -> dict[str, Pool]:
         return {id: pool for id, pool in self.live.items() if pool.phase is Phase.STARTING}
+
+    @cached_property
+    def unconfirmed(self) -> dict[str, Pool]:
+        """Those that could still be cancelled, but for new cells of a model that is served."""
+        served = {pool.id for pool in self.live.values() if pool.phase is Phase.OPEN}
+        early = ((id, pool) for id, pool in self.live.items() if pool.phase < Phase.CANCELLED)
+        return {id: pool for id, pool in early if pool.id not in served}
 
     @cached_property
     def open(self) -> dict[str, Pool]:
