@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.agent import DRAIN_LIMIT_S
+from relay.agent.posted_worker import DRAIN_LIMIT_S
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machines
 

@@ -34,6 +34,9 @@ def simulate(
     liveness: Annotated[
         bool, typer.Option(help="Heal only enough for one ring, and bound every wait under steady traffic.")
     ] = False,
+    # Finds what a change of model gets wrong. That gain was not measured. Off because it replaces the
+    # ordinary run, and both are needed. Turn it on after a change to pools or fronts. See journal/pools.md.
+    changes: Annotated[bool, typer.Option(help="Replace, add and remove models, with faults at each step.")] = False,
     processes: options.Processes = None,
     workload: Annotated[
         Path | None, typer.Option(help="Instead, replay these requests with no faults.")
@@ -45,6 +48,10 @@ def simulate(
     """Run real workers and gateways on a virtual clock, network and etcd."""
     if workload:
         _replay_workload(workload, streams, profile, speculation)
+    elif seed is not None and changes:
+        from tools.simulator.changes.run import ChangeRun
+
+        typer.echo(ChangeRun(seed, typer.echo).play())
     elif seed is not None and liveness:
         from tools.simulator.liveness import LivenessRun
 
@@ -55,13 +62,13 @@ def simulate(
         coverage, digest = play_seed(seed, layers, typer.echo)
         typer.echo(f"{coverage}, digest {digest:08x}")
     elif bounds := re.fullmatch(r"([0-9]+):([0-9]+)", seeds):
-        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests, layers, liveness)
+        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests, layers, liveness, changes)
     else:
         raise UserError(f"--seeds takes two numbers, such as 0:1000, not {seeds!r}")
 
 
 def _try_seeds(
-    seeds: range, processes: int | None, digests: bool, kinds: "LayerKinds", liveness: bool
+    seeds: range, processes: int | None, digests: bool, kinds: "LayerKinds", liveness: bool, changes: bool
 ) -> None:
     from collections import Counter
 
@@ -71,7 +78,7 @@ def _try_seeds(
     from tools.simulator.seeds import try_seeds
 
     totals: Counter[str] = Counter(clean=0, failed=0)
-    tried = try_seeds(seeds, processes, kinds, liveness=liveness)
+    tried = try_seeds(seeds, processes, kinds, liveness=liveness, changes=changes)
     outcomes = track(tried, "seeds", len(seeds), console=Console(stderr=True))
     for seed, outcome in zip(seeds, outcomes, strict=True):
         if isinstance(outcome, str):

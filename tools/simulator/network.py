@@ -184,6 +184,12 @@ class Network:
     def ends_of(self, process: Process) -> list[End]:
         return [end for end in self.ends.values() if end.process is process]
 
+    def kill(self, process: Process, *, power_loss: bool) -> None:
+        """A killed process's connections are closed for it. After a power loss they just fall silent."""
+        for end in self.ends_of(process):
+            end.abandon() if power_loss else end.close()
+        process.die()
+
     def reaches(self, source: Process, target: Process) -> bool:
         return not self._cuts or self._cuts.isdisjoint(
             itertools.product((None, source.name), (None, target.name))

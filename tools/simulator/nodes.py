@@ -52,13 +52,13 @@ class VirtualHost:
     def __init__(self, server: Etcd, holder: Holder, site: str) -> None:
         self.process = Process(server.network.clock, holder.name, site)
         self.now_s = self.process.loop.time
-        self._server, self._network, self._holder = server, server.network, holder
+        self.server, self._network, self._holder = server, server.network, holder
 
     def removed(self) -> Container[str]:
         return ()
 
     def etcd(self) -> client.Etcd:
-        return client.Etcd([ETCD], lambda _: cast(endpoint.Endpoint, Endpoint(self._server, self.process)))
+        return client.Etcd([ETCD], lambda _: cast(endpoint.Endpoint, Endpoint(self.server, self.process)))
 
     def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
         dial = partial(VirtualDialer, self._network, self.process, self._holder, address, callbacks)
@@ -131,7 +131,7 @@ class _Unmetered:
         """Likewise."""
 
 
-class _OpenDesk:
+class OpenDesk:
     """Implements `Desk`, for a cluster with no keys."""
 
     def __init__(self, rings: Rings) -> None:
@@ -175,7 +175,7 @@ class Gateway(Rings):
         async with self.joined(), AsyncExitStack() as stack:
             if self.fronts:
                 await stack.enter_async_context((switchboard := Switchboard(self._host)).listening())
-                await stack.enter_async_context(self.fronts.served(_OpenDesk(self)))
+                await stack.enter_async_context(self.fronts.served(OpenDesk(self)))
                 stack.enter_context(switchboard.connecting(cell_of(self.process.name), self.fronts))
             await asyncio.sleep(math.inf)
 

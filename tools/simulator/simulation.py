@@ -185,11 +185,7 @@ class Simulation:
             self.run_until(stream.ended, f"stream {number} to end", deadline_s - self.clock.now_s)
 
     def crash(self, name: str, *, power_loss: bool = False) -> None:
-        """A killed process's connections are closed for it. After a power loss they just fall silent."""
-        process = self.node(name).process
-        for end in self.network.ends_of(process):
-            end.abandon() if power_loss else end.close()
-        process.die()
+        self.network.kill(self.node(name).process, power_loss=power_loss)
         if power_loss:
             self.disks[name].lose_power(Random(self.seed))
 

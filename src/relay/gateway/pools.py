@@ -89,10 +89,10 @@ class Pools:
                 if orders := self._orders().pools:  # There are none only while the file is damaged.
                     self._wanted = {order.id: order for order in orders if order.is_held}
                 keepers = {id: task for id, task in keepers.items() if not task.done()}
-                for id in keepers.keys() - self._wanted.keys():
+                for id in sorted(keepers.keys() - self._wanted.keys()):
                     if not keepers[id].cancelling():
                         keepers[id].cancel()
-                for id in self._wanted.keys() - keepers.keys():
+                for id in [each for each in self._wanted if each not in keepers]:
                     keepers[id] = group.create_task(self._keep(self._wanted[id], switchboard, desk_for))
                 for record in self._facts.keys() - {order.replica for order in self._wanted.values()}:
                     self._facts.pop(record).cancel()

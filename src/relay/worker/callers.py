@@ -88,12 +88,12 @@ class Callers:
             )
         if holder.name in self._host.removed():
             raise ProtocolError(f"{holder.name} has been removed from the cluster")
+        if hello.to != self._me.peer:
+            connection.abort()  # Usual after a restart or a move to another pool, until the plan changes.
+            return
         found = self._me.protocols.differences(hello.protocols)
         if found := found + differences(self._me.fingerprint, [hello.fingerprint]):
             raise ProtocolError(f"{hello.peer.name} differs from this worker in its {', '.join(found)}")
-        if hello.to != self._me.peer:
-            connection.abort()  # Usual after a restart, until the plan changes.
-            return
         connection.is_trusted = partial(self._is_trusted, hello)
         connection.is_paced = lambda: not self._is_trusted(hello) or self._is_our_spare(hello.peer)
         caller = Caller(next(self._numbers), connection, hello, HeartbeatTimer(self._host.now_s()))

@@ -1,0 +1,66 @@
+"""The one spec in a state folder of Relay 0.3 or 0.4 becomes a pool, with no file fetched again.
+
+Those in `old_folders/*/spec-of-*` were made by running each version, as `relay serve MODEL --stages 2
+--speculation off --served-model-name mine,also --max-queue-s 200` and `relay join --gateway`.
+"""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from relay.agent import model_files
+from relay.agent.model_files import ModelFiles
+from relay.agent.served import ask_for, migrate_record, spec_to_serve
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.messages import Layout
+from relay.control.joining.replica import Replica
+from relay.model.checkpoint import TOY, open_checkpoint
+from relay.options import ServingOptions
+from relay.terminal import Terminal
+from tests.agent.model_files import Gateway, join
+
+FOLDERS = Path(__file__).with_name("old_folders")
+
+pytestmark = pytest.mark.parametrize("version", ["0.3", "0.4"])
+
+
+def migrated(version: str, name: str, to: Path) -> StateFolder:
+    folder = StateFolder(shutil.copytree(FOLDERS / version / f"spec-of-{name}", to / name))
+    record = folder.served.read_text().replace('"STATE', f'"{folder.path}').replace('"MODEL', f'"{TOY}')
+    folder.served.write_text(record)
+    if (model := Replica.load(folder.served).path("model/toy")) != TOY:
+        shutil.copytree(TOY, model)
+    for _ in range(2):
+        migrate_record(folder, is_serve=name == "first")
+    return folder
+
+
+def test_every_gateway_makes_the_same_pool_with_the_same_settings(version: str, tmp_path: Path) -> None:
+    first, second = (migrated(version, name, tmp_path) for name in ("first", "second"))
+    catalog, [own], [copy] = first.roster.catalog, first.replicas(), second.replicas()
+
+    assert catalog == second.roster.catalog and len(first.roster.machines) == 3
+    assert list(map(catalog.names_of, catalog.live)) == [("mine", "also")]
+    assert (catalog.settings.options.max_queue_s, copy.serving.speculation) == (200, "off")
+    assert own.spec == copy.spec and (own.is_original, copy.is_original) == (True, False)
+
+
+def test_the_same_command_asks_for_no_change(version: str, tmp_path: Path) -> None:
+    folder, serving = migrated(version, "first", tmp_path), ServingOptions(speculation="off", served_model_name="mine,also")
+    before = folder.roster
+    replica = spec_to_serve(folder, open_checkpoint(), serving, Layout(2, None, (), 8000, ()), Terminal())
+
+    ask_for(replica, ("mine", "also"), folder, ModelFiles(folder), Terminal())
+
+    assert folder.roster == before
+
+
+def test_a_joiner_fetches_nothing(version: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    folder, gateway = migrated(version, "second", tmp_path), Gateway()
+    folder.node_authority.mkdir(parents=True)
+    monkeypatch.setattr(model_files, "Registrars", lambda _: gateway)
+
+    [replica] = join(folder, folder.replicas()[0].spec).replicas.values()
+
+    assert replica.is_intact() and gateway.sent == []

@@ -1,0 +1,1 @@
+"""Changes of model in virtual time, among random faults."""
