@@ -47,7 +47,10 @@ def test_every_gateway_makes_the_same_pool_with_the_same_settings(version: str, 
 
 
 def test_the_same_command_asks_for_no_change(version: str, tmp_path: Path) -> None:
-    folder, serving = migrated(version, "first", tmp_path), ServingOptions(speculation="off", served_model_name="mine,also")
+    folder, serving = (
+        migrated(version, "first", tmp_path),
+        ServingOptions(speculation="off", served_model_name="mine,also"),
+    )
     before = folder.roster
     replica = spec_to_serve(folder, open_checkpoint(), serving, Layout(2, None, (), 8000, ()), Terminal())
 

@@ -36,7 +36,9 @@ def simulate(
     ] = False,
     # Finds what a change of model gets wrong. That gain was not measured. Off because it replaces the
     # ordinary run, and both are needed. Turn it on after a change to pools or fronts. See journal/pools.md.
-    changes: Annotated[bool, typer.Option(help="Replace, add and remove models, with faults at each step.")] = False,
+    changes: Annotated[
+        bool, typer.Option(help="Replace, add and remove models, with faults at each step.")
+    ] = False,
     processes: options.Processes = None,
     workload: Annotated[
         Path | None, typer.Option(help="Instead, replay these requests with no faults.")

@@ -22,7 +22,9 @@ class Clean(NamedTuple):
     digest: int  # Of every frame read, change in etcd and token streamed, with their times.
 
 
-def try_seed(seed: int, kinds: LayerKinds = "attention", *, liveness: bool = False, changes: bool = False) -> Clean | str:
+def try_seed(
+    seed: int, kinds: LayerKinds = "attention", *, liveness: bool = False, changes: bool = False
+) -> Clean | str:
     """What the run saw, or else why it failed."""
     _settle()
     gc.disable()  # One collection at the end costs a quarter of what collections along the way would.
@@ -51,9 +53,16 @@ def _settle() -> None:
 
 
 def try_seeds(
-    seeds: range, processes: int | None, kinds: LayerKinds = "attention", *, liveness: bool = False, changes: bool = False
+    seeds: range,
+    processes: int | None,
+    kinds: LayerKinds = "attention",
+    *,
+    liveness: bool = False,
+    changes: bool = False,
 ) -> Iterator[Clean | str]:
     warm()  # Or each process would compile the kernels for itself.
     os.environ.update(NODE_ENVIRONMENT)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        yield from pool.map(functools.partial(try_seed, kinds=kinds, liveness=liveness, changes=changes), seeds)
+        yield from pool.map(
+            functools.partial(try_seed, kinds=kinds, liveness=liveness, changes=changes), seeds
+        )

@@ -97,7 +97,9 @@ class Machine:
 
     def _member(self, name: str, role: Literal["worker", "gateway"], model: Model, **more: Any) -> Member:
         peer = Peer(name, self.run.rng.getrandbits(63), self.site, name)
-        return Member(peer, role, 0, model.planning.fingerprint, layer_cost=LAYER_COST, memory_bytes=2**34, **more)
+        return Member(
+            peer, role, 0, model.planning.fingerprint, layer_cost=LAYER_COST, memory_bytes=2**34, **more
+        )
 
 
 class WorkerMachine(Machine):
