@@ -144,15 +144,17 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
 
     def pool_of(self, machine: str) -> str | None:
         """If its own has ended: in that lineage, the cell of the same number or the oldest; else any."""
-        posting = self.postings.get(machine)
-        if posting and posting.pool in self.live:
+        if (posting := self.postings.get(machine)) is None:
+            return self._oldest
+        if posting.pool in self.live:
             return posting.pool
-        last = self.pools.get(posting.pool) if posting else None
+        last, like = self.pools.get(posting.pool), suffix_of(posting.pool)
         heirs = (id for id, pool in self.open.items() if last and pool.lineage == last.lineage)
-        like = suffix_of(posting.pool if posting else "")
-        return min(heirs, key=lambda id: suffix_of(id) != like, default=None) or next(
-            iter(self.open or self.live), None
-        )
+        return min(heirs, key=lambda id: suffix_of(id) != like, default=self._oldest)
+
+    @cached_property
+    def _oldest(self) -> str | None:
+        return next(iter(self.open or self.live), None)
 
     def times_posted(self, machine: str) -> int:
         return self.postings[machine].stamp + 1 if machine in self.postings else 0
