@@ -4,9 +4,9 @@ import pytest
 
 from relay.control.orders import PoolOrder
 from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
-from relay.gateway.protocol.errands import HeldStream
+from relay.gateway.protocol.errands import HeldStream, Question
 from relay.gateway.protocol.front import MAX_CELLS_TRIED, Front
-from relay.gateway.protocol.messages import Accepted, Ended, Standing, Update
+from relay.gateway.protocol.messages import Accepted, Ask, Ended, Refusal, Standing, Update
 from relay.placement.record import Reason
 from relay.placement.timing import HEARTBEAT_S
 from tests.gateway.paper_cells import PaperCells, conversation
@@ -59,6 +59,17 @@ def test_a_request_that_every_cell_refuses_tries_only_a_few():
         front.receive(stream.core, [Ended(stream.ticket, Reason.FULL)], 0)
 
     assert len(set(tried)) == len(tried) == MAX_CELLS_TRIED and stream.failure.reason is Reason.FULL
+
+
+def test_a_model_is_unhealthy_only_once_each_of_its_cells_has_said_so():
+    [(front, spec)], asked = PaperCells([24] * 3, fronts=1).fronts.items(), set()
+    front.open(question := Question(Ask(0, (), "/health"), since_s=0, spec=spec), 0)
+
+    while question.core:
+        asked.add(question.core.cell)
+        front.receive(question.core, [Refusal(question.ticket, 503, "unavailable", "No ring")], 0)
+
+    assert len(asked) == 3 and question.failure.message == "No ring"
 
 
 class Replacement:

@@ -26,9 +26,9 @@ def home_of(sim: Simulation, job: Job) -> str:
     return by_weight(conversation_of(job), dict.fromkeys(sim.etcds, 1))[0]
 
 
-def strike(sim: Simulation, names, *, power_loss: bool) -> None:
+def strike(sim: Simulation, names, cell: str = STRUCK, *, power_loss: bool) -> None:
     for name in names:
-        if cell_of(name) == STRUCK:
+        if cell_of(name) == cell and name not in sim.fronts:
             sim.crash(name, power_loss=power_loss)
 
 

@@ -1,14 +1,18 @@
 """Conversations keep to their cells, and a full or lost cell's streams go on exactly in the others."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from itertools import pairwise
 from statistics import median
 
 import pytest
 from msgspec.structs import replace
 
+from relay.gateway.cores import Cells
 from relay.gateway.protocol.core_table import FrontTiming
+from relay.gateway.protocol.messages import Ask
 from tests.simulator.cells import STRUCK, cluster, home_of, job_of, speed, strike
 from tools.simulator import Simulation
 from tools.simulator.faults import flood_through
@@ -25,11 +29,11 @@ def assert_unharmed(sim: Simulation, longest_gap_s: float) -> None:
     assert max(gaps_s) <= longest_gap_s
 
 
-LOSSES: dict[str, Callable[[Simulation], None]] = {
-    "killed": lambda sim: strike(sim, sim.names, power_loss=False),
-    "powered off": lambda sim: strike(sim, sim.names, power_loss=True),
-    "its workers": lambda sim: strike(sim, sim.workers, power_loss=True),
-    "its gateways": lambda sim: strike(sim, sim.gateways, power_loss=True),
+LOSSES: dict[str, Callable[..., None]] = {
+    "killed": lambda sim, cell=STRUCK: strike(sim, sim.names, cell, power_loss=False),
+    "powered off": lambda sim, cell=STRUCK: strike(sim, sim.names, cell, power_loss=True),
+    "its workers": lambda sim, cell=STRUCK: strike(sim, sim.workers, cell, power_loss=True),
+    "its gateways": lambda sim, cell=STRUCK: strike(sim, sim.gateways, cell, power_loss=True),
 }
 
 
@@ -126,6 +130,43 @@ def test_a_lost_gateways_streams_are_shared_by_the_rest():
 
     assert [each.placer.admissions["start"] for each in sim.gateways.values()] == [30, 10, 10, 10]
     assert_unharmed(sim, 3)
+
+
+@pytest.mark.parametrize(
+    "fault", [Simulation.drain, Simulation.crash, partial(Simulation.crash, power_loss=True)]
+)
+def test_streams_that_lose_only_their_gateway_stay_in_their_cell(fault):
+    sim = cluster(front_count=1)
+    for number, job in enumerate(each for each in map(job_of, range(120)) if home_of(sim, each) == STRUCK):
+        sim.submit_job(job, number, retries=False)
+    sim.run_for(5.8)
+
+    fault(sim, f"{STRUCK}.gateway-0")
+    sim.finish()
+
+    assert {cell_of(name) for name, each in sim.gateways.items() if each.placer.admissions.total()} == {
+        STRUCK
+    }
+    assert_unharmed(sim, 3)
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_an_idle_front_stays_healthy_as_the_one_cell_that_it_has_links_to_is_lost(loss):
+    async def probe() -> None:
+        while True:
+            await Cells(front, front.spec).ask(Ask(0, (), "/health"))
+            answered_s.append(sim.clock.now_s)
+            await asyncio.sleep(0.02)
+
+    sim, answered_s = cluster(front_count=1), []
+    sim.run_for(FrontTiming().idle_s + 1)
+    probing = (front := sim.fronts["front-0"]).process.loop.create_task(probe())
+    assert [cell.order.id for cell in front.front.table.linked] == [""]
+
+    LOSSES[loss](sim, "")
+    sim.run_for(20)
+
+    assert not probing.done() and max(b - a for a, b in pairwise([*answered_s, sim.clock.now_s])) < 3
 
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED_WITH_CELLS + 1, FIRST_SEED_WITH_CELLS + 9, 2))

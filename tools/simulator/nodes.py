@@ -14,6 +14,7 @@ from relay.control.plan import Member, Peer, View
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.gateway.cores import Cores
+from relay.gateway.errors import not_serving
 from relay.gateway.fronts import Fronts
 from relay.gateway.protocol.bills import Line
 from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
@@ -153,6 +154,8 @@ class OpenDesk:
         """No helper process runs in virtual time."""
 
     async def answer(self, ask: Ask, tenant: str | None) -> Answer:
+        if ask.path == "/health" and (problem := self._rings.problem):
+            raise not_serving(problem, to_operator=False)
         return Answer(ask.ticket, 200, "", ask.body)
 
 
@@ -208,13 +211,13 @@ class Front(Cores):
             for cell in dict.fromkeys(map(cell_of, gateways))
         )
         self._orders = Orders(settings, tuple(pools))
-        self._spec = Spec(FINGERPRINT, vocabulary, on_carried=self._count_carried)
-        self.start = partial(self.open, self._spec)
+        self.spec = Spec(FINGERPRINT, vocabulary, on_carried=self._count_carried)
+        self.start = partial(self.open, self.spec)
         me = Hello(FINGERPRINT, site, f"http://{name}:8000", 0, demands_keys=False)
         super().__init__(host, host, me, Home(FrontTiming()))
 
     async def run(self) -> None:
-        self.follow(self._orders, {REPLICA: self._spec})
+        self.follow(self._orders, {REPLICA: self.spec})
         await super().run()
 
     def _count_carried(self) -> None:

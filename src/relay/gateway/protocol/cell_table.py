@@ -13,9 +13,9 @@ from typing import NamedTuple, TypeVar
 from relay.control.orders import PoolOrder
 from relay.gateway.protocol.core_table import Core, CoreTable, Home, Spec
 from relay.placement.affinity import by_weight
-from relay.placement.router import PREFILL_WEIGHT
+from relay.placement.router import PREFILL_WEIGHT, SLACK_STREAMS
 
-CROWDED_RATIO, CROWDED_SLACK_STREAMS = 1.15, 2  # For each ring, against the mean of the cells.
+CROWDED_RATIO = 1.1  # Of a cell's streams for each ring, over the mean. `SLACK_STREAMS` more are allowed.
 CHEAP_TOKENS = 1024  # So short a text loses little by leaving its cache.
 
 Choice = TypeVar("Choice")
@@ -63,6 +63,7 @@ class CellTable:
             if spec := specs.get(order.replica):
                 if (cell := known.get(order.id)) is None or cell.spec is not spec:
                     cell = CoreTable(PoolOrder(order.id, order.replica), spec, self.home)
+                    self.wake(now_s)  # Its caches may be the largest, and so set the context.
                 if is_change and order.names and not cell.order.names:
                     cell.named_s = now_s
                 self.cells[order.id], cell.order, spec.names = cell, order, order.names or spec.names
@@ -114,7 +115,7 @@ class CellTable:
     def drawbacks(self, cell: CoreTable, wish: Wish, now_s: float) -> CellDrawbacks:
         """One that is only now being dialled is hoped to be well, unless it is new."""
         is_known, load = cell.is_coming_up(now_s) or not cell.is_dialling(now_s), cell.load
-        share = CROWDED_RATIO * self._streams_a_ring(cell.spec, now_s) + CROWDED_SLACK_STREAMS
+        share = CROWDED_RATIO * self._streams_a_ring(cell.spec, now_s) + SLACK_STREAMS
         has_little_to_lose = wish.is_popular or wish.tokens < CHEAP_TOKENS
         return CellDrawbacks(
             is_unreachable=is_known and cell.best(now_s) is None,

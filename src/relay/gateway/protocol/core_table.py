@@ -155,10 +155,11 @@ class CoreTable:
             self._compare(now_s)
         if core is self.best(now_s):
             self.standing, self.load, self.unreported = standing, standing.load, 0
-            if not standing.is_ready:
-                self._up_s = -math.inf
-            elif standing.hears_a_ring and standing.hears_us:
-                self._up_s, self.named_s = now_s, -math.inf
+        fittest = max((each.fitness for each in self.usable), default=Fitness())
+        if not fittest.is_ready:
+            self._up_s = -math.inf
+        elif all(core.fitness) and all(fittest):
+            self._up_s, self.named_s = now_s, -math.inf
 
     def hear(self, core: Core, now_s: float) -> None:
         core.silence.hear(now_s)

@@ -50,6 +50,7 @@ class _Errand:
     spec: Spec | None = None  # With none, any core will do.
     core: Core | None = None
     ticket: int = 0
+    tried: tuple[CoreTable, ...] = ()  # The cells that it has left, or that refused it, since its last token.
     retry_s: float = 0
     losses: int = 0
     is_carried: bool = False  # It has been taken back from a core.
@@ -70,7 +71,6 @@ class HeldStream(_Errand):
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
     conversation: bytes = b""  # Its hash, once there has been a choice of cells.
     cell: CoreTable | None = None  # Where it last ran, or was sent.
-    tried: tuple[CoreTable, ...] = ()  # The cells that it has left, or that refused it, since its last token.
     advanced_s: float = 0  # When it last had a token, or came to its cell.
     # These three are kept until the reader takes them.
     logprobs: list[Logprobs] = field(default_factory=list)

@@ -159,15 +159,31 @@ class Front:
             case Question() as question, (Identity() | Recorded()) as answer:
                 question.answer = answer
                 self._withdraw(question)
-            case Question(), Refusal() as refusal:
-                return self.fail(errand, refusal)
+            case Question() as question, Refusal() as refusal:
+                return self._on_question_refused(question, refusal, now_s)
         return [errand]
+
+    def _on_question_refused(self, question: Question, refusal: Refusal, now_s: float) -> list[Effect]:
+        """One cell's being down is not its model's."""
+        assert question.core
+        question.tried = (*question.tried, question.core.cell)
+        may_serve = (cell.is_up(now_s) or cell.is_dialling(now_s) for cell in self._serving(question))
+        if not (question.spec and refusal.code == Reason.UNAVAILABLE and any(may_serve)):
+            return self.fail(question, refusal)
+        question.refusal = refusal
+        self._take_back(question, now_s)
+        return self._place(question, now_s)
 
     def _on_refusal(self, stream: HeldStream, refusal: Ended | Refusal, now_s: float) -> list[Effect]:
         """Within its cell, a core that has accepted a stream has the last word on it."""
         assert stream.core
         is_of_one_cell = isinstance(refusal, Ended) and refusal.reason in _OF_ONE_CELL
-        if is_of_one_cell and (effects := self._leave_cell(stream, stream.core, now_s)):
+        is_of_one_core = not stream.is_running and _has_a_fitter_fellow(stream.core, refusal)
+        if (
+            is_of_one_cell
+            and not is_of_one_core
+            and (effects := self._leave_cell(stream, stream.core, now_s))
+        ):
             return effects
         if stream.is_running:
             return self.fail(stream, refusal)
@@ -336,7 +352,8 @@ class Front:
     def _serving(self, errand: Errand) -> list[CoreTable]:
         if isinstance(errand, Question) and errand.pool is not None:
             return list(filter(None, [self.table.cells.get(errand.pool)]))
-        return self.table.serving(errand.spec)
+        cells = self.table.serving(errand.spec)
+        return [each for each in cells if each not in errand.tried] if isinstance(errand, Question) else cells
 
     def _is_homebound(self, errand: Errand) -> bool:
         """Its key is good only at our own core, which can serve it."""
@@ -391,6 +408,12 @@ class Front:
 def _told(errands: Iterable[Errand]) -> list[Effect]:
     streams = (each for each in errands if isinstance(each, HeldStream))
     return [Send(each.core, told) for each in streams if each.core and (told := each.take_told())]
+
+
+def _has_a_fitter_fellow(core: Core, refusal: Ended | Refusal) -> bool:
+    """As one has that is draining."""
+    is_unavailable = isinstance(refusal, Ended) and refusal.reason is Reason.UNAVAILABLE
+    return is_unavailable and any(all(each.fitness) for each in core.cell.usable if each is not core)
 
 
 def _is_well(cell: CoreTable, now_s: float) -> bool:
