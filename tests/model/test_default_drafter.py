@@ -10,13 +10,18 @@ from rich.console import Console
 
 from relay.agent import draft_choice
 from relay.agent.draft_choice import fetch_sibling, with_draft_model
+from relay.agent.startup import must_keep_its_spec
+from relay.agent.state_folder import StateFolder
 from relay.backend.interface import PAGE_SLOTS
+from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.joining.messages import Layout
+from relay.control.joining.roster import Roster
 from relay.control.planner.footprint import footprint_of
 from relay.model import relatives
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.model.relatives import Published, relative_beside
-from relay.options import NO_DRAFT_MODEL, ServingOptions
+from relay.options import NO_DRAFT_MODEL, NodeOptions, ServingOptions
 from relay.speculation.drafters.distilled.file import default_path
 from relay.terminal import Terminal
 from tests.model.hub_server import REPOSITORY, Hub
@@ -34,13 +39,13 @@ def beside(model: Checkpoint, name: str, layers: int = 1, **shape: int) -> Path:
 
 
 def chosen(
-    model: Checkpoint, *more, stages=4, has_other_gateways=False, **options
+    model: Checkpoint, *more, stages=4, must_keep_its_spec=False, **options
 ) -> tuple[Path | None, str]:
     """The draft model that the nodes would open, and what the operator is told."""
     terminal, said = Terminal(), io.StringIO()
     terminal.console = Console(file=said, width=1000)
     serving = with_draft_model(
-        ServingOptions(**options), model, stages, terminal, *more, has_other_gateways=has_other_gateways
+        ServingOptions(**options), model, stages, terminal, *more, must_keep_its_spec=must_keep_its_spec
     )
     draft = usable_draft_model(serving, model, pytest.fail)
     return draft and draft.checkpoint.path, said.getvalue()
@@ -99,10 +104,18 @@ def test_a_drafter_that_was_distilled_for_the_model_is_kept(model):
 def test_a_new_sibling_does_not_make_a_reboot_end_other_gateways_streams(model):
     sibling = beside(model, "Llama-3.2-1B")
 
-    path, said = chosen(model, [str(model.path)], has_other_gateways=True)
+    path, said = chosen(model, [str(model.path)], must_keep_its_spec=True)
 
     assert path is None and f"--draft-model {sibling}" in said
-    assert chosen(model, [str(model.path), str(sibling)], has_other_gateways=True)[0] == sibling
+    assert chosen(model, [str(model.path), str(sibling)], must_keep_its_spec=True)[0] == sibling
+
+
+@pytest.mark.parametrize("is_from_serve", [True, False])
+def test_nor_undo_a_change_that_was_made_by_command(tmp_path, is_from_serve):
+    pool = Pool(Phase.OPEN, 1, "", ("m",), is_from_serve=is_from_serve)
+    StateFolder(tmp_path).save_roster(Roster(catalog=Catalog({pool.id: pool})))
+
+    assert must_keep_its_spec(Layout(1, None, (), 8000, ()), NodeOptions(state_dir=tmp_path)) != is_from_serve
 
 
 @pytest.mark.parametrize("memory_mb", range(420, 700, 40))

@@ -50,7 +50,7 @@ def with_draft_model(
     served: Collection[str] = (),
     fetched: Future[Path] | None = None,
     *,
-    has_other_gateways: bool = False,
+    must_keep_its_spec: bool = False,
 ) -> Serving:
     """`served` has the last start's paths."""
     if serving.draft_model == NO_DRAFT_MODEL:
@@ -61,8 +61,7 @@ def with_draft_model(
     if has_its_own or not _is_ours_to_choose(serving, stages):
         return serving
     path = _awaited(fetched, checkpoint, terminal) if fetched else relative_beside(checkpoint)
-    if path and has_other_gateways and str(checkpoint.path) in served and str(path) not in served:
-        # Or a mere reboot of this machine would restart all the others.
+    if path and must_keep_its_spec and str(checkpoint.path) in served and str(path) not in served:
         terminal.say(f"For more speed, at the cost of one restart of every machine: --draft-model {path}")
     elif path:
         terminal.say(f"Drafting with {path}, which changes no token. To decline: --draft-model none")

@@ -46,8 +46,11 @@ def last_served(layout: Layout, node: NodeOptions) -> list[str]:
     return [*last.paths.values()] if last else []
 
 
-def has_other_gateways(layout: Layout, node: NodeOptions) -> bool:
-    return len(first_folder(node.state_dir, _kind_of_serve(layout)).roster.current_gateways) > 1
+def must_keep_its_spec(layout: Layout, node: NodeOptions) -> bool:
+    """Whether a change that nobody asked for would disturb other gateways, or undo an operator's command."""
+    roster = first_folder(node.state_dir, _kind_of_serve(layout)).roster
+    is_overruled = not all(pool.is_from_serve for pool in roster.catalog.current.values())
+    return is_overruled or len(roster.current_gateways) > 1
 
 
 def _kind_of_serve(layout: Layout) -> str:

@@ -57,9 +57,9 @@ def serve(
         sibling = fetch_sibling(model, serving, layout.stages)
         checkpoint, hub_id = find_model(model, terminal, last_paths)
         serving = replace(serving, served_model_name=serving.served_model_name or hub_id)
-        has_others = startup.has_other_gateways(layout, node)
+        must_keep = startup.must_keep_its_spec(layout, node)
         serving = with_draft_model(
-            serving, checkpoint, layout.stages, terminal, last_paths, sibling, has_other_gateways=has_others
+            serving, checkpoint, layout.stages, terminal, last_paths, sibling, must_keep_its_spec=must_keep
         )
         check_serving(checkpoint, serving, layout.stages, terminal.say)
         credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
