@@ -188,6 +188,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens are sometimes much later with speculation | **partly mended** |  |
 | [F12](f12-good-sibling-rested.md) | A good sibling was rested when many streams came at once | mended |  |
 | [F13](f13-slow-after-a-rest.md) | A nearly full ring can stay slow after speculation has stopped | **open** |  |
+| [F160](f160-wire-too-short.md) | The floor held back streams that ran at 1.7 times off | mended |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | mended | yes |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | **partly mended** |  |

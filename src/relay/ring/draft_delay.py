@@ -7,6 +7,7 @@ Both count the streams that have ended early, and would still be running with sp
 What must always hold: once drafts have stopped, they are blamed for nothing, whatever else slows the ring.
 """
 
+import math
 from typing import NamedTuple
 
 from relay.ring.cost_meter import Rate
@@ -40,6 +41,7 @@ class DraftDelay:
         self._link_load = Rate(_SPAN_S)  # Seconds of the slowest link: taps, and batches of drafts alone.
         self._links_s = self._links_added_s = 0.0  # A trip's wait at links, and the drafts' part of it.
         self._wire_s = 0.0  # The part of a trip that no row lengthens.
+        self._quickest = math.inf, 0.0  # The shortest trip so far, and its time on the wire.
         self._ideal_s = 0.0
         self._share = self._most_s = 0.0  # What drafts add: a share of the time in stages, up to a limit.
 
@@ -76,8 +78,14 @@ class DraftDelay:
             (began_s, from_s), self._overhead_from_s = self._overhead_from_s, None
             self._overhead.add(max(min(now_s, began_s + self._budget.longest_step_s) - from_s, 0), now_s)
 
+    def on_any_trip(self, trip_s: float, loads: tuple[Load, ...]) -> None:
+        """Even an empty batch's, which shows the wire best."""
+        if trip_s < self._quickest[0]:
+            self._quickest = trip_s, _on_wire_s(trip_s, loads)
+
     def on_trip(self, trip_s: float, loads: tuple[Load, ...], now_s: float) -> None:
-        wire_s = max(trip_s - sum([load.held_s + load.link_queue_s for load in loads]), 0)
+        """One that has brought verdicts."""
+        wire_s = max(_on_wire_s(trip_s, loads), self._quickest[1])
         blend = _FALLING_BLEND if wire_s < self._wire_s else _RISING_BLEND
         self._wire_s += (blend if self._ideal_s else 1) * (wire_s - self._wire_s)
         self._links_s += _FALLING_BLEND * (sum([load.link_queue_s for load in loads]) - self._links_s)
@@ -124,3 +132,8 @@ class DraftDelay:
         self._share = drafting / (drafting + stepping + held_share * decoding)
         # A token waits out one step, and has one at each stage. What prompts add to those is not the drafts'.
         self._most_s = self._share * (budget.stages + 1) * (drafting + stepping + decoding) / steps
+
+
+def _on_wire_s(trip_s: float, loads: tuple[Load, ...]) -> float:
+    """Too little if batches were merged: the trip is then the last one's, and the waits are the first's."""
+    return max(trip_s - sum([load.held_s + load.link_queue_s for load in loads]), 0)

@@ -245,6 +245,8 @@ class TreeSpeculator(Speculator):
         return sequence.text
 
     def on_trip(self, trip_s: float | None, message: Verdicts, now_s: float) -> None:
+        if trip_s:
+            self._floor.delay.on_any_trip(trip_s, message.loads)
         if trip_s and message.verdicts and not self._ledger.is_asleep:
             self._floor.delay.on_trip(trip_s, message.loads, now_s)
 
