@@ -49,6 +49,7 @@ class Machine:
     row_s: float = 0.00018  # ...and this for each row.
     pass_fixed: float = 1  # Factors on the sibling's costs.
     pass_row: float = 1
+    share: float = 1  # And on the cost that the ring reckons from its weights.
 
 
 class Clock:
@@ -71,7 +72,7 @@ class TimedLayers(Played):
         return states
 
     def sample(self, states, draws):
-        self._clock.now_s += SAMPLER.of(len(draws))
+        self._clock.now_s += SAMPLER.of(len(draws) * self._machine.row_s / Machine.row_s)
         return super().sample(states, draws)
 
 
@@ -89,7 +90,7 @@ class TimedSibling(TrainedDrafter):
         self._network = SimpleNamespace(is_head=False, layers=Played([]), shortlist=shortlist, run=run)
         handles = iter(range(10**9))
         self._network.layers.open = lambda *_: (next(handles), 0)
-        self.draft_share, self.levels_ahead = share * machine.pass_row, MAX_LEVELS_AHEAD
+        self.draft_share, self.levels_ahead = share * machine.share, MAX_LEVELS_AHEAD
         self._paths, self._played = PathCache(self._network, self.draft_share), PlayedDrafter(traces, 0, 0)
 
     def _read_out(self, states, hinted, lengths, paths, draws):

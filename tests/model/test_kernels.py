@@ -54,18 +54,42 @@ def test_each_type_is_decoded_as_the_gguf_library_decodes_it(kind):
     assert np.array_equal(to_floats(kind, stored), gguf.dequantize(stored, gguf.GGMLQuantizationType[kind]))
 
 
-@pytest.mark.parametrize("kind", KINDS)
-def test_a_product_has_the_specified_bits_in_any_batch(kind, processor):
-    stored, x = random_rows(kind, (75, 512), "seed"), awkward_inputs(103, 512)
+def awkward_weights(kind):
+    stored = random_rows(kind, (75, 512), "seed")
     if kind in FORMATS:  # The largest levels, which would overflow a careless sum in 16 bits.
         fields = stored.reshape(75, -1, KINDS[kind].size_bytes)
         free = np.delete(np.arange(fields.shape[2]), slice(QUANTIZED[kind][0], QUANTIZED[kind][0] + 4))
         fields[0][:, free], fields[1][:, free] = 255, 127
+    return stored
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_product_has_the_specified_bits_in_any_batch(kind, processor):
+    stored, x = awkward_weights(kind), awkward_inputs(103, 512)
     expected = specification.product(x, kind, stored)
     set_threads(3)
 
     for rows in (1, 2, 3, 4, 5, 6, 7, 103):
         assert same_bits(multiply(kind, stored, x[:rows], processor), expected[:rows])
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+@pytest.mark.skipif(not NATIVE.has("avx2"), reason="only AVX2's products are ever rough")
+@pytest.mark.parametrize("kind", FORMATS)
+def test_a_drafters_rough_product_is_near_the_true_one_and_never_overflows(kind):
+    stored, x = awkward_weights(kind), awkward_inputs(23, 512)
+    weights = to_floats(kind, stored).astype(np.float64)
+    x[3:7] = np.sign(weights[3:7])  # Every product then adds to the sum.
+    x[5] *= np.arange(512) % 4 < 2
+    x[6] *= np.arange(512) % 4 >= 2
+    most = np.outer(np.linalg.norm(x, axis=1), np.linalg.norm(weights, axis=1))
+
+    for rows in (1, 2, 3, 4, 5, 6, 7, 8, 23):
+        rough = multiply(kind, stored, x[:rows], PROCESSORS["avx2"]._replace(is_rough=True))
+
+        # Inputs of one size are rounded the most coarsely: from 15.4 to 15.
+        assert (abs(rough - x[:rows] @ weights.T) <= 0.03 * most[:rows]).all()
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -12,6 +12,7 @@ from relay.backend.layers import LayerRange
 from relay.backend.matrix import Matrix
 from relay.backend.shortlist import Shortlist
 from relay.backend.tensors import Table, embedding_scale, output_gains, read_floats, read_rows
+from relay.backend.tiles.compiler import FOR_DRAFTS
 from relay.model import draft_model as names
 from relay.model.checkpoint import Checkpoint, CheckpointError
 from relay.model.config import EMBEDDING, OUTPUT_NORM
@@ -26,7 +27,8 @@ class DraftNetwork:
 
     def __init__(self, draft: DraftModel, served: Checkpoint, capacity_slots: int) -> None:
         self._draft, own = draft, draft.checkpoint
-        self.layers = LayerRange(own, range(own.config.layers), capacity_slots, has_ends=False)
+        layers = range(own.config.layers)
+        self.layers = LayerRange(own, layers, capacity_slots, has_ends=False, processor=FOR_DRAFTS)
         embedder = own if EMBEDDING in own.tensors else served
         self._embedding = Table(embedder, EMBEDDING, embedding_scale(embedder))
         self._last_token = embedder.tensors[EMBEDDING].shape[0] - 1  # The served model may have a few more.
@@ -110,11 +112,10 @@ def load_network(draft: DraftModel, served: Checkpoint, capacity_slots: int) -> 
 def _shortlist(draft: DraftModel, served: Checkpoint) -> Shortlist:
     own, name, vocabulary = draft.checkpoint, draft.checkpoint.config.output_name, served.config.vocabulary
     if TOKEN_IDS not in own.tensors:
-        return Shortlist.of(own if name in own.tensors else served, vocabulary)
+        return Shortlist.of(own if name in own.tensors else served, vocabulary, processor=FOR_DRAFTS)
     ids = np.frombuffer(own.read(TOKEN_IDS), np.int64)
     ids = ids + np.arange(len(ids)) * draft.ids_are_offsets
     if not ((ids >= 0) & (ids < vocabulary)).all():
         raise CheckpointError(f"{own.name} drafts tokens that {served.name} lacks")
-    return Shortlist(
-        own.tensors[name].kind, read_rows(own, name), vocabulary, ids.astype(np.int32), is_fixed=True
-    )
+    kind, rows = own.tensors[name].kind, read_rows(own, name)
+    return Shortlist(kind, rows, vocabulary, ids.astype(np.int32), is_fixed=True, processor=FOR_DRAFTS)

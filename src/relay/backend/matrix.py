@@ -41,6 +41,7 @@ class Matrix:
             outputs,
             panel_bytes(kind, inputs),
             kind in FORMATS,
+            tile.is_rough,
             0 if biases is None else biases.ctypes.data,
         )
         self.record, self._inputs = np.array([fields], MATRIX), inputs

@@ -22,6 +22,7 @@ from relay.backend.kernels.thread_pool import threads
 from relay.backend.matrix import Matrix
 from relay.backend.sampler import allowed_tokens, padded, replacement_scores, settings
 from relay.backend.tensors import Table
+from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.model.checkpoint import Checkpoint
 
 MIN_ROUNDED_BYTES = 2**20  # A list of floats this large is kept in eight bits.
@@ -30,7 +31,16 @@ _UNLISTED = -100.0  # The score of a token that is not on the list, if a grammar
 
 
 class Shortlist:
-    def __init__(self, kind: str, rows: Bytes, vocabulary: int, ids: Ints, *, is_fixed: bool = False) -> None:
+    def __init__(
+        self,
+        kind: str,
+        rows: Bytes,
+        vocabulary: int,
+        ids: Ints,
+        *,
+        is_fixed: bool = False,
+        processor: Processor = NATIVE,
+    ) -> None:
         """`rows` are a whole output matrix's, as stored; or, if the list `is_fixed`, just those of its `ids`.
 
         `vocabulary` is the served model's. Members of a family pad the same tokens to different sizes.
@@ -41,7 +51,7 @@ class Shortlist:
         self._stored_kind, self._rows, self._count, self._admitted = kind, rows, len(ids), 0
         is_large = len(ids) * rows.shape[1] >= MIN_ROUNDED_BYTES and rows.shape[1] % (4 * BLOCK) == 0
         self._kind = "Q8_0" if kind not in FORMATS and is_large else kind
-        self._matrix = Matrix.pack(self._kind, self._rounded(rows if is_fixed else rows[ids]))
+        self._matrix = Matrix.pack(self._kind, self._rounded(rows if is_fixed else rows[ids]), processor)
         self._ids = np.pad(ids, (0, -len(ids) % PANEL))
         self._places = np.full(vocabulary, len(ids), np.int32)  # Past the end, unless listed for everyone.
         self._places[ids] = np.arange(len(ids))
@@ -49,13 +59,15 @@ class Shortlist:
         self._owners = np.zeros(self._recent, np.int64)  # Their tenants, from the list's last place back.
 
     @staticmethod
-    def of(owner: Checkpoint, vocabulary: int, commonest: Ints | None = None) -> "Shortlist":
+    def of(
+        owner: Checkpoint, vocabulary: int, commonest: Ints | None = None, processor: Processor = NATIVE
+    ) -> "Shortlist":
         """From the `owner`'s output matrix."""
         name = owner.config.output_name
         rows = Table(owner, name).rows
         first = np.arange(min(len(rows), vocabulary, COMMON_TOKENS + RECENT_TOKENS), dtype=np.int32)
         ids = first if commonest is None else commonest
-        return Shortlist(owner.tensors[name].kind, rows, vocabulary, ids)
+        return Shortlist(owner.tensors[name].kind, rows, vocabulary, ids, processor=processor)
 
     def _rounded(self, rows: Bytes) -> Bytes:
         return rows if self._kind == self._stored_kind else widen(self._stored_kind, rows)

@@ -171,14 +171,17 @@ def unit_gains(net: DeltaNet) -> Floats:
 
 
 def _load_matrices(checkpoint: Checkpoint, names: list[str], processor: Processor) -> list[Matrix]:
+    # A mixer's scores magnify errors, so the products that lead to them are never rough.
+    exact = processor._replace(is_rough=False)
+    how = {name: processor if "ffn_" in name or "attn_output" in name else exact for name in names}
     if max(packed_bytes(checkpoint, name) for name in names) < weight_cache.KEPT_FROM_BYTES:
-        return [Matrix.load(checkpoint, name, processor) for name in names]  # Sooner than threads start.
+        return [Matrix.load(checkpoint, name, how[name]) for name in names]  # Sooner than threads start.
     # Both are cached. Compute them now, or every thread would.
     checkpoint.digests()
     for name in names:
-        product_tile(checkpoint.tensors[name].kind, processor)
+        product_tile(checkpoint.tensors[name].kind, how[name])
     with ThreadPoolExecutor(min(cores(), MAX_LOADING_THREADS)) as pool:
-        loaded = pool.map(lambda name: Matrix.load(checkpoint, name, processor), names)
+        loaded = pool.map(lambda name: Matrix.load(checkpoint, name, how[name]), names)
         matrices: list[Matrix] = []
         for _, group in groupby(names, lambda name: name.split(".")[1]):
             own = list(group)

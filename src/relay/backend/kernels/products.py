@@ -16,18 +16,23 @@ from relay.backend.kernels.maths import ROUNDER
 from relay.backend.kernels.rowwise import row_threads
 from relay.backend.kernels.simd import (
     LANES,
+    Vector,
     address,
     call_tile,
+    lane_numbers,
     load,
     low_bytes,
     max_lanes,
     maximum,
+    splat,
     store,
     sum_lanes,
     to_bits,
+    to_float,
 )
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_ticket, take_tickets, together
 from relay.backend.tiles.compiler import CACHE_LINE_BYTES
+from relay.backend.tiles.dots import MAX_INPUT, MAX_ROUGH_INPUT, MAX_ROUGH_SUM
 from relay.backend.tiles.products import (
     CHUNK,
     FLOAT_CHUNK,
@@ -44,7 +49,7 @@ from relay.backend.tiles.products import (
 MATRIX = np.dtype(
     [
         (name, "i8")
-        for name in ("tile", "tile_rows", "panels", "outputs", "panel_bytes", "quantized", "biases")
+        for name in ("tile", "tile_rows", "panels", "outputs", "panel_bytes", "quantized", "rough", "biases")
     ]
 )
 Matrices = NDArray[np.void]
@@ -79,22 +84,44 @@ def routes_by_expert(starts: Ints) -> Routes:
     return Routes(sources, runs[:count])
 
 
+@inline
+def _in_second_pair() -> Vector:
+    """For each input, one if it is in the second half of its word."""
+    return lane_numbers() >> 1 & 1
+
+
+@inline
+def _rough_scale(x: Floats, at: int, largest: np.float32) -> np.float32:
+    """It bounds each input, and the sums of the magnitudes of the block's first pairs and of its second."""
+    low, high = load(x, at, LANES), load(x, at + LANES, LANES)
+    sizes = maximum(low, 0.0 - low) + maximum(high, 0.0 - high)
+    second = sizes * to_float(_in_second_pair())
+    larger_sum = max(sum_lanes(sizes - second), sum_lanes(second))
+    return np.float32(max(largest / MAX_ROUGH_INPUT, larger_sum / MAX_ROUGH_SUM))
+
+
 @for_each
-def _quantize(row: int, x: Floats, out: Bytes) -> None:
+def _quantize(row: int, x: Floats, is_rough: bool, out: Bytes) -> None:
     """Into `[chunk, row, its blocks]`, the order in which a tile reads them."""
     for start in range(0, x.shape[1], BLOCK):
         at = row * x.shape[1] + start
         to = (start // CHUNK * len(x) + row) * out.shape[2] + start % CHUNK // BLOCK * INPUT_BLOCK_BYTES
         # Compared as integers, a NaN is the largest. So it gets into the scale, and is not lost.
         top = max_lanes(maximum(to_bits(load(x, at, BLOCK)) & 0x7FFFFFFF, SMALLEST_TOP_BITS))
-        scale = np.int32(top).view(np.float32) / np.float32(127)
-        inverse, total = np.float32(1) / scale, 0
+        largest = np.int32(top).view(np.float32)
+        scale = _rough_scale(x, at, largest) if is_rough else largest / np.float32(MAX_INPUT)
+        inverse, total, halves = np.float32(1) / scale, 0, to_bits(splat(0.0, LANES))
         for half in range(2):
             whole = to_bits(load(x, at + half * LANES, LANES) * inverse + ROUNDER) - ROUNDER_BITS
             store(out, to + half * LANES, low_bytes(whole))
             store(out, to + HALF_STARTS + 4 * half, np.int32(-HALF_OFFSET * sum_lanes(whole)))
-            total += sum_lanes(whole)
-        store(out, to + START, np.int32(-OFFSET * total))
+            total, halves = total + sum_lanes(whole), halves + whole
+        if is_rough:
+            second_pairs = sum_lanes(halves * _in_second_pair())
+            store(out, to + START, np.int16(second_pairs - total))
+            store(out, to + START + 2, np.int16(-second_pairs))
+        else:
+            store(out, to + START, np.int32(-OFFSET * total))
         store(out, to + SCALE, scale)
         store(out, to + SUM, np.float32(total))
 
@@ -175,14 +202,17 @@ def _multiply_tasks(
 
 @kernel
 def multiply(matrices: Matrices, x: Floats, routes: Routes, out: Floats, threads: int) -> None:
-    """Each row of `out` gets its source's products with all the matrices, side by side."""
+    """Each row of `out` gets its source's products with all the matrices, side by side.
+
+    They share its rounding, so either all of them are rough or none is.
+    """
     quantized = False
     for index in range(len(matrices)):
         quantized |= matrices[index]["quantized"] != 0
     rounded = np.empty(
         (-(-x.shape[1] // CHUNK), len(x) * quantized, CHUNK // BLOCK * INPUT_BLOCK_BYTES), np.uint8
     )
-    _quantize(row_threads(x, threads), rounded.shape[1], (x, rounded))
+    _quantize(row_threads(x, threads), rounded.shape[1], (x, matrices[0]["rough"] != 0, rounded))
     products = (len(out) + FETCH_ROWS * len(routes.runs)) * x.shape[1] * out.shape[1]
     threads = threads if products >= THREADED_PRODUCTS else 1
     counters = np.zeros((threads + 1, CACHE_LINE_BYTES // 8), np.int64)

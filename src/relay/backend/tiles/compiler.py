@@ -3,6 +3,7 @@
 import platform
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
+from functools import partial
 from typing import Any, NamedTuple
 
 import llvmlite.binding as llvm
@@ -28,6 +29,7 @@ class Processor(NamedTuple):
 
     name: str
     features: str
+    is_rough: bool = False  # Products may lose their exact bits, where that makes them much faster.
 
     def has(self, feature: str) -> bool:
         return f"+{feature}" in self.features.split(",")
@@ -36,6 +38,7 @@ class Processor(NamedTuple):
 NATIVE = Processor(*cpu_target.target_context.codegen().magic_tuple()[1:])  # It heeds NUMBA_CPU_NAME.
 if __cpu_features__.get("ASIMDDP"):  # LLVM does not list this one among an ARM host's features.
     NATIVE = NATIVE._replace(features=f"{NATIVE.features},+dotprod".lstrip(","))
+FOR_DRAFTS = NATIVE._replace(is_rough=True)
 
 
 class Code(ir.IRBuilder):  # type: ignore[misc]
@@ -120,12 +123,22 @@ class Code(ir.IRBuilder):  # type: ignore[misc]
 
     def simd(self, name: str, register: Any, count: int, *operands: Value) -> Value:
         """An instruction that yields a `register`, over operands that fill `count` of them."""
-        cuts = [(operand, operand.type.count // count) for operand in operands]
         name = f"aarch64.{name}" if name.startswith("neon.") else f"x86.{name}"
-        parts = [
-            self.intrinsic(name, register, *(self.pick(x, x, range(i * n, i * n + n)) for x, n in cuts))
-            for i in range(count)
-        ]
+        return self._by_register(partial(self.intrinsic, name, register), count, *operands)
+
+    def pinned(self, sums: Value) -> Value:
+        """The same integers, which must be in AVX2's registers by this point.
+
+        LLVM would otherwise regroup a chain of additions into a tree, and spill the terms.
+        """
+        register = Vector(sums.type.element, 256 // sums.type.element.width)
+        kind = ir.FunctionType(register, [register])
+        count = sums.type.count // register.count
+        return self._by_register(lambda x: self.asm(kind, "", "=x,0", [x], side_effect=True), count, sums)
+
+    def _by_register(self, emit: Callable[..., Value], count: int, *operands: Value) -> Value:
+        cuts = [(operand, operand.type.count // count) for operand in operands]
+        parts = [emit(*(self.pick(x, x, range(i * n, i * n + n)) for x, n in cuts)) for i in range(count)]
         while len(parts) > 1:
             lanes = range(2 * parts[0].type.count)
             parts = [self.pick(a, b, lanes) for a, b in zip(parts[::2], parts[1::2], strict=True)]
@@ -157,7 +170,8 @@ def compile_tile(emit: Callable[..., None], arguments: int, processor: Processor
     code.processor = processor
     emit(code, *function.args)
     code.ret_void()
-    machine = llvm.Target.from_triple(module.triple).create_target_machine(*processor, opt=2, jit=True)
+    target = llvm.Target.from_triple(module.triple)
+    machine = target.create_target_machine(processor.name, processor.features, opt=2, jit=True)
     parsed = llvm.parse_assembly(str(module))
     parsed.data_layout = str(machine.target_data)
     # Tiles are written as they should run. LLVM's full pipeline would take longer, and unroll them.

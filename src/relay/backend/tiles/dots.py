@@ -1,12 +1,14 @@
 """The integer dot product of a block of weights with a block of inputs, for four kinds of processor.
 
-It is exact, so the four cannot differ. Each lane is one output, and holds a word of four unsigned levels.
-The matching word of four signed inputs is the same in every lane. Nothing is summed across lanes.
+It is exact, but for `Avx2RoughDot`, so the four cannot differ. Each lane is one output, and holds a word of
+four unsigned levels. The matching word of four signed inputs is the same in every lane. Nothing is summed
+across lanes.
 """
 
 from relay.backend.tiles.compiler import I8, I16, I32, Code, Value, Vector
 
-MAX_INPUT = 127
+MAX_INPUT, MAX_ROUGH_INPUT = 127, 63
+MAX_ROUGH_SUM = 247  # Of 16 inputs' magnitudes. Each may be rounded up, and 128 times that fits in 16 bits.
 
 
 def add_pairs(code: Code, sums: Value, words: Value, word: Value) -> Value:
@@ -76,10 +78,10 @@ class Avx2Dot(PortableDot):
     def add(self, levels: Value, inputs: Value) -> None:
         code, operands = self._code, self._as_bytes(levels, inputs)
         pairs = code.simd("avx2.pmadd.ub.sw", Vector(I16, 16), levels.type.count // 8, *operands)
-        self._pairs = code.add(self._pairs, pairs) if self._words else pairs
+        self._pairs = code.pinned(code.add(self._pairs, pairs)) if self._words else pairs
         self._words += 1
         if (self._words + 1) * 2 * (2**self._bits - 1) * MAX_INPUT >= 2**15:
-            self.sums()
+            self._sums = code.pinned(self.sums())
 
     def sums(self) -> Value:
         if self._words:
@@ -87,6 +89,18 @@ class Avx2Dot(PortableDot):
             widened = code.simd("avx2.pmadd.wd", Vector(I32, 8), registers, pairs, pairs.type(1))
             self._sums, self._words = code.add(self._sums, widened), 0
         return self._sums
+
+
+class Avx2RoughDot(Avx2Dot):
+    """For drafters: a whole block is summed in 16 bits, which wrap round. See journal/rough-products.md.
+
+    Inputs are rounded more coarsely, so that no pair overflows, and no sum once the levels' offset is off.
+    """
+
+    def __init__(self, code: Code, start: Value, bits: int) -> None:
+        """Each word of `start` holds two, for the first pair of every word of inputs and for the second."""
+        super().__init__(code, start.type(0), bits=0)
+        self._pairs, self._words = code.bitcast(start, Vector(I16, 2 * start.type.count)), 1
 
 
 class Avx2SignedDot(Avx2Dot):

@@ -16,6 +16,7 @@ from relay.backend.tiles.compiler import (
     CACHE_LINE_BYTES,
     F32,
     I8,
+    I16,
     I32,
     I64,
     Code,
@@ -24,12 +25,12 @@ from relay.backend.tiles.compiler import (
     Vector,
     compile_tile,
 )
-from relay.backend.tiles.dots import Avx2Dot, Avx2SignedDot, NeonDot, PortableDot, VnniDot
+from relay.backend.tiles.dots import Avx2Dot, Avx2RoughDot, Avx2SignedDot, NeonDot, PortableDot, VnniDot
 from relay.model.stored import KINDS
 
 # A block of a quantized row is its 32 inputs as int8, and then these, at these bytes.
 SCALE, SUM = BLOCK, BLOCK + 4  # Floats: what the inputs were divided by, and their sum.
-START = BLOCK + 8  # An integer: their sum times `-OFFSET`.
+START = BLOCK + 8  # An integer: their sum times `-OFFSET`. For a rough tile, see `_rough_start`.
 HALF_STARTS = BLOCK + 12  # Two more: each half's sum times `-HALF_OFFSET`.
 INPUT_BLOCK_BYTES = BLOCK + 20
 OFFSET, HALF_OFFSET = 128, 32  # Those of Q8_0 and Q6_K, whose tiles can then use the starts as they are.
@@ -52,6 +53,7 @@ _SHUFFLES = {  # The instruction that looks bytes up in a table of 16, and how m
 class Tile(NamedTuple):
     address: int  # Takes the fields of a `_Call`.
     rows: int  # How many it has in registers at once.
+    is_rough: bool  # Its inputs must be rounded for `Avx2RoughDot`.
 
 
 class _Call(NamedTuple):
@@ -110,7 +112,12 @@ def product_tile(kind: str, processor: Processor) -> Tile:
         _multiply(code, kind, shape, _Call(*arguments))
         _add_biases(code, _Call(*arguments))
 
-    return Tile(compile_tile(emit, len(_Call._fields), processor), shape.rows)
+    return Tile(compile_tile(emit, len(_Call._fields), processor), shape.rows, _is_rough(processor))
+
+
+def _is_rough(processor: Processor) -> bool:
+    """Only AVX2 gains by it. Other processors sum bytes' products straight into 32 bits."""
+    return processor.is_rough and processor.has("avx2") and not processor.has("avx512vnni")
 
 
 def _shape(kind: str, processor: Processor) -> _Shape:
@@ -119,7 +126,9 @@ def _shape(kind: str, processor: Processor) -> _Shape:
     if processor.has("avx512vnni"):
         return _Shape(5, PANEL, VnniDot, lone_rows=1, fewest_first=2)
     if processor.has("avx2"):
-        return _Shape(2, 16, Avx2SignedDot if FORMATS[kind].level_bits == 8 else Avx2Dot, lone_rows=4)
+        exact = Avx2SignedDot if FORMATS[kind].level_bits == 8 else Avx2Dot
+        dot = Avx2RoughDot if _is_rough(processor) and FORMATS[kind].parts == 1 else exact
+        return _Shape(4, 16, dot, lone_rows=4, fewest_first=2)
     return _Shape(4, 16, NeonDot) if processor.has("dotprod") else _Shape(2, 8)
 
 
@@ -283,8 +292,11 @@ def _block_values(code: Code, how: Format, shape: _Shape, block: _Block, xs: lis
     """For each row, its int8 inputs times one block of weights."""
 
     def dots(part: int) -> list[Value]:
-        starts = [_start(code, how, x, part) for x in xs]
-        sums = [shape.dot(code, code.splat(start, shape.lanes), how.level_bits) for start in starts]
+        if shape.dot is Avx2RoughDot:
+            starts = [_rough_start(code, how, x, shape.lanes) for x in xs]
+        else:
+            starts = [code.splat(_start(code, how, x, part), shape.lanes) for x in xs]
+        sums = [shape.dot(code, start, how.level_bits) for start in starts]
         for word in range(part * BLOCK_WORDS // how.parts, (part + 1) * BLOCK_WORDS // how.parts):
             levels = block.levels(word)
             for dot, x in zip(sums, xs, strict=True):
@@ -309,6 +321,13 @@ def _start(code: Code, how: Format, x: Value, part: int) -> Value:
     if not how.offset:
         return I32(0)
     return code.ashr(code.read(x, at, I32), I32((offset // how.offset).bit_length() - 1))
+
+
+def _rough_start(code: Code, how: Format, x: Value, lanes: int) -> Value:
+    """`START` then holds two sums in 16 bits, negated: of the words' first pairs, and of their second."""
+    words = code.splat(code.read(x, START, I32), lanes)
+    sums = code.bitcast(words, Vector(I16, 2 * lanes))
+    return code.bitcast(code.mul(sums, sums.type(how.offset)), words.type)
 
 
 def _sum(code: Code, how: Format, x: Value, part: int) -> Value:
