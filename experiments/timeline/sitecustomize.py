@@ -25,7 +25,7 @@ def trace(owner, method, name, detail=lambda arguments, result: None):
 
 
 def serial_of(messages):
-    return next((message.serial for message in messages if hasattr(message, "serial")), None)
+    return next((message.serial for message in messages if hasattr(message, "cleared")), None)
 
 
 def on_collection(phase, _, began_s=[0.0]):  # noqa: B006
