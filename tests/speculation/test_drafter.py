@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 import torch
@@ -294,7 +295,7 @@ def test_a_row_gets_the_same_drafts_in_any_batch_and_on_any_thread(bench: Bench)
 def test_drafts_heed_a_bias_and_a_grammar(bench: Bench) -> None:
     allowed, at = np.arange(TOY.config.vocabulary) % 500 == 7, bench.all[200:240]
     draws = bench.draws(at)
-    draws[3] = draws[3]._replace(allowed=np.packbits(allowed, bitorder="little").tobytes())
+    draws[3] = msgspec.structs.replace(draws[3], allowed=np.packbits(allowed, bitorder="little").tobytes())
     draws[35] = Draw(Sampling(seed=1, logit_bias=((4000, 100.0),)), 236)
     hints = Hints(*(part[at] for part in bench.hints))
 

@@ -77,7 +77,7 @@ class Logprobs(Struct, frozen=True, array_like=True):
 Tenants = NDArray[np.int64] | None  # A number for the tenant of each row. None if all are of one.
 
 
-class Draw(NamedTuple):
+class Draw(Struct, frozen=True):
     """One token to sample."""
 
     sampling: Sampling

@@ -192,13 +192,17 @@ class PagedCache:
         return len(keys)
 
     def export_pages(self, keys: Sequence[bytes]) -> tuple[list[bytes], bytes]:
-        found = [(key, contents) for key in keys if (contents := self._export(key)) is not None]
-        return [key for key, _ in found], b"".join(contents for _, contents in found)
-
-    def _export(self, key: bytes) -> bytes | None:
-        if (page := self.pool.find(key)) is not None:
-            return b"".join(part[page].tobytes() for part in self._travelling).ljust(self.page_bytes, b"\0")
-        return self.attachments.export_piece(key) if self.attachments else None
+        parts, found, pieces = self._contents, [], list[bytes | memoryview]()
+        padding = bytes(self.page_bytes - sum(part.shape[1] for part in parts))
+        for key in keys:
+            if (page := self.pool.find(key)) is not None:
+                pieces += [*(part[page].data for part in parts), padding]
+            elif self.attachments and (piece := self.attachments.export_piece(key)) is not None:
+                pieces.append(piece)
+            else:
+                continue
+            found.append(key)
+        return found, b"".join(pieces)
 
     def import_pages(self, keys: Sequence[bytes], contents: bytes) -> None:
         if len(contents) != len(keys) * self.page_bytes:

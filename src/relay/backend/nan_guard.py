@@ -10,13 +10,27 @@ lost on the way. The last stage samples none of them and tells the first, and th
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from relay.backend.interface import Draw, Floats, Layers, Logprobs, NonFiniteError, Rows, Sampling
+from relay.backend.kernels.jit import brief
 
 
-def non_finite_rows(states: Floats) -> NDArray[np.bool_]:
-    return np.asarray(~np.isfinite(states).all(axis=1))
+def non_finite_rows(states: Floats) -> list[int]:
+    return _non_finite_rows(
+        np.ascontiguousarray(states if states.flags.writeable else states.copy(), np.float32)
+    )
+
+
+@brief
+def _non_finite_rows(states: Floats) -> list[int]:
+    rows = []
+    for row in range(len(states)):
+        is_finite = np.True_
+        for at in range(states.shape[1]):
+            is_finite &= np.isfinite(states[row, at])
+        if not is_finite:
+            rows.append(row)
+    return rows
 
 
 class NanGuard:
@@ -32,7 +46,7 @@ class NanGuard:
 
     def check(self, layers: Layers, rows: Rows, inputs: Floats, outputs: Floats) -> Floats:
         """Returns the outputs, run again if this machine's own arithmetic gave a non-finite value."""
-        if np.isfinite(outputs).all() or not _is_our_doing(rows, inputs, outputs):
+        if not non_finite_rows(outputs) or not _is_our_doing(rows, inputs, outputs):
             return outputs
         self.events += 1
         outputs = layers.run(rows, inputs)
@@ -46,8 +60,8 @@ class NanGuard:
         self, layers: Layers, states: Floats, draws: Sequence[Draw]
     ) -> tuple[list[int], list[Logprobs | None]]:
         """Likewise for `layers.sample`. Raises NonFiniteError."""
-        if (unsound := non_finite_rows(states)).any():
-            raise NonFiniteError(np.flatnonzero(unsound).tolist())
+        if unsound := non_finite_rows(states):
+            raise NonFiniteError(unsound)
         try:
             return layers.sample(states, draws)
         except NonFiniteError:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
 from relay.backend.cores import cores
 from relay.backend.footprint import model_bytes, slot_bytes
@@ -52,7 +53,7 @@ def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tok
             draw = Draw(sampling, len(prompt) + len(output), prompt, output)
             if grammar:
                 review = functools.partial(grammar.review, is_refused=refused == len(output))
-                draw = draw._replace(allowed=grammar.mask, review=None if grammar.mask else review)
+                draw = replace(draw, allowed=grammar.mask, review=None if grammar.mask else review)
             try:
                 unread = _next_token(model, sequence, unread, draw)
             except TrialDropped:

@@ -121,8 +121,16 @@ def replacement_scores(scaled: Floats, draw: Draw, allowed: NDArray[np.bool_] | 
 def settings(draws: Sequence[Draw]) -> gumbel.Settings:
     """The draws, as kernels take them."""
     rows = [
-        (how.seed, position, how.temperature, how.top_p, min(how.top_k, 2**31) if how.top_k else 0, how.min_p)
-        for how, position, *_ in draws
+        (
+            how.seed,
+            draw.position,
+            how.temperature,
+            how.top_p,
+            min(how.top_k, 2**31) if how.top_k else 0,
+            how.min_p,
+        )
+        for draw in draws
+        for how in [draw.sampling]
     ]
     return np.array(rows, gumbel.SETTINGS)
 

@@ -38,6 +38,7 @@ _READING_SPAN_S = 0.5
 _WAKING_TRIPS = 12  # A rest lasts until the allowance of this many trips is in hand, to pay for a new start.
 _SETTLING_TRIPS = 3
 _REVIEW_S = 0.05  # Accounts are added up this often. Costs count at once.
+_REVIEWED_A_SECOND = 1000  # At most, since each costs the first stage a few microseconds.
 _TAP_SHARE = 0.5  # Of a row's bytes, at most.
 
 
@@ -109,7 +110,8 @@ class Ledger:
                 account.saved_s += unslowed * take_saved_s(sequence.number)
                 life_s = now_s - account.opened_s + trip_s * sequence.tokens_to_come(answer_tokens)
                 funds_s.append(allowance * life_s + account.saved_s - (self._cost_s - account.cost_before_s))
-            self._funds_s, self._review_s = sum(funds_s) / len(funds_s), now_s + _REVIEW_S
+            self._funds_s = sum(funds_s) / len(funds_s)
+            self._review_s = now_s + max(_REVIEW_S, len(funds_s) / _REVIEWED_A_SECOND)
             poor_s = median_low(funds_s) if promise else min(funds_s)
             self._short_s = is_any_behind * max(self._funds_s - poor_s, 0)
         self.is_resting = self._funds_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_resting else 0)

@@ -50,6 +50,8 @@ class ModelRunner:
     def result_of(self, plan: StepPlan, ran: StepOutput, tokens: Ints) -> StepResult:
         if not self._drafter:
             return StepResult(tokens, ran, ran.computed[:0], ran.computed[:0])
+        if all(plan.noted):
+            return StepResult(tokens, ran, ran.computed, ran.computed[:0])
         wanted = np.repeat(plan.noted, [len(window.tokens) for window in plan.windows])[ran.computed]
         return StepResult(tokens, ran, ran.computed[wanted], ran.computed[~wanted])
 
@@ -58,7 +60,9 @@ class ModelRunner:
         if not (drafter := self._drafter):
             return None
         tokens, ran, noted, skipped = result
-        if len(noted):
+        if len(noted) == len(tokens):
+            drafter.note(ran.rows, tokens, ran.outputs)
+        elif len(noted):
             drafter.note(pick(ran.rows, noted), tokens[noted], ran.outputs[noted])
         if len(skipped):
             drafter.skip(pick(ran.rows, skipped))
@@ -87,16 +91,16 @@ class ModelRunner:
 
         One with no lead-in keeps them in the stage's pages. Those from the prefix cache already have theirs.
         """
-        drafter, layers, kept = self._drafter, self._cache.layers, []
+        drafter, layers, kept = self._drafter, self._cache.layers, list[int]()
         if not drafter or not drafter.taps:
             return
         for index, (row, text) in enumerate(zip(verdicts.verified, texts, strict=True)):
             state = self._cache.sequences.get(row.sequence)
             if text and state and (drafter.lead_in_rows or state.found_slots <= row.slot):
-                kept.append((index, state.handle, row.slot, row.position))
+                kept += index, state.handle, row.slot, row.position
         if not kept:
             return
-        indices, handles, slots, positions = np.array(kept, np.int32).T
+        indices, handles, slots, positions = np.array(kept, np.int32).reshape(-1, 4).T
         try:
             later = np.frombuffer(verdicts.feedback, np.uint8).reshape(len(verdicts.verified), -1)[indices]
             taps = np.hstack([layers.read_taps(handles, slots), later]) if layers.taps else later
@@ -104,7 +108,7 @@ class ModelRunner:
         except ValueError:  # Feedback that makes no sense may cost speed, and no more.
             return
         drafter.absorb(
-            Feedback(handles, slots, states, [texts[at] or () for at in indices], positions.tolist())
+            Feedback(handles, slots, states, [texts[at] or () for at in indices.tolist()], positions.tolist())
         )
 
 

@@ -93,6 +93,7 @@ class Scheduler:
         self._cache = cache
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
+        self._scored: set[Sequence] = set()  # Those that began with a prompt to score.
         self._next_sequence = 0
         self._ended: list[int] = []
         self._endings: list[Ending] = []
@@ -112,7 +113,7 @@ class Scheduler:
     @property
     def waiting_rows(self) -> int:
         """Their scores count as the rows that would take as long."""
-        scored = sum([each.unsent for each in self._sequences.values() if each.is_scoring])
+        scored = sum([each.unsent for each in self._scored if each.is_scoring])
         return self.queue.rows + self.long.rows + min(int(scored * self.budget.score_weight), _MAX_SCORE_ROWS)
 
     def take_ended(self) -> tuple[int, ...]:
@@ -165,6 +166,8 @@ class Scheduler:
         sequence.rebuild(self._cache.load(sequence.number, sequence.keys()))
         self.budget.resumed.add(sequence.has_begun, now_s)
         self._unbegun[sequence] = None
+        if sequence.is_scoring:
+            self._scored.add(sequence)
         self.tally.prompt_rows += len(sequence.text)
         if sequence.number in self._cache.loading or self._must_fetch_first(sequence):
             self.fetching[sequence] = math.inf
@@ -233,6 +236,7 @@ class Scheduler:
         self.queue.discard(sequence)
         self.fetching.pop(sequence, None)
         self._unbegun.pop(sequence, None)
+        self._scored.discard(sequence)
         if ending := sequence.ending():
             self._cache.seal_last(ending)
             self._endings.append(ending)
@@ -396,7 +400,10 @@ class Scheduler:
             own = list(islice(outcomes, fresh.stop - fresh.start))
             if sequence.finished:  # It has run past `max_tokens`, for a trial that has since passed.
                 continue
+            needed_rollback = sequence.needs_rollback
             commits[sequence.gateway].append(sequence.commit(verdict, fresh, own, now_s))
+            if sequence.needs_rollback != needed_rollback:
+                self.speculator.limit(sequence)
             self.speculator.on_commit(sequence, len(own), now_s)
             aborts += self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
@@ -425,7 +432,6 @@ class Scheduler:
             self._end(sequence)
         elif sequence.unsent:
             self.queue.add(sequence, now_s)
-        self.speculator.limit(sequence)
         return []
 
     def rebuild_lost(self, now_s: float) -> None:

@@ -150,7 +150,8 @@ class Sequence:
 
     def keys(self) -> list[bytes]:
         """A prefix-cache key for each full page of committed rows that are in place. Tenants share none."""
-        return self._keys_up_to(self._committed_slots if self._moved else len(self.text))
+        slots = self._committed_slots if self._moved else len(self.text)
+        return self._keys_up_to(slots) if slots // PAGE_SLOTS > len(self._keys) else self._keys
 
     def _keys_up_to(self, slots: int) -> list[bytes]:
         return extend_keys(self._keys, self.job.tenant, self.text, slots)
@@ -221,7 +222,7 @@ class Sequence:
 
     def cut_window(self, committed: int, drafts: Drafts, tapped_from: int | None, now_s: float) -> Window:
         """Make the next window: `committed` of the waiting rows, and then the `drafts`."""
-        first_slot, position, tokens, offsets = drafts
+        position, tokens, offsets = drafts.position, drafts.tokens, drafts.parent_offsets
         start, count = self.slots, len(tokens)
         keys_from, keys = self._keys_sent, self.keys()
         is_chain = sum(offsets) == count  # Every offset is 1.
@@ -229,7 +230,7 @@ class Sequence:
             assert 0 < committed <= self.unsent, (committed, self.unsent)
             self._committed_slots, self._has_root = len(self.text), committed == self.unsent
             position, tokens = start, (*self.text[start : start + committed], *tokens)
-        assert not count or (self._has_root and first_slot == start + committed), (drafts, start, committed)
+        assert not count or (self._has_root and drafts.start == start + committed), (drafts, start, committed)
         window = Window(
             self.number,
             self.epoch,
@@ -244,9 +245,10 @@ class Sequence:
             tapped_from=tapped_from,
             root=(start + committed if committed else self.reach) - 1,
         )
-        self._tally.cached_rows += self.cached_tokens if self.is_new else 0
-        if not (self.is_new or self.is_scoring):  # A later stage may have lacked what the first had cached.
-            self.cached_tokens = min(self.cached_tokens, start)
+        if self.is_new:
+            self._tally.cached_rows += self.cached_tokens
+        elif start < self.cached_tokens and not self.is_scoring:
+            self.cached_tokens = start  # A later stage has lacked what the first had cached.
         self._tally.windows += count > 0
         self._tally.drafts += count
         self._trace_event("sent", position, committed + count, now_s)

@@ -77,7 +77,7 @@ class StepRows:
         for index, handle, start, stop in self._recalls:
             outputs[index : index + stop - start] = layers.recall(handle, start, stop)
             fresh[index : index + stop - start] = False
-        return StepOutput(outputs, rows, np.flatnonzero(fresh).astype(np.int32))
+        return StepOutput(outputs, rows, fresh.nonzero()[0].astype(np.int32))
 
 
 class _Paused(NamedTuple):
@@ -92,6 +92,13 @@ def pick(rows: Rows, indices: Ints) -> Rows:
 def _to_compute(ran: StepOutput, inputs: Floats) -> tuple[Rows, Floats]:
     is_all = len(ran.computed) == len(inputs)
     return (ran.rows, inputs) if is_all else (pick(ran.rows, ran.computed), inputs[ran.computed])
+
+
+def _completed(ran: StepOutput, computed: Floats) -> StepOutput:
+    if len(computed) == len(ran.outputs):
+        return StepOutput(computed, ran.rows, ran.computed)
+    ran.outputs[ran.computed] = computed
+    return ran
 
 
 class StageCache:
@@ -234,8 +241,8 @@ class StageCache:
         ran = rows.recall(self.layers, inputs)
         fresh, given = _to_compute(ran, inputs)
         if len(given):
-            ran.outputs[ran.computed] = self.nan_guard.check(
-                self.layers, fresh, given, self.layers.run(fresh, given)
+            ran = _completed(
+                ran, self.nan_guard.check(self.layers, fresh, given, self.layers.run(fresh, given))
             )
         return self._record(rows, inputs, ran)
 
@@ -261,7 +268,7 @@ class StageCache:
             if done < 1:
                 yield Step(len(x), share=done - before), None
                 before = done
-        ran.outputs[ran.computed], self._paused = self.nan_guard.check(self.layers, fresh, given, x), None
+        ran, self._paused = _completed(ran, self.nan_guard.check(self.layers, fresh, given, x)), None
         yield Step(len(x), share=1 - before), self._record(rows, inputs, ran)
 
     def _record(self, rows: StepRows, inputs: Floats, ran: StepOutput) -> StepOutput:
@@ -295,7 +302,7 @@ class StageCache:
 
     def _spoil(self, sequences: Iterable[SequenceState], inputs: Floats, ran: StepOutput) -> None:
         """Evict the pages of each sequence that has met a non-finite value, and pass its rows on as NaN."""
-        unsound = set(ran.rows.sequences[non_finite_rows(inputs) | non_finite_rows(ran.outputs)].tolist())
+        unsound = {ran.rows.sequences[row] for row in non_finite_rows(inputs) + non_finite_rows(ran.outputs)}
         for state in sequences:
             if state.is_spoiled or state.handle in unsound:
                 state.is_spoiled = True

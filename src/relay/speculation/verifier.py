@@ -12,6 +12,9 @@ from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
+from msgspec import Struct
+from msgspec.structs import replace
+
 from relay.backend.interface import Draw, Floats, Layers, Logprobs, NonFiniteError, Sampling
 from relay.backend.nan_guard import NanGuard
 from relay.fields import Tokens
@@ -58,7 +61,7 @@ class _Review:
         return token
 
 
-class _Row(NamedTuple):
+class _Row(Struct, frozen=True):
     """A row of this step at which a token will be sampled."""
 
     output: int  # Its index in the step's outputs.
@@ -169,8 +172,9 @@ class Verifier:
         """A draft runs if it is the awaited token, or if its parent is an undecided row of this step."""
         slot, token = window.start + offset, window.tokens[offset]
         parent = slot - (window.parent_offsets[offset] if window.parent_offsets else 1)
+        path: Tokens
         if (parent, token) == progress.awaited:
-            position, path = progress.position, tuple[int, ...]()
+            position, path = progress.position, ()
         elif parent in progress.open_rows:
             position, path = progress.open_rows[parent]
             position, path = position + 1, (*path, token) if progress.text else ()
@@ -186,14 +190,14 @@ class Verifier:
         progress, split = row.progress, row.progress.header.prompt_length
         draw = Draw(progress.header.sampling, position + 1)
         if draw.sampling.penalises:
-            draw = draw._replace(prompt=progress.text[:split], output=[*progress.text[split:], *path])
+            draw = replace(draw, prompt=progress.text[:split], output=[*progress.text[split:], *path])
         if constraint := progress.constraint:
             if not (place := self._place(row, constraint, path, draw.position)):
                 return  # The grammar must wait. The row still runs, and the first stage will send it again.
             if (mask := place.state.mask) is None:
                 is_refused = draw.position == progress.header.refused_at
-                row = row._replace(review=_Review(constraint, place, is_refused=is_refused))
-            draw = draw._replace(allowed=mask, review=row.review)
+                row = replace(row, review=_Review(constraint, place, is_refused=is_refused))
+            draw = replace(draw, allowed=mask, review=row.review)
         progress.open_rows[row.slot] = position, path
         self._rows.append(row)
         self._draws.append(draw)

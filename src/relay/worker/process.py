@@ -7,7 +7,6 @@ import math
 import os
 import secrets
 import signal
-import sys
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
@@ -56,8 +55,6 @@ from relay.worker.watchdog import LOADING_LIMIT_S, MIN_HANG_S, UnfitError
 DRAIN_LIMIT_S = 600.0
 _HEARTBEATS_TO_BE_HEARD = 4
 _YOUNG_OBJECTS = 20_000  # The GC's first threshold. A step makes thousands of objects, which soon die.
-# How often the GIL changes hands between the event loop and the engine.
-_SWITCH_INTERVAL_S = 0.0005
 
 Chore = Callable[[], Coroutine[None, None, None]]
 
@@ -121,7 +118,6 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     stopwatch = stopwatch_for(settings.floor)
     runner = StageRunner(load_layers, speculation, settings.floor, constraints, disk_bytes, scope, stopwatch)
     runner.files.most_files = budget.stored_files
-    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Otherwise each full collection would stall a step to walk Numba's heap.
     timing, orders = Timing(), OrdersFile(settings.orders) if settings.orders else None

@@ -13,10 +13,12 @@ import numpy as np
 import relay
 from relay.backend import prefault, probe
 from relay.backend.cores import cores
+from relay.backend.feedback import decode_taps, encode_taps
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.kernels.forward import forward
 from relay.backend.kernels.slots import link_rows
 from relay.backend.layers import LayerRange
+from relay.backend.nan_guard import non_finite_rows
 from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import open_checkpoint
 from relay.processes import PYTHON, ProcessGroup
@@ -66,7 +68,8 @@ def _warm_drafter(make: Callable[[LayerRange], Drafter]) -> None:
     drafter.skip(rows)
     drafter.note(rows, zero, states)
     drafter.draft(rows, zero, states, Hints(zero, zero), [Draw(Sampling(seed=0), 1)])
-    drafter.absorb(Feedback(rows.sequences, rows.slots, states[:, None]))
+    drafter.absorb(Feedback(rows.sequences, rows.slots, decode_taps(encode_taps(states), 1, layers.width)))
+    non_finite_rows(states)
 
 
 def _warm_distilled() -> None:

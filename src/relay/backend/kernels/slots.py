@@ -6,7 +6,7 @@ import numpy as np
 
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
-from relay.backend.kernels.jit import inline, inner, kernel
+from relay.backend.kernels.jit import brief, inline, inner, kernel
 from relay.backend.kernels.rounding import level, scale_by_largest, scale_by_length
 from relay.backend.kernels.simd import LANES, load, low_halves, peek_as, store, to_bits
 from relay.backend.tiles.attention import KEYS as KEYS
@@ -126,7 +126,7 @@ def _move_heads(kv: Bytes, tables: Ints, sequence: int, old_slot: int, slot: int
                 store(new[VALUES], 4 * (offset * width + at), word)
 
 
-@kernel
+@brief
 def compact(cache: Slots, sequence: int, start: int, moved: Ints) -> None:
     """Move the slots `moved` to their positions, which run from `start`."""
     for index in range(len(moved)):

@@ -6,14 +6,16 @@ answers come back through `take_candidates`, and verdicts through `commit`.
 A step with no speculation calls only `rest`.
 """
 
-from collections.abc import Container, Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Container, Iterable, Mapping, Sequence
+from itertools import chain
+from typing import Any
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from relay.backend.interface import Draw, Floats, Ints, Sampling
-from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.jit import brief
 from relay.grammar.constraint import Constraint, Constraints
 from relay.speculation.interface import Candidates
 from relay.speculation.tree import nodes
@@ -39,7 +41,7 @@ MAX_QUERIES = 4096
 Table = NDArray[np.int64]
 
 
-class Drafts(NamedTuple):
+class Drafts(Struct, frozen=True, gc=False):
     """What one step adds to one tree, in consecutive slots."""
 
     start: int = 0  # The slot of tokens[0]...
@@ -48,7 +50,7 @@ class Drafts(NamedTuple):
     parent_offsets: Sequence[int] = ()  # From each slot to its parent's.
 
 
-class Outcome(NamedTuple):
+class Outcome(Struct, frozen=True, gc=False):
     """What a committed token did to its tree."""
 
     slot: int | None = None  # The slot of the accepted draft, now the root. None if no draft matched.
@@ -67,6 +69,7 @@ class Forest:
         self._guides: dict[int, GrammarGuide] = {}
         self._samplings: dict[int, Sampling] = {}
         self._weights: dict[int, float] = {}
+        self.mean_weight = 0.0
         self._matches, self._layouts = MatchTable(), Layouts()
         self._trees: Any = None  # `Trees`, once Numba has learned their type from the first.
 
@@ -81,9 +84,8 @@ class Forest:
         """A live view, which is quicker to ask than the forest is."""
         return self._samplings.keys()
 
-    @property
-    def mean_weight(self) -> float:
-        return sum(self._weights.values()) / len(self._weights)
+    def _reweigh(self) -> None:
+        self.mean_weight = sum(self._weights.values()) / max(len(self._weights), 1)
 
     def newest_but(self, sequence: int | None) -> int:
         """The newest other sequence, or this one if it is alone."""
@@ -102,6 +104,7 @@ class Forest:
         _put(self._trees, sequence, tree)
         self._samplings[sequence], self._limits[sequence] = info.sampling, tree.state["limit_slots"]
         self._savings[sequence], self._weights[sequence] = tree.state["saved_s"], info.weight
+        self._reweigh()
         if (grammar := info.sampling.grammar) is not None:
             assert self._constraints
             constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
@@ -115,6 +118,7 @@ class Forest:
             _remove(self._trees, sequence)
             self._guides.pop(sequence, None)
             del self._limits[sequence], self._savings[sequence], self._weights[sequence]
+            self._reweigh()
             if self._missed:
                 self._missed.pop(sequence, None)
 
@@ -161,7 +165,7 @@ class Forest:
         missed, self._missed = self._missed or {}, None
         for sequence, tokens in missed.items():
             _catch_up(self._trees, sequence, np.array(tokens, np.int32))
-        _begin_step(self._trees, _table(list(roots.items())), float(now_s))
+        _begin_step(self._trees, _table(roots.items()), float(now_s))
         for sequence in self._guides.keys() & roots.keys():
             self._guides[sequence].plant()
 
@@ -220,8 +224,8 @@ class Forest:
                     guide.steer(slot)
 
 
-def _table(pairs: Sequence[tuple[int, int]]) -> Table:
-    return np.array(pairs, np.int64).reshape(-1, 2)
+def _table(pairs: Iterable[tuple[int, int]]) -> Table:
+    return np.fromiter(chain.from_iterable(pairs), np.int64).reshape(-1, 2)
 
 
 def _probabilities(probabilities: Floats) -> Floats:
@@ -229,32 +233,32 @@ def _probabilities(probabilities: Floats) -> Floats:
     return np.ascontiguousarray(np.fmin(np.fmax(probabilities, 0), 1), np.float32)
 
 
-@kernel
+@brief
 def _make_trees(sequence: int, tree: Tree) -> Trees:
     return {sequence: tree}
 
 
-@kernel
+@brief
 def _put(trees: Trees, sequence: int, tree: Tree) -> None:
     trees[sequence] = tree
 
 
-@kernel
+@brief
 def _remove(trees: Trees, sequence: int) -> None:
     del trees[sequence]
 
 
-@kernel
+@brief
 def _let_catch_up(trees: Trees, sequence: int, is_catching_up: bool) -> None:
     trees[sequence].state[0].is_catching_up = is_catching_up
 
 
-@kernel
+@brief
 def _uproot(trees: Trees, sequence: int) -> None:
     trees[sequence].state[0].has_root = False
 
 
-@kernel
+@brief
 def _has_roots(trees: Trees) -> bool:
     roots = 0
     for tree in trees.values():
@@ -262,12 +266,12 @@ def _has_roots(trees: Trees) -> bool:
     return roots > 0
 
 
-@kernel
+@brief
 def _catch_up(trees: Trees, sequence: int, tokens: Ints) -> None:
     catch_up(trees[sequence], tokens)
 
 
-@kernel
+@brief
 def _commit(trees: Trees, tokens: Table, now_s: float) -> Table:
     """For each token: whether a draft matched it, that draft's slot, and whether it had any draft."""
     outcomes = np.zeros((len(tokens), 3), np.int64)
@@ -279,7 +283,7 @@ def _commit(trees: Trees, tokens: Table, now_s: float) -> Table:
     return outcomes
 
 
-@kernel
+@brief
 def _begin_step(trees: Trees, roots: Table, now_s: float) -> None:
     for tree in trees.values():
         tree.state[0].fresh = tree.state[0].stop
@@ -288,7 +292,7 @@ def _begin_step(trees: Trees, roots: Table, now_s: float) -> None:
             plant(trees[sequence], root, now_s)
 
 
-@kernel
+@brief
 def _fresh_drafts(trees: Trees) -> tuple[Table, Table]:
     """For each tree that has grown: its sequence, start, position and count. Then all the new rows."""
     spans, grown = np.empty((len(trees), 4), np.int64), 0
@@ -310,14 +314,14 @@ def _fresh_drafts(trees: Trees) -> tuple[Table, Table]:
     return spans[:grown], rows
 
 
-@kernel
+@brief
 def _take_candidates(trees: Trees, queries: Records, tokens: Ints, probabilities: Floats) -> None:
     for number, query in enumerate(queries):
         tree = trees[query.sequence]
         take_candidates(tree, node_at(tree, query.slot), tokens[number], probabilities[number])
 
 
-@kernel
+@brief
 def _drafts_down_to(trees: Trees, queries: Records) -> tuple[Ints, Ints]:
     depths = np.zeros(len(queries), np.int32)
     for row, query in enumerate(queries):

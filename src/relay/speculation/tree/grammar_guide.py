@@ -14,6 +14,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from relay.backend.interface import Draw
 from relay.grammar.constraint import Constraint, Place
 from relay.grammar.interface import GetScores
@@ -42,7 +44,7 @@ class GrammarGuide:
         if not (place := self._places.get(slot)):
             return draw
         mask = place.state.mask
-        return draw._replace(allowed=mask, forecast=None if mask else partial(self._forecast, place))
+        return replace(draw, allowed=mask, forecast=None if mask else partial(self._forecast, place))
 
     def _forecast(self, place: Place, draws: dict[int, float], get_scores: GetScores) -> dict[int, float]:
         self._forecast_places.add(place)

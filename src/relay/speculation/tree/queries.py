@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from relay.backend.interface import Draw, Ints
-from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.jit import brief
 from relay.speculation.interface import Hints
 from relay.speculation.prompt_lookup.ngram import LONGEST_MATCH
 from relay.speculation.tree.nodes import Trees, can_grow, doubt, node_at
@@ -53,7 +53,7 @@ class Queries(NamedTuple):
         )
 
 
-@kernel
+@brief
 def choose_queries(
     trees: Trees, terms: Terms, row_cost: float, least_gain: float, queries: Records
 ) -> tuple[int, float, int]:

@@ -26,6 +26,12 @@ def _combine(rows: Bytes, shards: Bytes, totals: Bytes) -> None:
 
 def multiply(rows: list[bytes], shards: bytes, size: int) -> list[bytes]:
     """For each row of coefficients, that combination of the shards, which lie end to end."""
+    if not rows or len(shards) == size:  # Most messages fit one shard, and need no arrays.
+        return [shards.translate(_PRODUCTS[row[0]]) for row in rows]
+    return _multiply(rows, shards, size)
+
+
+def _multiply(rows: list[bytes], shards: bytes, size: int) -> list[bytes]:
     matrix = np.frombuffer(shards, np.uint8).reshape(-1, size)
     totals = np.zeros((len(rows), size), np.uint8)
     _combine(np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), len(matrix)), matrix, totals)
@@ -33,7 +39,7 @@ def multiply(rows: list[bytes], shards: bytes, size: int) -> list[bytes]:
 
 
 # Making this table also loads the kernel, before any link could be kept waiting for that.
-_PRODUCTS = multiply([bytes([factor]) for factor in range(256)], bytes(range(256)), 256)
+_PRODUCTS = _multiply([bytes([factor]) for factor in range(256)], bytes(range(256)), 256)
 _INVERSES = [0, *(products.index(1) for products in _PRODUCTS[1:])]
 # Every square part of a Cauchy matrix has an inverse, if no row and column of it have the same number.
 CAUCHY = [bytes(_INVERSES[row ^ column] for column in range(256)) for row in range(256)]

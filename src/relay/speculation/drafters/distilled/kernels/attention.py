@@ -12,7 +12,7 @@ from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.maths import largest
 from relay.backend.kernels.rowwise import add
 from relay.backend.kernels.slots import Slots, locate, position_of
-from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
+from relay.backend.kernels.thread_pool import Tickets, for_each, take_ticket, together
 from relay.speculation.drafters.distilled.file import ROTARY_SPEEDS, WINDOW
 from relay.speculation.drafters.distilled.kernels.memory import HEAD_WORDS, Layout, read, write
 from relay.speculation.drafters.distilled.kernels.parts import GATE, NOTE, OUT, QUERY, Bank, normed, project
@@ -27,7 +27,7 @@ from relay.speculation.drafters.distilled.kernels.scan import (
 
 HALF = HEAD_WIDTH // 2
 TASK_ROWS = 4  # Neighbouring rows often read the same pages, which then stay in one core's cache.
-THREADED_HEADS = 16  # Counting each row's.
+THREADED_HEADS, THREADED_NOTES = 16, 96  # Counting each row's heads.
 
 
 @kernel
@@ -37,21 +37,33 @@ def note(bank: Bank, layout: Layout, cache: Slots, rows: Rows, inputs: Floats, t
     For each head, the matrix gives half of the row's key, half of its children's keys, and its value.
     """
     notes = project(bank, NOTE, inputs, threads).reshape(len(inputs), layout.heads, 2, HEAD_WIDTH)
-    turn = np.empty((2, len(ROTARY_SPEEDS)), np.float32)
-    for row in range(len(inputs)):
-        sequence, slot = rows.sequences[row], rows.slots[row]
-        (page, offset), parent = locate(cache.tables, sequence, slot), slot - rows.parent_offsets[row]
-        _set_turn(position_of(cache, rows, row), turn)
-        for head in range(layout.heads):
-            key, for_children = notes[row, head, 0], layout.for_children + head * HEAD_WORDS // 2
-            write(key[HALF:], cache.drafter_values[page, offset, for_children:])
-            key[HALF:] = 0
-            if parent >= 0:
-                read(cache.drafter_values[locate(cache.tables, sequence, parent)][for_children:], key[HALF:])
-            _rotate(key, turn)
-            write(key, cache.drafter_keys[page, head * HEAD_WORDS :, offset])
-            write(notes[row, head, 1], cache.drafter_values[page, offset, head * HEAD_WORDS :])
-        cache.drafter_keys[page, layout.flag, offset] = 0
+    turns = np.empty((len(inputs), 2, len(ROTARY_SPEEDS)), np.float32)
+    threads = threads if len(inputs) * layout.heads >= THREADED_NOTES else 1
+    _write_values(threads, len(inputs), (layout, cache, rows, notes))
+    _write_keys(threads, len(inputs), (layout, cache, rows, notes, turns))
+
+
+@for_each
+def _write_values(row: int, layout: Layout, cache: Slots, rows: Rows, notes: Floats) -> None:
+    words = cache.drafter_values[locate(cache.tables, rows.sequences[row], rows.slots[row])]
+    for head in range(layout.heads):
+        write(notes[row, head, 0, HALF:], words[layout.for_children + head * HEAD_WORDS // 2 :])
+        write(notes[row, head, 1], words[head * HEAD_WORDS :])
+
+
+@for_each
+def _write_keys(row: int, layout: Layout, cache: Slots, rows: Rows, notes: Floats, turns: Floats) -> None:
+    sequence, slot = rows.sequences[row], rows.slots[row]
+    (page, offset), parent = locate(cache.tables, sequence, slot), slot - rows.parent_offsets[row]
+    _set_turn(position_of(cache, rows, row), turns[row])
+    for head in range(layout.heads):
+        key, for_children = notes[row, head, 0], layout.for_children + head * HEAD_WORDS // 2
+        key[HALF:] = 0
+        if parent >= 0:
+            read(cache.drafter_values[locate(cache.tables, sequence, parent)][for_children:], key[HALF:])
+        _rotate(key, turns[row])
+        write(key, cache.drafter_keys[page, head * HEAD_WORDS :, offset])
+    cache.drafter_keys[page, layout.flag, offset] = 0
 
 
 @kernel

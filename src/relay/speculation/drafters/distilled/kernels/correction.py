@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
-from relay.backend.kernels.jit import inner, kernel
+from relay.backend.kernels.jit import brief, inner, kernel
 from relay.backend.kernels.maths import largest, log
 from relay.backend.kernels.simd import (
     LANES,
@@ -68,7 +68,7 @@ def correct(
     _correct_tasks(threads if worthwhile else 1, (correction, cache, rows, knobs, features, tickets))
 
 
-@kernel
+@brief
 def learn(layout: Layout, cache: Slots, sequences: Ints, slots: Ints, truths: Floats) -> None:
     """Turn the drafts made after these rows into errors."""
     error = np.empty(2 * (layout.for_children - layout.correction), np.float32)

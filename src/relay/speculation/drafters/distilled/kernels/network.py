@@ -3,7 +3,8 @@
 The row's state, its token and the n-gram index's *hint* go through blocks of attention and an MLP. What comes
 out are *features*, which once corrected stand in for the model's own final state, and a *boost* for the
 hinted token's logit. Most of the weights are in tables, which cost nothing to run
-(journal/cheaper-drafter.md). It is all one kernel, so that threads wake once.
+(journal/cheaper-drafter.md). It is all one kernel, so that threads wake once. They share out the rows of a
+small drafter, and each matrix of a large one.
 """
 
 from typing import NamedTuple
@@ -11,10 +12,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from relay.backend.formats import PANEL
 from relay.backend.interface import Floats, Ints, Rows
-from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.forward import CACHED_LAYER_BYTES
+from relay.backend.kernels.jit import brief, kernel
 from relay.backend.kernels.rowwise import add
 from relay.backend.kernels.slots import Slots
+from relay.backend.kernels.thread_pool import Tickets, take_tickets, together
 from relay.backend.matrix import Matrix
 from relay.speculation.drafters.distilled.file import DrafterFile
 from relay.speculation.drafters.distilled.kernels import parts
@@ -73,7 +77,7 @@ def load_weights(file: DrafterFile, layout: Layout) -> tuple[_Weights, list[Matr
     return _Weights(vectors, tables, bank, Correction(layout, *gains)), matrices
 
 
-@kernel
+@brief
 def inputs_of(vectors: _Vectors, states: Floats, token_rows: Floats) -> Floats:
     x, tokens = normed(states), normed(token_rows)
     for row in range(len(x)):
@@ -85,9 +89,31 @@ def inputs_of(vectors: _Vectors, states: Floats, token_rows: Floats) -> Floats:
 @kernel
 def predict(weights: _Weights, cache: Slots, work: Pass, inputs: Floats, threads: int) -> Floats:
     """Overwrite the `inputs` with the normed final states that it expects. Returns the boosts."""
-    bank, vectors, boosts = weights.bank, weights.vectors, np.empty(len(inputs), np.float32)
-    for first in range(0, len(inputs), ROWS_AT_ONCE):
-        some = slice(first, first + ROWS_AT_ONCE)
+    matrices, matrix_bytes = weights.bank.matrices, 0
+    for index in range(len(matrices)):
+        matrix_bytes += matrices[index]["panel_bytes"] * matrices[index]["outputs"] // PANEL
+    boosts, tickets = np.empty(len(inputs), np.float32), np.zeros(1, np.int64)
+    tile_rows = int(matrices[parts.BLOCKS]["tile_rows"])
+    by_rows = threads > 1 and matrix_bytes <= CACHED_LAYER_BYTES and len(inputs) >= threads * tile_rows
+    teams, rows_at_once = (threads, tile_rows) if by_rows else (1, ROWS_AT_ONCE)
+    _predict_tasks(teams, (weights, cache, work, inputs, boosts, rows_at_once, threads // teams, tickets))
+    return boosts
+
+
+@together
+def _predict_tasks(
+    weights: _Weights,
+    cache: Slots,
+    work: Pass,
+    inputs: Floats,
+    boosts: Floats,
+    rows_at_once: int,
+    threads: int,
+    tickets: Tickets,
+) -> None:
+    bank, vectors, first = weights.bank, weights.vectors, take_tickets(tickets, rows_at_once)
+    while first < len(inputs):
+        some = slice(first, first + rows_at_once)
         rows = Rows(work.rows.sequences[some], work.rows.slots[some], work.rows.parent_offsets[some])
         x, matches = inputs[some], work.matches[some]
         _blend(weights, work.ranks[some], matches, work.hinted_rows[some], x)
@@ -102,7 +128,7 @@ def predict(weights: _Weights, cache: Slots, work: Pass, inputs: Floats, threads
         for row in range(len(x)):
             for at in range(x.shape[1]):
                 x[row, at] = features[row, at] * vectors.output_gain[at] / vectors.final_scale[at]
-    return boosts
+        first = take_tickets(tickets, rows_at_once)
 
 
 @kernel

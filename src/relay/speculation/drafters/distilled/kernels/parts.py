@@ -10,7 +10,7 @@ import numpy as np
 
 from relay.backend.formats import BLOCK, to_q8_0
 from relay.backend.interface import Floats, Ints
-from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.jit import brief, kernel
 from relay.backend.kernels.products import Matrices, multiply_plain
 from relay.backend.kernels.rowwise import rms_norm
 from relay.backend.matrix import Matrix
@@ -64,7 +64,7 @@ def project(bank: Bank, matrix: int, x: Floats, threads: int) -> Floats:
     return out
 
 
-@kernel
+@brief
 def normed(x: Floats) -> Floats:
     out = np.empty(x.shape, np.float32)
     rms_norm(x, np.ones(x.shape[1], np.float32), EPSILON, out)
