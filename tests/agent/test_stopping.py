@@ -2,7 +2,6 @@
 
 import signal
 from contextlib import closing
-from functools import partial
 from pathlib import Path
 
 import pytest
@@ -28,24 +27,25 @@ def test_no_machine_waits_for_a_planner_that_has_stopped_too(tmp_path: Path) -> 
         machines.wait_until(lambda: all(each.process.poll() == 0 for each in both), DRAIN_LIMIT_S / 6)
 
 
-def test_however_a_gateway_is_ended_its_streams_are_told_what_they_have(tmp_path: Path) -> None:
+def test_a_stream_outlives_a_new_setting_and_at_its_gateways_end_is_told_what_it_has(tmp_path: Path) -> None:
     with closing(Machines(tmp_path)) as machines:
         first = machines.serve("toy", "--no-worker", *PATIENT)
         second = machines.join("second", first.token("--gateway"), "--gateway", SLOW)
-
-        def change_a_setting() -> None:
+        machines.wait_until(second.is_serving)
+        with connect(second.url) as http:
+            reading = Reading(http, max_tokens=1000).until(1)
             first.command.append("--max-queue-s=100")
             machines.reboot(first)
+            machines.wait_until(
+                lambda: second.folder.orders().settings.max_queue_s == 100 and first.is_serving()
+            )
+            assert not reading.until(60).error
 
-        for end in (change_a_setting, partial(second.process.send_signal, signal.SIGINT)):
-            machines.wait_until(second.is_serving)
-            with connect(second.url) as http:
-                reading = Reading(http, max_tokens=1000).until(1)
-                end()
-                error = reading.until().error
+            second.process.send_signal(signal.SIGINT)
+            error = reading.until().error
 
-            assert error and error["code"] == "shutdown"
-            assert error["committed"]["token_ids"] == reading.tokens == reference(len(reading.tokens))
+        assert error and error["code"] == "shutdown"
+        assert error["committed"]["token_ids"] == reading.tokens == reference(len(reading.tokens))
 
 
 def test_a_stage_that_is_told_to_stop_after_its_gateway_finishes_its_streams(tmp_path: Path) -> None:
