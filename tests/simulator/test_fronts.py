@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
+from relay.control.membership import LEASE_S
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
@@ -85,13 +86,16 @@ def test_requests_outlast_the_cut_of_a_city_that_held_their_core_and_a_stage():
 
 
 def test_no_stream_goes_on_through_a_core_of_another_fingerprint():
-    sim = cluster(gateway_count=2, stall_s=3)
+    sim = cluster(gateway_count=2, stall_s=LEASE_S + 4)
     other = sim.gateways["gateway-1"].membership
     other.member = replace(other.member, fingerprint=f"{other.member.fingerprint} arithmetic=other")
     stream = sim.submit_job(Job("a", (1, 2), 100, Sampling(0)), retries=False)
     sim.run_until(lambda: len(stream.tokens) > 5)
 
     sim.crash(CORE)
+    sim.run_until(lambda: sim.gateways["gateway-1"].ready)  # It is outvoted until the lease has lapsed.
+    sim.run_for(3)
+    assert not stream.ended()
     sim.finish()
 
     assert [reason for _, reason in stream.failures] == [Reason.STALLED]
