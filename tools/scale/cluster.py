@@ -14,7 +14,7 @@ import psutil
 
 from relay.control.joining.cells import CELL_RINGS
 from relay.errors import UserError
-from relay.options import arguments, flags
+from relay.options import LiveOptions, arguments, flags
 from relay.processes import NODE_ENVIRONMENT, Process, ProcessGroup, last_line
 from relay.testbed.cluster import probes
 from tools.machines import Machine, Machines
@@ -26,6 +26,7 @@ ENVIRONMENT = NODE_ENVIRONMENT | {"PYTHONPATH": str(Path(__file__).parents[2])}
 STAGES = 4
 MACHINES_A_PROCESS = 48
 RINGS_A_SPARE = 6
+FORMING_SUSPECT_S = 5  # Machines that start together in one process hold up each other's heartbeats.
 
 
 class Layout(NamedTuple):
@@ -63,7 +64,9 @@ class HollowCluster:
         """`options` are for every gateway."""
         layout, sites = self.layout, self.layout.sites
         self.api_keys.write_text("".join(f"sk-{secrets.token_hex(16)} t{n}\n" for n in range(tenants)))
-        ours = flags(stages=layout.stages, rings=layout.rings, site=sites[0])
+        ours = flags(
+            stages=layout.stages, rings=layout.rings, site=sites[0], suspect_after_s=FORMING_SUSPECT_S
+        )
         options = [*options, *flags(api_keys=self.api_keys)]
         self.gateways.append(first := self._machines.serve("toy", "--no-worker", *ours, *options))
         token = first.token("--gateway")
@@ -97,6 +100,12 @@ class HollowCluster:
             return condition()
 
         self._machines.wait_until(holds)
+
+    def end_forming(self) -> None:
+        """From now on, failures are detected as soon as by default."""
+        told = self.gateways[0].operate("config", "set", f"suspect-after-s={LiveOptions.suspect_after_s}")
+        if told.returncode:
+            raise UserError(told.stderr.strip())
 
     def progress(self) -> tuple[int, int]:
         """The rings that serve, and the workers that are registered."""

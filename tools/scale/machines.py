@@ -26,6 +26,7 @@ from relay.agent.agent import Agent
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.joining.replica import Replica
 from relay.control.joining.token import Token
+from relay.control.orders import OrdersFile
 from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import footprint_of
 from relay.model.checkpoint import open_checkpoint
@@ -47,6 +48,7 @@ SWITCH_INTERVAL_S = (
     0.0002  # Or each of the loop's system calls would wait 5 ms for a machine that is joining.
 )
 JOINING_AT_ONCE = 3
+FOLLOW_EVERY_S = 2.0
 STARTING_CORES = (
     0.6  # No machine starts while the process is busier, since those that it has would seem dead.
 )
@@ -73,6 +75,7 @@ class HollowWorker(Worker):
     def __init__(self, command: Sequence[str], toy: Toy, pace: Pace) -> None:
         flags = {name: value for name, _, value in (word.partition("=") for word in command)}
         self.pid, self.hollow = os.getpid(), HollowEngine(pace)
+        self._timing, self._orders = Timing(), OrdersFile(Path(flags["--orders"]))
         self.returncode: int | None = None
         self._sockets = HollowHost(Credentials(Path(flags["--tls-dir"])), flags["--listen"], flags["--pool"])
         peer = Peer(flags["--name"], secrets.randbits(63), flags["--site"], flags["--advertise"])
@@ -83,11 +86,18 @@ class HollowWorker(Worker):
             toy.config,
             toy.footprints,
             cast(Any, self.hollow),
-            Timing(suspect_s=Timing().suspect_s + (HEARTBEATS_FOR_ONE - 1) * HEARTBEAT_S),
+            self._timing,
             start_disk=lambda _: lambda _: None,
             make_engine=self._connect_engine,
         )
+        self._publish, cast(Any, self.membership).publish = self.membership.publish, self._publish_no_distance
         self._stopping, self._task = asyncio.Event(), asyncio.create_task(self._live())
+
+    def _publish_no_distance(self, **changes: Any) -> None:
+        """What it has timed is how busy its host was, and the planner would move stages for that."""
+        if sites := changes.get("round_trips_ms"):
+            changes["round_trips_ms"] = dict.fromkeys(sites, 0.1)
+        self._publish(**changes)
 
     def _told_to_stop(self) -> asyncio.Event:
         return self._stopping
@@ -98,7 +108,7 @@ class HollowWorker(Worker):
 
     async def _live(self) -> None:
         try:
-            await self.run(self._sockets.credentials.keep_fresh)
+            await self.run(self._sockets.credentials.keep_fresh, self._follow_settings)
             self.returncode = 0
         except Exception:
             log.exception("a hollow worker failed")
@@ -107,6 +117,12 @@ class HollowWorker(Worker):
             self._sockets.close()
             self.links.keep({})
             await self.membership.etcd.close()
+
+    async def _follow_settings(self) -> None:
+        while True:
+            self._timing.adopt(self._orders().settings)
+            self._timing.suspect_s += (HEARTBEATS_FOR_ONE - 1) * HEARTBEAT_S
+            await asyncio.sleep(FOLLOW_EVERY_S)
 
     def poll(self) -> int | None:
         return self.returncode

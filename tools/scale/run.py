@@ -16,22 +16,27 @@ from tools.scale.usage import Meter
 
 STREAMS_A_PROCESS = 2200
 CLIENTS_START_S = 3
-LOOK_EVERY_S = 1.0
+LOOK_EVERY_S, WORKERS_LOOKED_AT_PER_S = 1.0, 400
+SETTLED_S = 30.0  # With no further ring for this long, the run goes on, and reports those that it has.
 
 
 def await_forming(cluster: HollowCluster, tell: Callable[[str], None]) -> None:
-    layout, told = cluster.layout, set[tuple[int, int]]()
+    layout, last, changed_s = cluster.layout, (-1, -1), math.inf
 
     def has_formed() -> bool:
-        time.sleep(LOOK_EVERY_S)
-        rings, workers = progress = cluster.progress()
-        if progress not in told:
-            told.add(progress)
-            tell(f"{workers} of {layout.workers} hollow workers have joined, and {rings} rings serve")
-        is_whole = rings >= layout.rings and workers == layout.workers
-        return is_whole and all(each.is_serving() for each in cluster.gateways)
+        nonlocal last, changed_s
+        time.sleep(LOOK_EVERY_S + layout.workers / WORKERS_LOOKED_AT_PER_S)
+        if last != (last := cluster.progress()):
+            changed_s = time.monotonic()
+            tell(f"{last[1]} of {layout.workers} hollow workers have joined, and {last[0]} rings serve")
+        rings, workers = last
+        has_settled = rings >= layout.rings or (rings > 0 and time.monotonic() - changed_s > SETTLED_S)
+        return (
+            has_settled and workers == layout.workers and all(each.is_serving() for each in cluster.gateways)
+        )
 
     cluster.wait_until(has_formed)
+    cluster.end_forming()
 
 
 class Load:

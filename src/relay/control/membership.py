@@ -178,7 +178,10 @@ class Membership:
         while not self.retired.is_set():
             condition = last_changed_at(self._key, self._entry.mod_revision if self._entry else 0)
             writes, urgent = [put(self._key, value, lease)], bool(member.suspicions)
-            self._entry = await self.etcd.transact([condition], writes, self._key, urgent=urgent)
+            can_wait = not (urgent or member.loading or member.draining)
+            self._entry = await self.etcd.transact(
+                [condition], writes, self._key, urgent=urgent, can_wait=can_wait
+            )
             if self._entry is None:
                 continue
             if (self._entry.value, self._entry.lease) == (value, lease):

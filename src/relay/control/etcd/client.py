@@ -1,9 +1,9 @@
 """Calls to etcd as a whole.
 
-Every call goes to three endpoints and the first answer wins, and all three are watched at once, so one that
-is dead, paused or leaderless costs no time at all. Relay calls etcd seldom enough to afford that. The price
-is that a write may arrive several times, or late: each must be conditional. If there are more endpoints,
-one that keeps failing makes way for the next. Only renewals are frequent, so the endpoints take them in turn.
+A call that cannot wait goes to three endpoints and the first answer wins, and all three are watched at once,
+so one that is dead, paused or leaderless costs no time at all. Other calls go to one endpoint, in turn, and
+to the rest only if that is slow. So a write may arrive several times, or late: each must be conditional. If
+there are more endpoints, one that keeps failing makes way for the next.
 """
 
 import asyncio
@@ -32,7 +32,7 @@ from relay.transport.backoff import Backoff
 # each of these waits. Nothing else is repeated: that takes new connections, and would swamp a slow etcd.
 URGENT_WAITS_S = (0.2, 0.2, 0.2, 0.2, 0.4, 0.4, 0.4, 1.0)
 RETRY_S = 0.2
-RENEW_ALONE_S = 0.4  # After this, the other endpoints are asked too.
+ALONE_S = 0.4  # After this, the other endpoints are asked too.
 ENDPOINTS_AT_ONCE = 3
 MAX_REWATCH_S = 1.0
 
@@ -46,7 +46,7 @@ class Etcd:
         self.urls = urls if callable(urls) else lambda: urls
         self._connect = connect
         self._known: dict[str, Endpoint] = {}
-        self._renewals = itertools.count()
+        self._turns = itertools.count()
         self._calls: set[asyncio.Task[Any]] = set()
 
     @property
@@ -62,10 +62,16 @@ class Etcd:
         return any(endpoint.is_there for endpoint in self._known.values())
 
     async def read(self, prefix: bytes) -> Snapshot:
-        return snapshot_of(await self._ask("kv/range", under(prefix), Range))
+        return snapshot_of(await self._ask_in_turn("kv/range", under(prefix), Range))
 
     async def transact(
-        self, conditions: Sequence[Json], writes: Sequence[Json], key: bytes, *, urgent: bool
+        self,
+        conditions: Sequence[Json],
+        writes: Sequence[Json],
+        key: bytes,
+        *,
+        urgent: bool,
+        can_wait: bool = False,
     ) -> Entry | None:
         """Make all of `writes` if all `conditions` hold. Either way, return what `key` then holds.
 
@@ -73,22 +79,18 @@ class Etcd:
         """
         read = {"request_range": {"key": key}}
         request = {"compare": conditions, "success": [*writes, read], "failure": [read]}
-        reply = await self._ask("kv/txn", request, Transaction, urgent=urgent)
+        call = "kv/txn", request, Transaction
+        reply = await (self._ask_in_turn(*call) if can_wait else self._ask(*call, urgent=urgent))
         found = reply.responses[-1].response_range
         return found.kvs[0] if found and found.kvs else None
 
     async def grant(self, ttl_s: int) -> int:
         """A new lease. Those that the slower endpoints grant hold nothing, and lapse."""
-        return (await self._ask("lease/grant", {"TTL": ttl_s}, Lease)).id
+        return (await self._ask_in_turn("lease/grant", {"TTL": ttl_s}, Lease)).id
 
     async def renew(self, lease: int) -> bool:
         """False if the lease has lapsed."""
-        others, call = self._endpoints, ("lease/keepalive", {"ID": lease}, Renewal)
-        calls = self._send([others.pop(next(self._renewals) % len(others))] if others else [], *call)
-        with suppress(TimeoutError, EtcdError):
-            async with asyncio.timeout(RENEW_ALONE_S if others else None):
-                return (await _first_answer(calls)).result.ttl > 0
-        return (await _first_answer(calls + self._send(others, *call))).result.ttl > 0
+        return (await self._ask_in_turn("lease/keepalive", {"ID": lease}, Renewal)).result.ttl > 0
 
     async def revoke(self, lease: int) -> None:
         await self._ask("lease/revoke", {"ID": lease}, Range)
@@ -141,6 +143,15 @@ class Etcd:
                 async with asyncio.timeout(wait_s):  # Python 3.11's `wait_for` can swallow a cancellation.
                     return await _first_answer(calls)
         raise EtcdError("no answer")
+
+    async def _ask_in_turn(self, path: str, request: Json, reply: type[Reply]) -> Reply:
+        others = self._endpoints
+        first = [others.pop(next(self._turns) % len(others))] if others else []
+        calls = self._send(first, path, request, reply)
+        with suppress(TimeoutError, EtcdError):
+            async with asyncio.timeout(ALONE_S if others else None):
+                return await _first_answer(calls)
+        return await _first_answer(calls + self._send(others, path, request, reply))
 
     def _send(
         self, endpoints: list[Endpoint], path: str, request: Json, reply: type[Reply]
