@@ -12,12 +12,12 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from relay.backend.interface import pages_for
 from relay.backend.nan_guard import NanGuard
 from relay.control.wire import ToStage
 from relay.placement.timing import HEARTBEAT_S
 from relay.ring import messages as ring
 from relay.ring.interface import Announce, Effect, Forward, GatewayId, Respond
-from relay.ring.stage_cache import pages_for
 from relay.store.files import FileIndex
 from relay.worker.assignment import Assignment, Shard
 from tools.scale.options import Pace

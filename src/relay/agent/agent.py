@@ -6,13 +6,13 @@ import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, AsyncExitStack, closing, suppress
+from typing import TYPE_CHECKING
 
 import uvloop
 
 from relay.agent.child import Child, Event
 from relay.agent.etcd_in_use import Chore
 from relay.agent.following import EVERY_S, RETRY_S, Follower
-from relay.agent.gateway_services import GatewayServices
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
@@ -27,6 +27,9 @@ from relay.logs import log_impatiently, report
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
+
+if TYPE_CHECKING:
+    from relay.agent.gateway_services import GatewayServices
 
 # For a core to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of that.
 GATEWAY_GRACE_S = 8.0
@@ -82,11 +85,13 @@ class Agent:
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self._front = Child("front", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
-        self.services = (
-            GatewayServices(machine, machine.api, model_files, terminal, group)
-            if machine.api and is_gateway
-            else None
-        )
+        self.services: GatewayServices | None = None
+        if machine.api and is_gateway:
+            from relay.agent import gateway_services  # Other agents do without the libraries that it brings.
+
+            self.services = gateway_services.GatewayServices(
+                machine, machine.api, model_files, terminal, group
+            )
         self._drain, self._stop = asyncio.Event(), asyncio.Event()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._invite = invite
@@ -148,7 +153,7 @@ class Agent:
             if machine.api:
                 group.create_task(self._keep_front(machine.api))
 
-    async def _keep_gateway(self, api: HttpApi, services: GatewayServices) -> None:
+    async def _keep_gateway(self, api: HttpApi, services: "GatewayServices") -> None:
         await services.catch_up_on_keys()
         command = self.machine.gateway_command(api, services.ports)
         await self._gateway.keep(command, self._on_gateway_event, self._follower.on_failure)

@@ -262,3 +262,7 @@ class Layers(Protocol):
 
         Raises NonFiniteError.
         """
+
+
+def pages_for(slots: int) -> int:
+    return -(-slots // PAGE_SLOTS)

@@ -69,10 +69,12 @@ def join(
         terminal.wait("Starting")
         from relay.agent import startup
         from relay.agent.agent import run_agent
-        from relay.agent.preflight import check_api
         from relay.control.joining.token import parse_token
 
-        check_api(api)
+        if role != "worker":
+            from relay.agent.preflight import check_api  # A worker's agent does without its Numba.
+
+            check_api(api)
         work = None if no_worker or front else compute
         run_agent(partial(startup.join, parse_token(token), model, role, port, api, node, work, terminal))
 

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from relay.backend.interface import pages_for
 from relay.control.fingerprint import with_arithmetic, workers_share
 from relay.control.joining.replica import Replica
 from relay.control.planner.footprint import footprint_of
@@ -19,7 +20,6 @@ from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.processes import PYTHON
-from relay.ring.stage_cache import pages_for
 from relay.speculation.drafters.distilled.file import fitted_layers
 
 

@@ -16,9 +16,8 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
-from relay.backend.interface import PAGE_SLOTS
+from relay.backend.interface import PAGE_SLOTS, pages_for
 from relay.ring.messages import Job
-from relay.ring.stage_cache import pages_for
 
 if TYPE_CHECKING:  # It needs Numba, which a front does without.
     from relay.ring.sequence import Sequence

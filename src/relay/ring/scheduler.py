@@ -19,7 +19,7 @@ from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import NamedTuple
 
-from relay.backend.interface import PAGE_SLOTS
+from relay.backend.interface import PAGE_SLOTS, pages_for
 from relay.grammar.constraint import Constraints
 from relay.ring.interface import GatewayId, Respond
 from relay.ring.kv_budget import KvBudget
@@ -41,7 +41,7 @@ from relay.ring.messages import (
 from relay.ring.page_waiters import PageWaiters
 from relay.ring.sequence import Sequence
 from relay.ring.speculator import NO_DRAFTS, Drafting
-from relay.ring.stage_cache import StageCache, pages_for
+from relay.ring.stage_cache import StageCache
 from relay.ring.timer import Stopwatch, timeless
 from relay.ring.token_budget import TokenBudget
 from relay.ring.tree_speculator import RingView, speculator_for

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Layers, Rows
+from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Layers, Rows, pages_for
 from relay.backend.nan_guard import NanGuard, non_finite_rows
 from relay.ring.interface import Step
 from relay.ring.messages import Ending, Fetch, Gap, LiveSequences
@@ -23,10 +23,6 @@ from relay.ring.sequence_state import Fit, SequenceState
 from relay.speculation.windows import Window
 from relay.store.files import FileIndex
 from relay.store.page_store import PageStore
-
-
-def pages_for(slots: int) -> int:
-    return -(-slots // PAGE_SLOTS)
 
 
 class StepOutput(NamedTuple):
