@@ -100,6 +100,7 @@ def test_two_cells_share_the_gateways_and_no_request_fails_when_one_is_lost(mach
     founding = Catalog({(cell := f"{pool.id}.1"): pool}).merge(catalog.post([workers[1].name], cell))
     first.folder.save_roster(roster.merge(Roster(catalog=founding)))
     machines.reboot(first)
+    machines.wait_until(first.is_serving)  # Or a joiner, being on the same host, might take its ports.
     gateways = [first, *(machines.join(label, token, "--gateway", *NO_WORKER) for label in "bcd")]
 
     def until_calls(count: int) -> None:
@@ -117,14 +118,13 @@ def test_two_cells_share_the_gateways_and_no_request_fails_when_one_is_lost(mach
             worker.power_off()
             until_calls(len(calls) + 12)
             machines.reboot(worker)
-            machines.wait_until(lambda: all(map(has_a_ring, gateways)))
+            machines.wait_until(lambda: all(map(sees_both_rings, gateways)))
         assert metric(http, "relay:carried_streams_total") > 0
 
     assert harmed(calls, TOKENS) == []
 
 
-def has_a_ring(gateway: Machine) -> bool:
-    """In its own cell."""
+def sees_both_rings(gateway: Machine) -> bool:
     with connect(gateway.url) as http:
         rings = http.get("/status").json()["rings"]
-    return bool(rings) and all(ring["state"] == "serving" for ring in rings)
+    return [ring["state"] for ring in rings] == ["serving"] * 2

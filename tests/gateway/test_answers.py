@@ -10,13 +10,14 @@ import openai
 import pytest
 
 from relay.gateway.api.open_model import OpenModel
-from relay.gateway.api.routes import open_preprocessor
+from relay.gateway.api.routes import ROUTES, open_preprocessor
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import schema_question
+from relay.gateway.api.truncation import fitted
 from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
 from tests.gateway.conversations import CHECKPOINT, HELLO, allows, check_room_in_a_cache_of_64, parse
-from tests.gateway.scripted import ScriptedGateway
+from tests.gateway.scripted import History, ScriptedGateway
 
 SCHEMA = {"type": "object", "additionalProperties": {"type": "integer"}, "not": {"required": ["c"]}}
 FORMAT = {"type": "json_schema", "schema": SCHEMA}
@@ -97,6 +98,17 @@ def test_a_check_that_passes_its_limits_does_not_say_that_it_can_be_resumed(gate
         asyncio.run(model.check_schema("", schema_question("1", json.dumps(schema).encode())))
 
     assert (failure.value.status, failure.value.code) == (400, "too_costly")
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_the_echo_of_a_prompt_that_is_cut_to_the_cache_is_what_was_kept(gateway):
+    body = {"prompt": list(range(300, 400)), "echo": True, "truncate_prompt_tokens": -1, "max_tokens": 4}
+    parsed = ROUTES["/v1/completions"].prepare(json.dumps(body).encode(), gateway.model, None)
+    model = opened(gateway.model, open_preprocessor(lambda: gateway.model))
+
+    cut = asyncio.run(model.with_echoes_cut(asyncio.run(fitted(parsed, 64, History()))))
+
+    assert cut.prompts[0].echo == gateway.model.decode(body["prompt"][-60:])
 
 
 @pytest.mark.long

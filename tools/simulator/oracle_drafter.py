@@ -30,7 +30,7 @@ class Answers:
         return Candidates(tokens, np.tile(np.array(self._claims, np.float32), (len(draws), 1)))
 
     def _drafts(self, draw: Draw) -> list[int]:
-        answer = self.by_seed.get(draw.sampling.seed, ())  # A flood's are not known.
+        answer = self.by_seed.get(draw.sampling.seed, (0,))  # A flood's are not known.
         right = answer[min(draw.position, len(answer) - 1)]
         drafts = [
             (right + by) % self._vocabulary for by in self._rng.sample(range(1, self._vocabulary), CANDIDATES)
