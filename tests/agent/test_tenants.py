@@ -13,6 +13,7 @@ from dataclasses import dataclass
 import httpx
 import psutil
 import pytest
+from playwright.sync_api import expect, sync_playwright
 
 from relay.control.joining.keyring import digest_of, id_of
 from tests.agent.machines import is_whole, power_off, status_for
@@ -218,6 +219,26 @@ def test_every_request_has_a_record_under_its_callers_id_and_none_has_its_text(b
     assert billed.gateways[0].operate("explain", "unheard of").returncode == 1
     files = (file for each in billed.gateways for file in each.folder.accounts.iterdir())
     assert not any(b"swordfish" in file.read_bytes() for file in files)
+
+
+def test_the_live_page_shows_an_admin_the_tenants_and_requests_as_text(billed):
+    if (chromium := shutil.which("chromium") or shutil.which("google-chrome")) is None:
+        pytest.skip("Chromium is not installed")
+    http = billed.client(name := "<img/src=x/onerror=alert(1)>")
+    billed.gateways[0].operate("tenants", "set", name, "--weight=4", "--tokens-per-minute=50000")
+    assert Stream(http, billed.front, "<b>bold</b>", prompt=[1, 2], max_tokens=7).until().usage
+    expect.set_options(timeout=60_000)
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=chromium).new_page()
+        page.goto(billed.gateways[2].url)
+        page.get_by_label("API key").fill(billed.admin.headers["x-api-key"])
+        page.get_by_role("button", name="Connect").click()
+
+        cells = page.locator("#tenants tr", has_text=name).locator("td")
+        expect(cells).to_have_text([name, "4", "\N{EN DASH}", "50,000", "1", "2", "7"])
+        expect(page.locator("#requests tbody tr").first).to_contain_text(f"<b>bold</b>{name}complete")
+        expect(page.locator("#latencies tbody tr").first).to_contain_text(" s")
+        assert page.locator("#requests").is_visible() and page.locator("main img, main b").count() == 0
 
 
 def test_on_a_full_disk_serving_goes_on_with_an_alert_and_no_usage_is_lost(billed):

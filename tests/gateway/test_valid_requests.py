@@ -261,3 +261,10 @@ def test_two_people_at_one_device_are_two_tenants(user_id):
     first, second = (parse(MESSAGES, metadata={"user_id": user_id.replace("WHO", who)}) for who in "12")
 
     assert first.tenant != second.tenant
+
+
+@pytest.mark.parametrize("route", BASES)
+def test_a_priority_or_a_tier_ranks_the_job(route):
+    asked = {}, {"priority": 7, "service_tier": "flex"}, {"service_tier": "priority"}, {"priority": -(2**40)}
+
+    assert [parse(route, **fields).prompts[0].job.priority for fields in asked] == [0, 7, -1, -(2**31)]

@@ -72,3 +72,4 @@ byId("pool-choice").onchange = (event) => (pool = event.target.value);
 byId("change-key").onclick = askForKey;
 drawTimeline([], 0);
 poll();
+pollTenants();

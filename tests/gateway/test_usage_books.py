@@ -1,0 +1,169 @@
+"""Books add up to what clients were sent, however they are copied, and however old a copy is (P113)."""
+
+import asyncio
+import shutil
+from contextlib import closing
+from functools import reduce
+from random import Random
+
+import pytest
+
+from relay.gateway.accounts.database import MAX_RECORDS, PAGE_ROWS, Changes, Database
+from relay.gateway.accounts.records import Part
+from relay.gateway.accounts.tabs import Accounts, Caller, Tab
+from relay.gateway.accounts.totals import Counts, Heading, Row, Usage
+from relay.gateway.protocol.bills import Label, Line, Summary
+from relay.gateway.protocol.messages import Report
+
+MONDAY, TUESDAY = (Heading(day, "acme", "toy") for day in ("2026-01-05", "2026-01-06"))
+ACME = Caller("acme", None, "toy", "")
+COMPLETE = Summary("/v1/completions", 200, "complete", 0, 0, 0, 0)
+
+
+def total(database: Database, *days: str) -> Counts:
+    rows = database.usage(*days)
+    return reduce(
+        Counts.plus, (Counts(*(getattr(row, name) for name in Counts._fields)) for row in rows), Counts()
+    )
+
+
+def copy_some(source: Database, target: Database) -> bool:
+    target.merge(pages := source.pages_for(target.versions()))
+    return bool(pages)
+
+
+def lines(*rows: Row) -> Changes:
+    return Changes({row.line: row for row in rows})
+
+
+@pytest.fixture
+def one(tmp_path):
+    with closing(Database(tmp_path / "one")) as database:
+        yield database
+
+
+@pytest.fixture
+def other(tmp_path):
+    with closing(Database(tmp_path / "other")) as database:
+        yield database
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(10))
+def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_total_falls(seed, tmp_path):
+    async def story() -> None:
+        rng, folders = Random(seed), [tmp_path / name for name in "abc"]
+        copies, cores = list(map(Database, folders)), [Accounts("", folder, None) for folder in folders]
+        running = [asyncio.create_task(core.run()) for core in cores]
+        sent, seen = Counts(), [Counts()] * 3
+        for number in range(60):
+            label, at, sends = Label(f"request {number}"), rng.randrange(3), 0
+            counts = sorted(rng.sample(range(1, 99), 3))
+            for tokens in (*counts, None):
+                line = Line(0, "alike", 0, 10, 4, tokens or counts[-1])
+                for _ in range(1 + (rng.random() < 0.1)):  # Its answer was lost.
+                    at, sends = rng.randrange(3) if rng.random() < 0.15 else at, sends + 1
+                    told = ((), COMPLETE) if tokens is None else ((line,), None)
+                    await cores[at].on_report(Report(0, (), "", label, *told, sends), ACME)
+                if rng.random() < 0.05:  # It crashes.
+                    running[at].cancel()
+                    cores[at] = Accounts("", folders[at], None)
+                    running[at] = asyncio.create_task(cores[at].run())
+                copy_some(*rng.sample(copies, 2))
+                most, before, seen = (
+                    sent.plus(Counts(1, 10, 4, line.output_tokens)),
+                    seen,
+                    list(map(total, copies)),
+                )
+                assert all(
+                    now.at_least(last) == now and now.at_least(most) == most
+                    for last, now in zip(before, seen, strict=True)
+                )
+            sent = most
+        await asyncio.gather(*(core.finish() for core in cores))
+        for source, target in zip(copies * 2, (copies * 2)[1:], strict=False):
+            copy_some(source, target)
+
+        assert list(map(total, copies)) == [sent] * 3
+        kept = {row.line for page in copies[0].pages_for({}) for _, row in page.rows}
+        assert 1 < len(kept) < 45  # The rest are in the sums.
+
+    asyncio.run(story())
+
+
+def test_a_long_book_is_copied_in_pages_and_is_never_overcounted_on_the_way(one, other):
+    one.write("book", 1, lines(Row(MONDAY, Counts(1), "0/open", is_open=True)))
+    copy_some(one, other)
+    one.write("book", 2, Changes(summed=["0/open"], sums={MONDAY: Counts(1)}))
+    for version in range(3, 7):
+        headings = (MONDAY._replace(tenant=f"{version} {number}") for number in range(PAGE_ROWS // 2))
+        one.write("book", version, Changes(sums=dict.fromkeys(headings, Counts(output_tokens=1))))
+
+    totals = []
+    while copy_some(one, other):
+        totals.append(total(other))
+    assert len(totals) > 1 and {each.requests for each in totals} == {1} and totals[-1] == total(one)
+
+
+def test_an_old_disk_catches_up_and_takes_nothing_back(other, tmp_path):
+    for version in (1, 2):
+        shutil.rmtree(tmp_path / "old", ignore_errors=True)
+        with closing(Database(tmp_path / "own")) as own:
+            shutil.copytree(tmp_path / "own", tmp_path / "old")
+            for _ in range(2):  # As after an error that came too late to undo the write.
+                own.write("book", version, Changes(sums={MONDAY: Counts(1, 5, 0, 7)}))
+            copy_some(own, other)
+    with closing(Database(tmp_path / "old")) as old:
+        old.write("next life", 1, Changes(sums={MONDAY: Counts(1, 1, 1, 1)}))
+        copy_some(old, other)
+        copy_some(other, old)
+
+        assert old.usage() == other.usage() == [Usage("acme", "toy", 3, 11, 1, 15)]
+
+
+def test_a_stream_resumed_the_next_day_counts_once_even_after_its_day_is_closed(one, other):
+    one.write("a", 1, lines(Row(MONDAY, Counts(1, 50, 0, 30), "0/broken", "digest")))
+    other.write("b", 1, lines(Row(TUESDAY, Counts(1, 50, 48, 80), "0/resumed", "digest", 25)))
+    other.write("b", 2, lines(Row(TUESDAY, Counts(1, 9, 0, 2), "0/forged", "unknown", 1)))
+    copy_some(one, other)
+    copy_some(other, one)
+    expected = [
+        Usage("acme", "toy", 1, 50, 48, 80, MONDAY.day),
+        Usage("acme", "toy", 1, 9, 0, 2, TUESDAY.day),
+    ]
+    assert one.usage(by_day=True) == expected
+
+    for closer, copier in ((one, other), (other, one)):
+        closer.close_days(MONDAY.day)
+        copy_some(closer, copier)
+        assert one.usage(by_day=True) == other.usage(by_day=True) == expected
+    assert total(one, TUESDAY.day) == Counts(1, 9, 0, 2)
+    assert not any(row.digest == "digest" for page in one.pages_for({}) for _, row in page.rows)
+
+
+def test_a_stream_that_is_resumed_again_and_again_is_not_free(one):
+    resumes = (Row(MONDAY, Counts(1, 5, 0, 101), f"0/{number}", "digest", 1) for number in range(50))
+    one.write("a", 1, lines(Row(MONDAY, Counts(1, 5, 0, 1), "0/broken", "digest"), *resumes))
+
+    assert total(one).output_tokens == 1 + 50 * 100 - 101
+
+
+@pytest.mark.parametrize("name", ["", "007", "1e3", "null", '["x"]', "é🙂'\";--"])
+def test_a_tenants_name_stays_text(one, other, name):
+    one.write("1e5", 1, Changes(sums={MONDAY._replace(tenant=name): Counts(1)}))
+    copy_some(one, other)
+
+    assert [row.tenant for row in other.usage()] == [name] and other.versions() == {"1e5": 1}
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+def test_a_flood_of_refusals_pushes_out_only_older_refusals(one):
+    def part(request_id: str) -> Part:
+        return Part((tab := Tab(Label("serial", request_id), ACME)).since, tab.record("gateway"))
+
+    one.write("a", 1, Changes(records={"served": {"a": part("served")}, "refused": {"b": part("refused")}}))
+    flood = dict.fromkeys(map(str, range(MAX_RECORDS["refused"])), part("flood"))
+    one.write("a", 2, Changes(records={"refused": flood}))
+
+    assert [len(one.parts(request_id, 9)) for request_id in ("served", "refused", "flood")] == [1, 0, 9]
