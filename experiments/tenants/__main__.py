@@ -167,14 +167,15 @@ async def limits() -> None:
     )
 
 
-async def shares() -> None:
+async def shares(*names: str) -> None:
     """A ring is full of prompts, of pages, or of streams."""
     cases = {
         "prompts": ((200, 40), 100, {}),
         "pages": ((200, 150), 100, {"kv_cache_tokens": 8192}),
         "streams": ((10, 150), 300, {}),
     }
-    for name, ((prompt, most), each, options) in cases.items():
+    for name in names or cases:
+        (prompt, most), each, options = cases[name]
         async with clients_of(profile="lan,layer_row_us=200", stages=1, spares=0, **options) as clients:
             await clients.add({"gold": {"weight": 4}, "plain": {}})
             bodies, since_s = (

@@ -171,6 +171,18 @@ def test_tenants_that_wait_are_served_in_proportion_to_their_weights(prompt_toke
     assert 16 <= sum(bool(each.tokens) for each in plain) <= 24
 
 
+def test_tenants_that_fill_a_ring_with_streams_get_tokens_in_proportion_to_their_weights():
+    sim = cluster(0.004, capacity_pages=8000, max_queue_s=3000, spares=0, disk_bytes=0, poison=False)
+    gold, plain = (
+        [sim.submit_job(replace(job(sim.rng, tenant, 4, 60), weight=weight)) for _ in range(700)]
+        for tenant, weight in (("gold", 4), ("plain", 1))
+    )
+    sim.run_for(60)
+
+    tokens = [sum(len(each.tokens) for each in own) for own in (gold, plain)]
+    assert 3.2 < tokens[0] / tokens[1] < 4.8 and not all(each.tokens for each in gold)
+
+
 @pytest.mark.parametrize("gateways", [1, 3])
 @pytest.mark.parametrize(("prompt_tokens", "per_s"), [(60, 12), (4, 1000)])
 def test_a_flooded_ring_keeps_its_median_stream_near_the_least_speed(prompt_tokens, per_s, gateways):

@@ -189,7 +189,8 @@ def is_being_prefilled(record: Record, rings: Iterable[Ring]) -> bool:
 def _can_start(record: Record, ring: Ring, now_s: float) -> bool:
     has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
     has_time = has_seat or ring.can_start_more(record.queue) or _is_under_share(record, ring)
-    return has_time and ring.has_place_for(record.job.tenant) and _may_ask_for_pages(record, ring, now_s)
+    has_place = ring.has_place_for(record.job.tenant, record.job.weight)
+    return has_time and has_place and _may_ask_for_pages(record, ring, now_s)
 
 
 def _may_ask_for_pages(record: Record, ring: Ring, now_s: float) -> bool:

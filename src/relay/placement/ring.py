@@ -218,9 +218,12 @@ class Ring:
         share = 1 if is_needed else self._own_spare
         return sum(self.owed_s["spare"].values()) < self.our_share * share * self.window_s
 
-    def has_place_for(self, tenant: str) -> bool:
-        """A row for each stream must fit in two timeouts. No tenant takes more places than are left."""
-        places = self.status.sequences + len(self.unreported) + self.streams[tenant]
+    def has_place_for(self, tenant: str, weight: float) -> bool:
+        """A row for each stream must fit in two timeouts.
+
+        No tenant takes more places than are left, times its weight if that is over one.
+        """
+        places = self.status.sequences + len(self.unreported) + self.streams[tenant] / max(weight, 1)
         return places * self._row_s < 2 * self.timeout_s
 
     def candidate(self) -> Candidate:
