@@ -69,10 +69,8 @@ class Clients:
     async def speeds(self, requests: list, tenants: list[str]) -> list[float]:
         async def one(request, tenant: str) -> float:
             await asyncio.sleep(request.at)
-            fields = "prompt", "max_tokens", "temperature", "top_p", "seed"
-            assert await self.stream(
-                self.urls[0], tenant, {f: getattr(request, f) for f in fields}, got := []
-            )
+            got, fields = [], ("prompt", "max_tokens", "temperature", "top_p", "seed")
+            assert await self.stream(self.urls[0], tenant, {f: getattr(request, f) for f in fields}, got)
             return (len(got) - 1) / (got[-1][1] - got[0][1])
 
         return await asyncio.gather(*map(one, requests, tenants))

@@ -79,6 +79,10 @@ class Accountant:
                     closed_s = time.monotonic()
                     group.create_task(self._close_days())
 
+    async def hand_over(self) -> None:
+        """For a gateway that has drained, and may never be back."""
+        await asyncio.gather(*map(self._try_exchange, self._gossiper.answering))
+
     async def _close_days(self) -> None:
         until = (datetime.now(UTC) - timedelta(OPEN_DAYS + 1)).date().isoformat()
         with suppress(ApiError):

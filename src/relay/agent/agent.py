@@ -183,6 +183,8 @@ class Agent:
             async with asyncio.timeout(DRAIN_LIMIT_S):
                 await self._front.drain()
                 await self._gateway.drain()
+                if self.services:
+                    await self.services.accountant.hand_over()
                 await self._worker.drain()
         self._stop.set()
 

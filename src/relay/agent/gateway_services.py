@@ -64,7 +64,7 @@ class GatewayServices:
         self.gossiper = Gossiper(
             self._folder, self._name, catching_up, self._registrars, model_files, self._on_roster
         )
-        self._accountant = Accountant(self._folder.accounts, self.gossiper, self._registrars)
+        self.accountant = Accountant(self._folder.accounts, self.gossiper, self._registrars)
         self.ports = GatewayPorts(0, 0, 0)  # Known once it has begun.
         self._salt = hmac.digest(Authority.load(self._folder.node_authority).secret, b"salt", "sha256")
         self._refusals: dict[str, float] = {}  # When each was told.
@@ -121,7 +121,7 @@ class GatewayServices:
             longest,
             stray_file,
             salt=self._salt,
-            arbiter=self._accountant.arbiter,
+            arbiter=self.accountant.arbiter,
         )
 
     def on_refusal(self, caller: str, reason: str) -> None:
@@ -146,7 +146,7 @@ class GatewayServices:
             self._api.options.api_keys,
             self._etcd_in_use,
             self.steward,
-            self._accountant,
+            self.accountant,
         )
         pool_status = PoolStatus(self._api.url(LOOPBACK), self.gossiper, self._registrars)
         registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin, pool_status)
@@ -154,7 +154,7 @@ class GatewayServices:
         await stack.enter_async_context(registrar.listening(listeners.bind, self.ports.registrar, context))
         return [
             self.gossiper.run,
-            self._accountant.run,
+            self.accountant.run,
             self._readiness.watch,
             self.steward.run,
             self._cell_keeper.run,
