@@ -200,6 +200,7 @@ class World:
                     any(at == id for at, _ in gateway.streams),
                 )
                 core = Member(Peer(f"{name}-gateway", 0, "g", ""), "gateway", 0, "", is_unnamed=is_unnamed)
+                core = replace(core, idle=tuple(range(2, 9)))  # All streams are on the first ring.
                 members.append(
                     replace(
                         core,

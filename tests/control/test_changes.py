@@ -116,6 +116,20 @@ def test_a_model_whose_only_machine_is_lost_takes_a_spare_of_another():
     assert world.served() == {"main": "a", "more": "b"}
 
 
+@pytest.mark.parametrize("rings", [1, None])
+def test_a_long_stream_keeps_only_its_own_ring_and_gets_a_spare_back_if_it_must(rings):
+    world = World(0, [2] * 7, needs(2, rings=rings))
+    world.gateways["g-0"].streams.append((FIRST.id, 1000))
+
+    pool = world.ask("g-0", "b", needs(2, rings=1))
+    world.run_for(50)
+    assert sum(each.pool == pool for each in world.workers.values()) == 5
+
+    world.kill_worker(world.rings[FIRST.id][0][0].name)
+    world.run_for(30)
+    assert world.rings[FIRST.id] and (world.refused, world.cut) == (0, 0)
+
+
 def run_with_faults(world: World, seconds: float, *, kills_stages: bool) -> None:
     """Most faults come just as the catalog changes, so that each step meets some."""
     rng, version = world.rng, 0

@@ -19,7 +19,9 @@ MAX_VERSION_LEAP = 10_000  # How far ahead of etcd a peer's plan may be.
 LEAST_HORIZON = 2**32  # See `View.seen_by_stages`.
 MAX_LAYER_S = 1000.0  # So that whatever a planner makes of a member's costs is in range too.
 MAX_SITES = 256
+MAX_IDLE_RINGS = 256
 
+Generations = Annotated[tuple[Id, ...], Meta(max_length=MAX_IDLE_RINGS)]
 RoundTrips = Annotated[dict[Name, Annotated[float, Meta(ge=0, le=1e6)]], Meta(max_length=MAX_SITES)]
 
 
@@ -60,6 +62,7 @@ class Member(Struct, frozen=True):
     is_unnamed: bool = False  # This gateway, or one of its fronts, gives the pool no new requests...
     is_ready: bool = False  # ...and only then does it say whether it could serve one...
     is_partly_named: bool = False  # ...and whether it, or another front, does give it some.
+    idle: Generations = ()  # If none does: the generations with no stream.
     protocols: Protocols = SPOKEN
 
     def __post_init__(self) -> None:

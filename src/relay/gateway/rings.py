@@ -12,7 +12,7 @@ from relay.control.host import Host
 from relay.control.keys import drain_key
 from relay.control.links import Links
 from relay.control.membership import Membership
-from relay.control.plan import Member, Peer, View
+from relay.control.plan import MAX_IDLE_RINGS, Member, Peer, View
 from relay.control.plan_checks import flaw
 from relay.control.planner.forming import why_no_new_ring
 from relay.control.planner.planner import Planner
@@ -255,13 +255,17 @@ class Rings:
     def _publish_use(self) -> None:
         """Only while a drain or a change of pools waits for it, so that serving costs etcd nothing."""
         is_unnamed = not (self.is_named and all(self.fronts_naming))
+        takes_requests = self.is_named or any(self.fronts_naming)
         holds_up_drain = self.membership.member.draining and (bool(self._readers) or self.front_has_streams)
         holds_up_closing = is_unnamed and (bool(self._readers) or self.is_used_by_fronts)
         self.membership.publish(
             has_streams=holds_up_drain or holds_up_closing,
             is_unnamed=is_unnamed,
             is_ready=is_unnamed and self.ready,
-            is_partly_named=is_unnamed and (self.is_named or any(self.fronts_naming)),
+            is_partly_named=is_unnamed and takes_requests,
+            idle=()
+            if takes_requests
+            else tuple(sorted(self._placer.monitor.observe().idle)[:MAX_IDLE_RINGS]),
         )
 
     async def _ping(self) -> None:

@@ -1,4 +1,4 @@
-"""Which machines a pool that has no ring may take from the others.
+"""Which machines a pool that has no ring may take from the others, and which a retiring pool can let go.
 
 What must always hold: no pool gives up its last ring, unless it is being replaced and the operator agrees.
 """
@@ -10,7 +10,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from relay.control.changes.sight import Sight
-from relay.control.joining.catalog import Phase, Pool
+from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.plan import Member
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import fitting_order, offered_bytes, shortfall
@@ -48,6 +48,26 @@ def staff(id: str, pool: Pool, own: Sequence[Member], sight: Sight, most_loss: L
             if ring := _ring_among(candidates, needs):
                 return Staffing([each.peer.name for each in ring if each not in own], offer.loss)
     return Staffing([], lack=_lack(candidates, needs))
+
+
+def release(id: str, sight: Sight) -> Catalog:
+    """Sends on a retiring pool's machines that no stream needs, so its heir need not wait for the last."""
+    catalog, view, rings = sight.catalog, sight.views[id], sight.sound_rings(id)
+    plans = [plan for plan in view.plans.values() if plan.stages]
+    may_get_requests = any(each.is_partly_named or not each.is_unnamed for each in view.gateways)
+    if may_get_requests or sight.missing_cores(id) or not rings or len(rings) < len(plans):
+        return Catalog()
+    busy = [plan for plan in rings if not all(plan.generation in each.idle for each in view.gateways)]
+    stages = [spec for plan in busy or rings[:1] for spec in plan.stages]
+    staged, partners = {spec.worker for spec in stages}, {spec.partner for spec in stages}
+    closed, change = catalog.merge(catalog.advance([id], Phase.CLOSED)), Catalog()
+    for peer in (each.peer for each in sight.arrived_in(id) if each.peer not in staged):
+        if (heir := closed.pool_of(peer.name)) and heir in catalog.current:
+            # The heir has all the new requests, so until it has spares of its own, it needs these more.
+            needs = sight.planning.get(catalog.pools[heir].spec)
+            if peer not in partners or (needs and len(sight.posted_to(heir)) < 2 * needs.stages):
+                change = change.merge(catalog.post([peer.name], heir))
+    return change
 
 
 def _offers(id: str, taker: Pool, sight: Sight) -> Iterator[Offer]:

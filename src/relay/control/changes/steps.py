@@ -17,7 +17,7 @@ from typing import Literal, NamedTuple
 
 from relay.control.changes.growth import opening
 from relay.control.changes.sight import Sight
-from relay.control.changes.staffing import Loss, staff
+from relay.control.changes.staffing import Loss, release, staff
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.plan import Member
 from relay.control.stopwatch import Stopwatch
@@ -228,4 +228,7 @@ class Steps:
         end = sight.catalog.advance([id], Phase.ABANDONED if is_cancelled else Phase.CLOSED, pool.failure)
         if self._has_lasted("busy", id) | self._has_lasted("quiet", id, not busy):
             return Step("it is closed, and its machines move on", end)
-        return Step("it is finishing its streams")
+        if not is_cancelled and (freed := release(id, sight)).postings:
+            return Step(f"it lets {len(freed.postings)} of its machines go", freed)
+        has_streams = not is_cancelled and any(each.has_streams for each in sight.views[id].gateways)
+        return (self._keep(id, pool) if has_streams else None) or Step("it is finishing its streams")
