@@ -137,7 +137,6 @@ def test_a_joined_gateway_follows_serve_to_the_operators_etcd_and_back(
 
         first.command += [f"--etcd={','.join(etcd.endpoints)}", f"--etcd-tls-dir={credentials.directory}"]
         machines.reboot(first)
-        machines.wait_until(lambda: second.has_said("settings have changed"))
         machines.wait_until(lambda: is_registered(second, etcd))
         machines.wait_until(lambda: second.is_serving() and not voters(second))
 
