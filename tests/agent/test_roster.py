@@ -4,7 +4,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED, CatchUp
-from relay.control.joining.roster import Gateway, Roster
+from relay.control.joining.roster import EtcdChoice, Gateway, Roster
 
 words, stamps = st.sampled_from("abc"), st.integers(0, 2)
 rosters = st.builds(
@@ -105,3 +105,8 @@ def test_a_gateway_that_reaches_itself_by_another_address_is_no_company() -> Non
         catching_up.on_round(roster)
 
     assert catching_up.problem(roster) == UNACCOMPANIED
+
+
+def test_equal_rosters_have_one_digest_however_they_were_made() -> None:
+    made = Roster({"here-1": ""}, removed=frozenset(), etcd_choice=EtcdChoice())
+    assert made.digest() == made.merge(made).digest() == Roster({"here-1": ""}).digest()

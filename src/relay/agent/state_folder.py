@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard
+from relay.control.joining.merging import canonical
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, site_of
 from relay.control.orders import OrdersFile
@@ -130,7 +131,7 @@ class StateFolder:
             return Roster()
 
     def save_roster(self, roster: Roster) -> None:
-        write_whole(self.roster_file, msgspec.json.format(msgspec.json.encode(roster, order="sorted")))
+        write_whole(self.roster_file, msgspec.json.format(canonical(roster)))
 
     @property
     def keys(self) -> Keyring:
@@ -149,7 +150,7 @@ class StateFolder:
     def save_keys(self, keys: Keyring) -> None:
         """These shards replace those of the same names. The rest stay."""
         for name, shard in keys.shards.items():
-            write_whole(self.keys_folder / f"{name}.json", msgspec.json.encode(shard, order="sorted"))
+            write_whole(self.keys_folder / f"{name}.json", canonical(shard))
 
     def set_aside_damaged_keys(self) -> list[Path]:
         """Or the next change would overwrite what may be the only copy, which a person could still repair."""

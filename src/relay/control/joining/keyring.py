@@ -14,10 +14,10 @@ from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from typing import Annotated
 
-import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from relay.control.joining.merging import canonical
 from relay.control.joining.old_keys import OldKeys
 from relay.control.joining.tenants import Settings, Tenant, merge_settings
 
@@ -59,7 +59,7 @@ class Shard(Struct, frozen=True, dict=True, omit_defaults=True):
 
     @cached_property
     def hash(self) -> bytes:
-        return hashlib.sha256(msgspec.json.encode(self, order="sorted")).digest()[:HASH_BYTES]
+        return hashlib.sha256(canonical(self)).digest()[:HASH_BYTES]
 
     @cached_property
     def refused(self) -> frozenset[str]:

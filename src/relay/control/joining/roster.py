@@ -11,11 +11,10 @@ from collections import Counter
 from collections.abc import Mapping
 from itertools import chain
 
-import msgspec
 from msgspec import Struct
 
 from relay.control.joining.catalog import Catalog
-from relay.control.joining.merging import greatest
+from relay.control.joining.merging import canonical, greatest
 
 GATEWAY_SUFFIX, FRONT_SUFFIX = "-gateway", "-front"
 
@@ -70,7 +69,7 @@ class Roster(Struct, frozen=True, omit_defaults=True):
         )
 
     def digest(self) -> bytes:
-        return hashlib.sha256(msgspec.json.encode(self, order="sorted")).digest()
+        return hashlib.sha256(canonical(self)).digest()
 
     def name_of(self, key_digest: str) -> str | None:
         everyone = chain(self.fronts.items(), self.machines.items())

@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
 from relay.control.joining.keyring import HASH_BYTES, SHARDS_A_MESSAGE, Keyring, Shard
+from relay.control.joining.merging import canonical
 from relay.control.joining.messages import ROSTER, Sealed
 from relay.control.joining.migration import OldFile
 from relay.control.joining.roster import Roster
@@ -43,7 +44,7 @@ class SealedCopy:
         self._parts: dict[str, Sealed] = dict(last._parts) if last else {}
         if not last or last.roster is not roster:
             kept = roster if len(roster.machines) <= MAX_MACHINES else replace(roster, machines={})
-            plain = msgspec.json.encode(kept, order="sorted")
+            plain = canonical(kept)
             self._parts[ROSTER] = Sealed(self._keyed(plain), encrypt(ROSTER, plain, secret))
         self.digests[ROSTER] = self._parts[ROSTER].digest
         self.digest = digest_of_parts(self.digests)
