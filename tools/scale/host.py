@@ -1,7 +1,7 @@
 """A hollow worker's sockets. To gateways it sends all that a real worker does.
 
-What workers send each other does not grow with the cluster, and would be most of a hollow one's cost. So that
-goes by TCP, with one in three of its heartbeats and no pings.
+What workers send each other does not grow with the cluster, and would be most of a hollow one's cost. So it
+has one link, by TCP, to the next stage, with one in three of the heartbeats and no pings.
 """
 
 import itertools
@@ -14,7 +14,6 @@ from relay.transport.tcp import split_address
 from relay.transport.tls import Credentials
 
 HEARTBEATS_FOR_ONE = 3
-FIRST_PINGS = 10  # On each link, to warm it up or to time it.
 
 
 class HollowHost(RealHost):
@@ -49,12 +48,12 @@ class HollowHost(RealHost):
 
 
 def _thinned(connection: Connection) -> Connection:
-    send, heartbeats, pings = connection.send_together, itertools.count(), itertools.count()
+    send, heartbeats = connection.send_together, itertools.count()
 
     def send_some(frames: list[bytes], priority: Priority = Priority.NORMAL) -> None:
         kind = wire.kind_of(frames[0])
         is_spared_heartbeat = kind is wire.Heartbeat and next(heartbeats) % HEARTBEATS_FOR_ONE
-        if not is_spared_heartbeat and not (kind is wire.Ping and next(pings) >= FIRST_PINGS):
+        if not is_spared_heartbeat and kind is not wire.Ping:
             send(frames, priority)
 
     cast(Any, connection).send_together = send_some

@@ -16,18 +16,20 @@ from contextlib import ExitStack, suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import Any, cast
+from unittest.mock import patch
 
 import msgspec
 import structlog
 
-from relay import logs
-from relay.agent import startup
+from relay import disk, logs
+from relay.agent import agent, child, following, startup
 from relay.agent.agent import Agent
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.joining.replica import Replica
 from relay.control.joining.token import Token
+from relay.control.links import Links
 from relay.control.orders import OrdersFile
-from relay.control.plan import Member, Peer
+from relay.control.plan import Member, Peer, Plan
 from relay.control.planner.footprint import footprint_of
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions
@@ -36,8 +38,10 @@ from relay.processes import ProcessGroup
 from relay.ring.interface import Effect
 from relay.ring.messages import Cost
 from relay.terminal import Terminal
+from relay.transport import tls
 from relay.transport.tcp import allow_many_connections
 from relay.transport.tls import Credentials
+from relay.worker import survey
 from relay.worker.process import Worker
 from tools.scale.engine import HollowEngine
 from tools.scale.host import HEARTBEATS_FOR_ONE, HollowHost
@@ -90,14 +94,12 @@ class HollowWorker(Worker):
             start_disk=lambda _: lambda _: None,
             make_engine=self._connect_engine,
         )
-        self._publish, cast(Any, self.membership).publish = self.membership.publish, self._publish_no_distance
+        cast(Any, self.links).keep = self._keep_one_link
         self._stopping, self._task = asyncio.Event(), asyncio.create_task(self._live())
 
-    def _publish_no_distance(self, **changes: Any) -> None:
-        """What it has timed is how busy its host was, and the planner would move stages for that."""
-        if sites := changes.get("round_trips_ms"):
-            changes["round_trips_ms"] = dict.fromkeys(sites, 0.1)
-        self._publish(**changes)
+    def _keep_one_link(self, wanted: dict[Peer, Plan | None], *_: object) -> None:
+        following = self._assignments.next_stage
+        Links.keep(self.links, {following: wanted[following]} if following else {})
 
     def _told_to_stop(self) -> asyncio.Event:
         return self._stopping
@@ -169,10 +171,28 @@ class HollowMachine:
         """Nobody is watching."""
 
 
+def _spare_local_work() -> None:
+    """A machine looks at its own files less often, and times no other site. No gateway can tell."""
+
+    async def no_distance(*_: object) -> float:
+        return 0.1
+
+    for module, name in [
+        (child, "POLL_S"),
+        (agent, "EVERY_S"),
+        (following, "EVERY_S"),
+        (disk, "LOOK_EVERY_S"),
+    ]:
+        patch.object(module, name, 1.0).start()
+    patch.object(tls, "LOOK_EVERY_S", 10.0).start()
+    patch.object(survey, "_round_trip_ms", no_distance).start()
+
+
 async def run_machines(token: Token, nodes: Sequence[NodeOptions], pace: Pace, folder: Path) -> None:
     """For ever. They share the first one's copy of the tokenizer. Raises UserError."""
     logs.configure("hollow")
     allow_many_connections()
+    _spare_local_work()
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     gc.set_threshold(100_000, 50, 1000)  # A full collection would pause all these machines at once.
     machines: dict[str, HollowMachine] = {}

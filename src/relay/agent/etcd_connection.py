@@ -7,22 +7,25 @@ import ssl
 from base64 import b64encode
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakSet, WeakValueDictionary
 
 import aiohttp
 import msgspec
 
+from relay.agent.etcd_batches import Batches
 from relay.agent.etcd_watches import SharedWatches
-from relay.control.etcd.bodies import EtcdError, Range, parse, snapshot_of, under
+from relay.control.etcd.bodies import EtcdError, Range, Renewal, parse, snapshot_of, under
 from relay.control.etcd.endpoint import whole_lines
-from relay.control.keys import ROOT, view_of
+from relay.control.keys import MEMBERS, PLANS, ROOT, view_of
 from relay.control.plan import View
 from relay.control.protocols import EDITION
 
 CALL_TIMEOUT_S = 3.0
 CONNECT_TIMEOUT_S = 1.0
 
+_COMMON_READS = {msgspec.json.encode(under(prefix)) for prefix in (ROOT, MEMBERS, PLANS)}
 _BEFORE_A_KEY = re.compile(rb'"(?:key|range_end)":"')
 _LATE_ERROR = re.compile(rb'^\{\s*"error"', re.MULTILINE)  # Watches and renewals fail after their 200.
 
@@ -50,14 +53,17 @@ class _MemberError(Exception):
 class EtcdConnection:
     """After any failure the next call goes to the next URL, since a member with no leader still answers."""
 
-    def __init__(self, urls: Sequence[str], context: ssl.SSLContext, prefix: bytes = b"") -> None:
+    def __init__(
+        self, urls: Sequence[str], context: ssl.SSLContext, prefix: bytes = b"", most_connections: int = 0
+    ) -> None:
         """Callers see nothing of the prefix, nor of a pool's."""
         assert len(prefix) % 3 == 0, "so that it can be joined to a key in base64"
         self._urls, self._prefix = list(dict.fromkeys(url.rstrip("/") for url in urls)), b64encode(prefix)
         self._watches = WeakSet[aiohttp.ClientResponse]()
         self.shared = SharedWatches(self.watch)
+        self._reads = WeakValueDictionary[tuple[bytes, str], Batches[bytes, bytes]]()
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context, limit=0),  # Each watch holds a connection.
+            connector=aiohttp.TCPConnector(ssl=context, limit=most_connections),
             headers={"Grpc-Metadata-hasleader": "true"},  # Without a leader, refuse rather than wait.
         )
 
@@ -73,6 +79,26 @@ class EtcdConnection:
         prefix = self._prefix + b64encode(pool_prefix(pool))
         async with self._posted(path, _prefixed(body, prefix), CALL_TIMEOUT_S) as response:
             return _taken(await response.read(), prefix)
+
+    async def read(self, body: bytes, pool: str) -> bytes:
+        """As `call`, but nodes that read the same at the same time share the reply."""
+        if body not in _COMMON_READS:
+            return await self.call("kv/range", body, pool)
+        return await self._reads.setdefault((body, pool), Batches(partial(self._read_once, pool))).ask(body)
+
+    async def _read_once(self, pool: str, bodies: list[bytes]) -> dict[bytes, bytes]:
+        return {body: await self.call("kv/range", body, pool) for body in bodies}
+
+    async def renew(self, leases: list[int]) -> dict[int, bytes]:
+        """Each one's reply. Only for the leader: a follower would pass them on one after another."""
+        replies: dict[int, bytes] = {}
+        # etcd may stop reading a long request once it has begun to reply.
+        while left := [each for each in leases if each not in replies]:
+            lines = await self.call("lease/keepalive", b"".join(b'{"ID":%d}' % each for each in left))
+            replies |= {parse(line.decode(), Renewal).result.id: line for line in lines.splitlines()}
+            if left[0] not in replies:
+                break
+        return replies
 
     async def watch(self, body: bytes, pool: str = "") -> AsyncGenerator[bytes, None]:
         """Whole lines. Raises EtcdError."""

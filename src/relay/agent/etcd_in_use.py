@@ -7,11 +7,12 @@ A gateway that has no member of the cluster's own reaches it through the registr
 import asyncio
 import ssl
 from collections.abc import Callable, Coroutine
-from contextlib import AbstractAsyncContextManager, AsyncExitStack
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from relay.agent.etcd_batches import Batches
 from relay.agent.etcd_connection import EtcdConnection, prefix_of
 from relay.agent.etcd_member import TICK_S, EtcdMember
 from relay.agent.gossip import Gossiper
@@ -22,6 +23,9 @@ from relay.disk import write_whole
 from relay.transport.tls import Credentials
 
 MEMBER_PATH = "/member"  # Of a registrar, for the calls that other gateways pass on.
+MOST_CONNECTIONS = 40  # To it. Past 64 of one node's, it closes the oldest.
+RENEWALS_APART_S = 0.1
+LEADERS_PATIENCE_S = 1.0  # It may just have died, and any member can renew a lease, at a higher cost.
 
 Chore = Callable[[], Coroutine[None, None, None]]
 Persist = Callable[[Chore], Coroutine[None, None, None]]  # Runs it again whenever it raises OSError.
@@ -48,6 +52,8 @@ class EtcdInUse:
         self._first = choice_of(0, urls, folder.outside_etcd if folder.outside_etcd.key.exists() else None)
         self._opened: Opened | None = None
         self._through_others: EtcdConnection | None = None
+        self._to_leader: EtcdConnection | None = None
+        self._renewals = Batches(self._renew_at_leader, RENEWALS_APART_S)
 
     @property
     def choice(self) -> EtcdChoice:
@@ -71,6 +77,22 @@ class EtcdInUse:
             member.check_open()
         return self.opened.connection
 
+    async def renew(self, lease: int) -> bytes:
+        """Among many gateways, renewals go to the leader together. Raises EtcdError."""
+        connection = self.connection()
+        if self._opened and (member := self._opened.member) and member.leader:
+            with suppress(EtcdError, TimeoutError):
+                async with asyncio.timeout(LEADERS_PATIENCE_S):
+                    return await self._renewals.ask(lease)
+        return await connection.call("lease/keepalive", b'{"ID":%d}' % lease)
+
+    async def _renew_at_leader(self, leases: list[int]) -> dict[int, bytes]:
+        member = self._opened and self._opened.member
+        if not (self._to_leader and member and (leader := member.leader)):
+            return {}
+        self._to_leader.use([f"https://{leader}{MEMBER_PATH}"])
+        return await self._to_leader.renew(leases)
+
     async def has_quorum(self) -> bool:
         try:
             return await self.opened.connection.has_quorum()
@@ -85,7 +107,10 @@ class EtcdInUse:
                 prefix = prefix_of(self._pin) if choice.urls else b""
                 connection = EtcdConnection(choice.urls or [self._own_url], self._context(choice), prefix)
                 stack.push_async_callback(connection.close)
-                self._through_others = EtcdConnection([], self._folder.gateway.registrar_context())
+                context = self._folder.gateway.registrar_context()
+                self._through_others = EtcdConnection([], context, most_connections=MOST_CONNECTIONS)
+                self._to_leader = EtcdConnection([], context)
+                stack.push_async_callback(self._to_leader.close)
                 stack.push_async_callback(self._through_others.close)
                 member = None if choice.urls else await stack.enter_async_context(open_member(connection))
                 await self._keep(Opened(choice, connection, member), persist)

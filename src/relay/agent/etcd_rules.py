@@ -103,12 +103,21 @@ class EtcdRules:
     @property
     def _has_a_seat(self) -> bool:
         offers = (self._name in self._agreeing[name].seated for name in self.with_quorum)
-        return len(self._seen.gateways) <= SEATS or all(offers)
+        return not self.are_seats_scarce or all(offers)
 
     @property
     def with_quorum(self) -> list[str]:
         """The others whose members can commit."""
         return [name for name, theirs in self._agreeing.items() if theirs.has_quorum]
+
+    @property
+    def leaders(self) -> list[str]:
+        """The others whose members last said that they lead."""
+        return [name for name, theirs in self._agreeing.items() if theirs.is_leader]
+
+    @property
+    def are_seats_scarce(self) -> bool:
+        return len(self._seen.gateways) > SEATS
 
     def propose(self, date_s: float) -> int:
         """A new stamp, which no other gateway would choose."""

@@ -271,8 +271,12 @@ class Registrar:
                 raise NotYetError("this node is calling etcd too often")
         body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
         pool = self._pool(request.match_info.get("pool"), holder)
-        edition = int(request.match_info.get("edition", EDITION))
-        return await self._pass_on(request, self._in_use.connection(), body, with_edition(pool, edition))
+        pool = with_edition(pool, int(request.match_info.get("edition", EDITION)))
+        if call == "lease/keepalive":
+            return web.Response(body=await self._in_use.renew(msgspec.json.decode(body).get("ID", 0)))
+        if call == "kv/range":
+            return web.Response(body=await self._in_use.connection().read(body, pool))
+        return await self._pass_on(request, self._in_use.connection(), body, pool)
 
     async def _member(self, request: web.Request) -> web.StreamResponse:
         """For a gateway that has no member of its own, and has checked its node's call."""

@@ -23,6 +23,10 @@ class Contact:
         self._round_trips_s: deque[float] = deque(maxlen=_RECENT_ECHOES)
         self._baseline: deque[tuple[float, float]] = deque()  # When each came, and its round trip.
         self.was_heard = False  # On its present link.
+        self.least_s = math.inf  # Its quickest echo of the last few seconds.
+        # How much longer its echoes take than that, which shows pauses. A route that stays longer soon counts
+        # for nothing, as it may be ours alone.
+        self.late_s = 0.0
 
     def silent_s(self, now_s: float) -> float:
         return now_s - self._heard_s
@@ -34,18 +38,6 @@ class Contact:
     @property
     def is_deaf(self) -> bool:
         return self._heard_s - self._echoed_s - self._timing.ping_s / 2 >= self._timing.unheard_s
-
-    @property
-    def late_s(self) -> float:
-        """How much longer its echoes take than the quickest of the last few seconds.
-
-        That shows pauses. A route that stays longer soon counts for nothing, as it may be ours alone.
-        """
-        return max(sorted(self._round_trips_s)[-1 - _FLUKES] - self.least_s, 0) if self.is_timed else 0
-
-    @property
-    def least_s(self) -> float:
-        return min((round_trip_s for _, round_trip_s in self._baseline), default=math.inf)
 
     @property
     def is_timed(self) -> bool:
@@ -68,6 +60,9 @@ class Contact:
             self._baseline.append((now_s, now_s - sent_s))
             while self._baseline[0][0] < now_s - self._timing.confirm_s:
                 self._baseline.popleft()
+            self.least_s = min(round_trip_s for _, round_trip_s in self._baseline)
+            if self.is_timed:
+                self.late_s = max(sorted(self._round_trips_s)[-1 - _FLUKES] - self.least_s, 0)
 
 
 def detour_s(peer: Peer, contacts: Mapping[Peer, Contact]) -> float:
