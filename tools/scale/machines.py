@@ -48,14 +48,12 @@ from tools.scale.host import HEARTBEATS_FOR_ONE, HollowHost
 from tools.scale.options import Pace
 
 LAYER_COST, MEMORY_BYTES = Cost(0.0025, 20e-6), 2**35
-SWITCH_INTERVAL_S = (
-    0.0002  # Or each of the loop's system calls would wait 5 ms for a machine that is joining.
-)
-JOINING_AT_ONCE = 3
+SWITCH_INTERVAL_S = 0.0002  # Or each of the loop's system calls could wait 5 ms for another thread.
+JOINING_AT_ONCE = 5
 FOLLOW_EVERY_S = 2.0
-STARTING_CORES = (
-    0.6  # No machine starts while the process is busier, since those that it has would seem dead.
-)
+BURST_S, BURST_EVERY_S = 0.004, 0.02
+# A machine waits to start while the process is busier than this, or those that it has would seem dead.
+STARTING_CORES, MOST_WAITS = 0.6, 6
 # At SIGUSR1, the seeds of every machine's streams are written down, and those that are listed lose power.
 SEEDS, TO_LOSE = "seeds.json", "to-lose"
 
@@ -214,6 +212,15 @@ async def run_machines(token: Token, nodes: Sequence[NodeOptions], pace: Pace, f
                 group.create_task(machine.agent.run())
                 await asyncio.sleep(HEARTBEAT_S)
                 await _until_calm(*clocks)
+            await _work_in_bursts()
+
+
+async def _work_in_bursts() -> None:
+    """For ever. Waking costs more than a heartbeat does, so messages wait a moment, as on a link."""
+    while True:
+        began_s = time.monotonic()
+        await asyncio.sleep(BURST_S)
+        time.sleep(max(began_s + BURST_EVERY_S - time.monotonic(), 0))  # noqa: ASYNC251
 
 
 def _admit(
@@ -231,6 +238,8 @@ def _admit(
 
 
 async def _until_calm(since_s: float, used_s: float) -> None:
-    while time.process_time() - used_s > STARTING_CORES * (time.monotonic() - since_s):
+    for _ in range(MOST_WAITS):
+        if time.process_time() - used_s < STARTING_CORES * (time.monotonic() - since_s):
+            return
         since_s, used_s = time.monotonic(), time.process_time()
         await asyncio.sleep(2 * HEARTBEAT_S)

@@ -89,6 +89,7 @@ class Registrar:
         self._allowances = etcd_guard.Allowances()
         self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.load(folder.registrar_authority)
+        self._lease_secret = self._authority.secret
         self._seal_secret = Authority.load(folder.node_authority).secret
         self._sealed = SealedCopy(gossiper.roster, gossiper.keys, self._seal_secret)
         self._reading_a_large_copy, self._keys_changed = asyncio.Lock(), asyncio.Event()
@@ -269,7 +270,7 @@ class Registrar:
             request = request.clone(client_max_size=etcd_guard.MAX_WORKERS_CALL_BYTES)
             if not self._allowances.spend(holder.name, len(await request.read()), time.monotonic()):
                 raise NotYetError("this node is calling etcd too often")
-        body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
+        body = etcd_guard.permit(holder, call, await request.read(), self._lease_secret)
         pool = self._pool(request.match_info.get("pool"), holder)
         pool = with_edition(pool, int(request.match_info.get("edition", EDITION)))
         if call == "lease/keepalive":
