@@ -12,7 +12,6 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 
 from relay.ring.interface import Effect
 
@@ -53,6 +52,7 @@ class _KernelTimer:
 
     def __init__(self, ring: Callable[[], None]) -> None:
         self._libc, self._ring = ctypes.PyDLL(None), ring
+        self._expiries = ctypes.create_string_buffer(8)
         self._descriptor = self._libc.timerfd_create(time.CLOCK_MONOTONIC, os.O_NONBLOCK | os.O_CLOEXEC)
         asyncio.get_running_loop().add_reader(self._descriptor, self._on_expiry)
 
@@ -61,8 +61,8 @@ class _KernelTimer:
         self._libc.timerfd_settime(self._descriptor, _ABSOLUTE_TIME, once_at, None)
 
     def _on_expiry(self) -> None:
-        with suppress(BlockingIOError):  # It has just been set again.
-            os.read(self._descriptor, 8)
+        # `os.read` would give up the GIL with a batch due. This fails if the timer has just been set again.
+        self._libc.read(self._descriptor, self._expiries, len(self._expiries))
         self._ring()
 
 

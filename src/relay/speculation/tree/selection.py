@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from relay.backend.kernels.jit import inline, kernel
+from relay.backend.kernels.jit import brief, inline, kernel
 from relay.speculation.row_weight import row_weight
 from relay.speculation.tree.nodes import (
     Node,
@@ -66,7 +66,7 @@ class Terms(NamedTuple):
     mean_weight: float = 1.0  # Of the streams' tenants, counting each stream.
 
 
-@kernel
+@brief
 def grow_best_first(trees: Trees, terms: Terms) -> int:
     """Send candidates until the room is used up, and return what is left of it.
 
@@ -90,7 +90,7 @@ def grow_best_first(trees: Trees, terms: Terms) -> int:
     return int(room)
 
 
-@kernel
+@brief
 def grow_chains(trees: Trees, length: int, room: int, now_s: float) -> None:
     """`--speculation fixed:N`: each tree is one chain of its likeliest tokens, however unlikely."""
     for tree in trees.values():
@@ -157,7 +157,7 @@ def _weight_boost(tree: Tree, terms: Terms) -> float:
     return 1.0 if tree.state[0].is_catching_up else max(weight, 1 / rules.max_boost)
 
 
-@kernel
+@brief
 def greatest_boost(trees: Trees, terms: Terms) -> float:
     greatest = 1.0
     for tree in trees.values():

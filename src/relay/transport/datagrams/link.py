@@ -180,7 +180,7 @@ class Link:
 
     def _send_shards(self, output: Output, now_s: float) -> None:
         sender = self._sender
-        while now_s >= sender.congestion.release_s and self._has_burst:
+        while self._has_burst and now_s >= sender.congestion.release_s:
             if not sender.has_shards_due:
                 sender.congestion.is_bulk = self._outbox.has_only_bulk
                 block_bytes = min(sender.congestion.block_bytes, MAX_BLOCK_BYTES)
