@@ -27,12 +27,19 @@ from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Node, Tree
 _LIKELY = 0.6
 
 
+def _forced_after(place: Place) -> tuple[int, ...]:
+    if place.forced is None:
+        place.forced = place.state.forced
+    return place.forced
+
+
 class GrammarGuide:
     def __init__(self, tree: Tree, constraint: Constraint, text: Sequence[int], layouts: Layouts) -> None:
         """`text` is the sequence's own list, which grows as tokens are committed."""
         self.constraint, self._text, self._layouts = constraint, text, layouts
         self._forecast_places: set[Place] = set()  # In this pass. A drafter with no logits asks for none.
         self._state, self._nodes = tree.state[0], tree.nodes
+        self._checked = 0  # The slots below this one.
 
     @property
     def _places(self) -> dict[int, Place]:
@@ -48,35 +55,47 @@ class GrammarGuide:
 
     def _forecast(self, place: Place, draws: dict[int, float], get_scores: GetScores) -> dict[int, float]:
         self._forecast_places.add(place)
-        forced_probability = self._layouts.forced_probability(self._spot(place, place.last, place.forced))
-        work = partial(reviewed_draws, place, draws, get_scores, forced_probability)
+
+        def work() -> dict[int, float]:
+            spot = self._spot(place, place.last, _forced_after(place))
+            return reviewed_draws(place, draws, get_scores, self._layouts.forced_probability(spot))
+
         return self.constraint.if_time_to_spare(work) or {}
 
     def plant(self) -> None:
         """The tree has a new root."""
         root, self.constraint.by_slot = int(self._state["root"]), {}
         self._forecast_places.clear()
+        self._checked = root + 1
         if self.constraint.has_time_to_spare and (place := self._follow_text()):
             self._places[root], place.last = place, self._text[-1]
         self.steer(root)
 
-    def check_fresh(self) -> None:
-        """Check this step's drafts, and take them back from the first that is forbidden, or has no mask."""
+    def check_fresh(self, least_survival: float) -> bool:
+        """Check the new drafts, and take them back from the first that is forbidden, or has no mask.
+
+        Returns whether there were any. Below `least_survival`, their candidates are left to the drafter.
+        """
         state = self._state
-        if not state["has_root"] or state["fresh"] == state["stop"]:
-            return
-        root, fresh, stop = int(state["root"]), int(state["fresh"]), int(state["stop"])
-        for slot in range(max(fresh, root + 1), stop):
+        if (stop := int(state["stop"])) == self._checked:
+            return False
+        for slot in range(self._checked, stop):
             node = self._nodes[slot % TREE_SLOTS]
-            if not (place := self._after(int(node["parent"]), int(node["token"]))):
-                self._state["stop"] = slot
+            parent, token = int(node["parent"]), int(node["token"])
+            if not (place := self._after(parent, token)):
+                state["stop"] = slot
                 break
-            forced = self._places[int(node["parent"])].forced
-            if forced and forced[0] == node["token"] and forced[1:]:
+            forced = self._places[parent].forced
+            if forced and forced[0] == token and forced[1:]:
                 place.forced = forced[1:]
-            self._places[slot], place.last = place, int(node["token"])
-            self.steer(slot)
-        self._forget_before(root)
+            self._places[slot], place.last = place, token
+            if node["survival"] >= least_survival or node["children"] or place.state.mask:
+                self.steer(slot)
+            elif not place.forced or node["tokens"][0] != place.forced[0]:
+                node["candidates"] = 0
+        self._checked = int(state["stop"])
+        self._forget_before(int(state["root"]))
+        return True
 
     def _after(self, slot: int, token: int) -> Place | None:
         parent = self._places.get(slot)
@@ -112,7 +131,7 @@ class GrammarGuide:
         self._chain(node, *run)
 
     def _reviewed(self, place: Place, hints: dict[int, float], *, is_in_doubt: bool) -> dict[int, float]:
-        forced = place.forced = place.state.forced if place.forced is None else place.forced
+        forced = _forced_after(place)
         expected = self._layouts.others(spot := self._spot(place, place.last, forced))
         if forced:
             expected[forced[0]] = self._layouts.forced_probability(spot)
