@@ -24,7 +24,7 @@ def leave_out(parts: list[str]) -> None:
     if "history" in parts:
         History.add = lambda *_: None
     if "guide" in parts:
-        GrammarGuide.plant = GrammarGuide.check_fresh = GrammarGuide.steer = lambda *_: False
+        GrammarGuide.plant = GrammarGuide.check_fresh = GrammarGuide.steer = lambda *_: None
 
 
 def main() -> None:

@@ -37,9 +37,7 @@ from relay.speculation.tree.queries import QUERY, Queries, Records, choose_queri
 from relay.speculation.tree.selection import Terms, greatest_boost, grow_best_first, grow_chains
 
 MAX_QUERIES = 4096
-# Under a grammar: see journal/trials.md.
-_GUIDED_LEVELS = 3  # How often a step's trees grow again from what the guides have offered.
-_REVIEWED_FROM = 4  # Times the price. A less likely draft seldom has a child before the drafter has spoken.
+_REVIEWED_FROM = 4  # Times the price. A less likely draft seldom has a child before the drafter has run.
 
 Table = NDArray[np.int64]
 
@@ -75,7 +73,6 @@ class Forest:
         self.mean_weight = 0.0
         self._matches, self._layouts = MatchTable(), Layouts()
         self._trees: Any = None  # `Trees`, once Numba has learned their type from the first.
-        self._guided_trees: Any = None  # Those of them that have a grammar.
 
     def __len__(self) -> int:
         return len(self._samplings)
@@ -104,7 +101,7 @@ class Forest:
     def add(self, sequence: int, info: SequenceInfo) -> None:
         tree = nodes.make_tree(info, self._matches.for_request(info.sampling))
         if self._trees is None:
-            self._trees, self._guided_trees = _no_trees(tree), _no_trees(tree)
+            self._trees = _make_trees(sequence, tree)
         _put(self._trees, sequence, tree)
         self._samplings[sequence], self._limits[sequence] = info.sampling, tree.state["limit_slots"]
         self._savings[sequence], self._weights[sequence] = tree.state["saved_s"], info.weight
@@ -113,7 +110,6 @@ class Forest:
             assert self._constraints
             constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
             self._guides[sequence] = GrammarGuide(tree, constraint, info.text, self._layouts)
-            _put(self._guided_trees, sequence, tree)
 
     def constraint_of(self, sequence: int) -> Constraint | None:
         return guide.constraint if (guide := self._guides.get(sequence)) else None
@@ -121,8 +117,7 @@ class Forest:
     def remove(self, sequence: int) -> None:
         if self._samplings.pop(sequence, None):
             _remove(self._trees, sequence)
-            if self._guides.pop(sequence, None):
-                _remove(self._guided_trees, sequence)
+            self._guides.pop(sequence, None)
             del self._limits[sequence], self._savings[sequence], self._weights[sequence]
             self._reweigh()
             if self._missed:
@@ -180,22 +175,17 @@ class Forest:
         return terms.price / greatest_boost(self._trees, terms)
 
     def grow_best_first(self, terms: Terms) -> int:
-        """Returns the room that is left. What a grammar makes likely after a new draft may leave with it."""
         room = grow_best_first(self._trees, terms)
-        least_survival = _REVIEWED_FROM * terms.price * terms.has_drafter
-        for _ in range(_GUIDED_LEVELS):
-            if not self._check_fresh(least_survival) or room <= 0:
-                return room
-            room = grow_best_first(self._guided_trees, terms._replace(room=room))
-        self._check_fresh(least_survival)
+        self._check_fresh(_REVIEWED_FROM * terms.price * terms.has_drafter)
         return room
-
-    def _check_fresh(self, least_survival: float = 0) -> bool:
-        return sum([guide.check_fresh(least_survival) for guide in self._guides.values()]) > 0
 
     def grow_chains(self, length: int, room: int, now_s: float) -> None:
         grow_chains(self._trees, length, room, float(now_s))
-        self._check_fresh()
+        self._check_fresh(least_survival=0)
+
+    def _check_fresh(self, least_survival: float) -> None:
+        for guide in self._guides.values():
+            guide.check_fresh(least_survival)
 
     def drafts(self) -> dict[int, Drafts]:
         """The drafts that this step has added, by sequence."""
@@ -250,8 +240,8 @@ def _probabilities(probabilities: Floats) -> Floats:
 
 
 @brief
-def _no_trees(like: Tree) -> Trees:
-    return {sequence: like for sequence in range(0)}  # noqa: C420 (Numba has no `fromkeys`.)
+def _make_trees(sequence: int, tree: Tree) -> Trees:
+    return {sequence: tree}
 
 
 @brief

@@ -40,6 +40,7 @@ class GrammarGuide:
         self._forecast_places: set[Place] = set()  # In this pass. A drafter with no logits asks for none.
         self._state, self._nodes = tree.state[0], tree.nodes
         self._checked = 0  # The slots below this one.
+        self._has_forecasts = False
 
     @property
     def _places(self) -> dict[int, Place]:
@@ -55,6 +56,7 @@ class GrammarGuide:
 
     def _forecast(self, place: Place, draws: dict[int, float], get_scores: GetScores) -> dict[int, float]:
         self._forecast_places.add(place)
+        self._has_forecasts = True
 
         def work() -> dict[int, float]:
             spot = self._spot(place, place.last, _forced_after(place))
@@ -71,14 +73,15 @@ class GrammarGuide:
             self._places[root], place.last = place, self._text[-1]
         self.steer(root)
 
-    def check_fresh(self, least_survival: float) -> bool:
+    def check_fresh(self, least_survival: float) -> None:
         """Check the new drafts, and take them back from the first that is forbidden, or has no mask.
 
-        Returns whether there were any. Below `least_survival`, their candidates are left to the drafter.
+        Below `least_survival`, what follows one is left to the drafter, if that has logits.
         """
         state = self._state
         if (stop := int(state["stop"])) == self._checked:
-            return False
+            return
+        least_survival *= self._has_forecasts
         for slot in range(self._checked, stop):
             node = self._nodes[slot % TREE_SLOTS]
             parent, token = int(node["parent"]), int(node["token"])
@@ -95,7 +98,6 @@ class GrammarGuide:
                 node["candidates"] = 0
         self._checked = int(state["stop"])
         self._forget_before(int(state["root"]))
-        return True
 
     def _after(self, slot: int, token: int) -> Place | None:
         parent = self._places.get(slot)
