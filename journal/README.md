@@ -81,6 +81,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   slower than off.
 - [What the fixes cost](cost-of-mending.md). Every run of 0.3.0 and of the mended version, in turn on one machine.
 - [What 0.5 cost `steady`](cost-of-0.5.md). Every run of it and of 0.4, in turn on one machine.
+- [Sharing the interpreter](sharing-the-interpreter.md). The sockets now work while the layers run, which won that back. Drafts under a schema hardly gained.
 
 ## Drafters
 

@@ -1,5 +1,7 @@
 # What 0.5 cost `steady`
 
+*[A later entry](sharing-the-interpreter.md) won this back.*
+
 With speculation, the median stream of `steady` is **4.5% slower** at `d828b63` than in 0.4 (`744b338`), and 2.7% slower on `lan`. The first token's p99 is 0.12 to 0.24 s later.
 That is from two quiet pairs of runs. Between the versions came [warm spares](partners.md), [the fair queue](fair-queue.md), [fronts](fronts.md), new guards on speculation and new kernels.
 [Copying pages](partners.md#what-copying-still-costs-steady) probably explains the speed. The first tokens were [the queue's doing](fair-queue.md#an-empty-queue-forgives), which was changed afterwards.

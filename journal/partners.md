@@ -57,4 +57,4 @@ Hedging 60 streams for a hiccup costs a busy twin more than the hiccup does. So 
 
 On eleven cores of a busy machine, in turn: 11.34 and 11.55 tokens a second with `--spares 0`, and 11.13 and 10.80 with spares. That is about 4%, where we wanted 2. In virtual time it is nothing.
 Exporting, encoding and encrypting pages hold the first stage's interpreter lock for about 5% of the time that it is held. And each parcel leaves at the very moment that its step's batch does, through the same emulator.
-Not tried: sending a step's pages while the next step's kernels run, and encrypting them outside the lock.
+They now [leave while the next step's kernels run](sharing-the-interpreter.md), and cost 1.6%.

@@ -83,5 +83,5 @@ NumPy records, the accounting of each piece of work, and the recognizer.
 
 We had guessed that taking the helper's round trip away would restore 0.3.0's speed. It was half of the story: 0.4.0 had the same predictable text as 0.3.0, and this version has not.
 
-Not tried: layout shared between tenants, which would warm it sooner but tells one tenant a little of another; growing the tree again after the guide within one step;
-the guide in compiled code; and a drafter that is distilled on JSON.
+Not tried: layout shared between tenants, which would warm it sooner but tells one tenant a little of another; the guide in compiled code;
+and a drafter that is distilled on JSON. [Five later tries](sharing-the-interpreter.md#under-a-schema) gained little.
