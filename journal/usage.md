@@ -49,6 +49,13 @@ In one trial, a gateway that was killed was short by 0.65 s of tokens. No real p
 
 A core whose file is damaged or replaced exits. Its fronts carry its streams and repeat their reports, which is simpler than moving open requests to a new book.
 
+## What it costs
+
+On `steady`, the accounts were 21 of 276 samples of the core's interpreter, and 18 of 407 of the front's.
+
+With 10,000 more tenants, each with a key and settings but idle, `steady`'s median was 10.21 and 10.59 tokens a second, against 9.71 and 9.95 without them (`python -m experiments.tenants many`).
+The whole cluster shared three cores, so the noise is far over the 1% that was to be shown. The core used no more CPU, and `/metrics` had 27.8 kB either way.
+
 ## Spans
 
 They are made from the finished record, so no token's path has any tracing. They were seen to arrive, under the caller's trace, at Arize Phoenix 23.7, which is an OTLP collector. OpenTelemetry's own collector was not tried.
