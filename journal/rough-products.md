@@ -1,6 +1,7 @@
 # Rough products for drafters
 
-**With AVX2, a drafter's products are summed in 16 bits, from more coarsely rounded inputs. The 135M's pass over 16 rows takes about 0.6 of the time, for half a point of its hit rate at most.**
+**With AVX2, a drafter's products are summed in 16 bits, from more coarsely rounded inputs. The 135M's pass over 16 rows took 0.54 of the time, for half a point of its hit rate.**
+Queries, keys and values have since been made exact again, which should add under a tenth.
 The served model's products keep their bits. They gained 7 to 20% with AVX2, from a wider tile whose sums stay in registers. Other processors are unchanged.
 
 **The problem.** On a Zen 3, a row of the 135M cost 0.7 of a row of a stage of the 1.7B, though it has 0.32 of the weights. AVX2's byte multiply adds pairs in 16 bits.

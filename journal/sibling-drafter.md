@@ -1,5 +1,7 @@
 # What a sibling costs the first stage
 
+[Later runs](off-the-critical-path.md) overtake the table here, and did not repeat the losses of lone code and of off.
+
 **On real processes, drafting no levels ahead of a step gained the 135M's lone chat a quarter, and cost its lone code 15%. At 32 streams that machine was too full to gain.**
 In virtual time, at a faster machine's costs, it gains a fifth at 32 streams, and a fifth machine a quarter more. An uneven split gains less, and would slow a full ring.
 A lone stream of chat is bound by its hit rate: even a free drafter would make only 3.8 times off.

@@ -4,7 +4,7 @@ State: mended. No trip counts as having spent less time on the wire than the qui
 
 ## How it showed
 
-Eight chats of SmolLM2-1.7B on a Zen 3 all made 6.9 to 7.0 tokens a second, where off makes about 4. The floor's charge was at its limit in nearly every step. Found at `9c12f060`, by tracing real processes.
+Eight chats of SmolLM2-1.7B on a Zen 3 made 7.0 tokens a second, and the slowest 6.9, where off makes about 4. The floor's charge was at its limit in nearly every step. Found at `9c12f060`, by tracing real processes.
 
 ## Cause
 
