@@ -13,6 +13,7 @@ from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
+from tools.simulator.invariants import FINGERPRINT
 
 pytestmark = pytest.mark.long
 
@@ -83,6 +84,22 @@ def test_requests_outlast_the_cut_of_a_city_that_held_their_core_and_a_stage():
     streams = under_load(sim, lambda sim: sim.network.cut([*paths, *(each[::-1] for each in paths)]))
 
     assert_unharmed(sim, streams, 15)
+
+
+def test_a_core_that_differs_from_most_says_so_and_starts_no_stream():
+    sim = cluster()
+    odd = sim.gateways[CORE]
+    odd.membership.member = replace(odd.membership.member, fingerprint=f"{FINGERPRINT} arithmetic=other")
+    sim.start_gateway("gateway-3", sim.profile.sites[0])  # It compares itself when the members change.
+    sim.run_for(2)
+
+    job = Job("a", (1, 2), 10, Sampling(0))
+    stream = Stream(job, sim.clock, lambda: odd, sim.clock.now_s, retries=False)
+    sim.run_for(5)
+
+    assert not odd.ready and "differs from most of the others" in str(odd.problem)
+    assert not stream.tokens and [reason for _, reason in stream.failures] == [Reason.UNAVAILABLE]
+    assert sim.gateways["gateway-1"].ready
 
 
 def test_no_stream_goes_on_through_a_core_of_another_fingerprint():

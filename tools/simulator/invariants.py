@@ -15,11 +15,8 @@ def check_plans(view: View) -> None:
     placed = [spec.worker for plan in view.plans.values() for spec in plan.stages]
     if len(set(placed)) < len(placed):
         raise SimulationError(f"a worker is in two places: {view.plans}")
-    if any(
-        FINGERPRINT not in member.fingerprint.split()
-        for member in view.members.values()
-        if member.peer in placed
-    ):
+    fingerprints = {member.fingerprint for member in view.members.values() if member.peer in placed}
+    if len(fingerprints) > 1 or any(FINGERPRINT not in each.split() for each in fingerprints):
         raise SimulationError(f"a worker was given a stage, though it has other weights: {view.plans}")
 
 
