@@ -133,6 +133,9 @@ class Cluster:
         except (aiohttp.ClientError, TimeoutError):
             return None, {}, {}
 
+    async def admin(self, gateway: Machine, *words: object) -> str:
+        return (await must(*self.on(gateway, *words))).strip()
+
     def authorized(self, tenant: str | None) -> dict[str, str]:
         key = {"Authorization": f"Bearer {self.keys[tenant]}"} if tenant in self.keys else {}
         return key | {"Content-Type": "application/json"}
@@ -202,6 +205,12 @@ class Up(Cluster):
         await self.started()
         self.urls += [node["url"] for node in await self.nodes(role="gateway") if node["url"] != self.urls[0]]
         await self.started()
+
+    def consoles(self) -> list[Machine]:
+        return self.machines
+
+    def on(self, machine: Machine, *words: object) -> list:
+        return [RELAY, *words, f"--state-dir={machine.folder}"]
 
     async def fault(self, *words: object) -> str:
         return await must(RELAY, "fault", *words, f"--url={self.urls[0]}")
@@ -290,12 +299,13 @@ class Machines(Cluster):
         return self.machines[-1]
 
     def on(self, gateway: Machine, *words: object) -> list:
-        """The line that runs `relay token`, `relay remove` or `relay keys` on that machine."""
+        """The line that runs an operator's command on that machine."""
         city = gateway.folder.name.partition("-")[0]
         return self.wan.inside(city, *self.relay, *words, f"--state-dir={gateway.folder}")
 
-    async def admin(self, gateway: Machine, *words: object) -> str:
-        return (await must(*self.on(gateway, *words))).strip()
+    def consoles(self) -> list[Machine]:
+        """The machines that can now take an operator's command."""
+        return [each for each in self.machines if each.url and "--front" not in each.words and each.processes()]
 
     async def nodes_of(self, *machines: Machine) -> list[dict]:
         pids = {process.pid for machine in machines for process in machine.processes()}

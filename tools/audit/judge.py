@@ -16,6 +16,7 @@ from pathlib import Path
 
 import jsonschema_rs
 
+import bills
 from replies import WITH_IDS, Choice, Reading, opening, readings
 
 PROMISES = dict(re.findall(r"^\| (P\d+) \| (.*?) \|", Path(__file__).with_name("PROMISES.md").read_text(), re.M))
@@ -49,6 +50,7 @@ EARLY_200_S = 25  # Under a `--max-queue-s` of this or less, no 200 is followed 
 TRANSIT_S = 0.5  # A client does not see exactly when a request joins the queue, or leaves it.
 STALL_SLACK_S = 2  # A client sees neither the gateway's last token nor its deadline exactly.
 FIRST_TOKEN_S, OVERLOAD_GAP_S, REFUSAL_S, BACK_TO_NORMAL_S = 15, 3, 1, 20  # docs/overload.md
+WEIGHT_SLACK, LIMIT_SLACK = 0.2, 1.3  # P114, P116
 IN_AN_EXPONENT = re.compile(r'(?:[^"]|"(?:[^"\\]|\\.)*")*[0-9][eE][-+0-9]*')  # Such JSON ends with a token on trial.
 
 
@@ -71,6 +73,7 @@ class Outcome:
 
     request: dict
     attempts: list[Reading]
+    true: Reading | None
 
     @property
     def sent(self) -> float:
@@ -99,7 +102,10 @@ class Judge:
             self.lines[line["kind"]].append(line)
         self.settings = {name: value for line in self.lines["scenario"] for name, value in line.items()}
         self.name, self.faults = self.settings["name"], self.lines["fault"]
-        self.expected = {line["id"]: line for line in self.lines["expected"]}
+        self.expected = collections.defaultdict(list)  # For each request, a line for each model.
+        for line in self.lines["expected"]:
+            self.expected[line["id"]].append(line)
+        self.fingerprints = collections.defaultdict(set)  # Those that each model's replies carried.
         self.outcomes: list[Outcome] = []
 
     def check(self, promises: str | list[str], is_kept: object, evidence: str) -> bool:
@@ -133,6 +139,14 @@ class Judge:
         if self.lines["phase"]:
             self.overload()
         self.conversations()
+        self.models_are_told_apart()
+        for reading in self.lines["usage"]:
+            for is_right, evidence in bills.compare(reading, self.outcomes, self.faults):
+                self.check("P113", is_right, evidence)
+        for span in self.lines["weights"]:
+            self.weights(span)
+        for span in self.lines["limits"]:
+            self.limits(span)
         for profile in self.settings.get("profiles", ()):
             self.on_over_off(profile)
         if not self.lines["end"] or self.lines["end"][0]["problem"]:
@@ -162,8 +176,10 @@ class Judge:
     # Each request.
 
     def request(self, request: dict) -> Outcome:
-        outcome, name = Outcome(request, []), f"request {request['id']} ({request['path']})"
-        true = self.true_reading(request)
+        name = f"request {request['id']} ({request['path']})"
+        truths = {line.get("model"): self.true_reading(request, line) for line in self.expected[request["id"]]}
+        true = self.one_model(name, request, truths) if len(truths) > 1 else next(iter(truths.values()), None)
+        outcome = Outcome(request, [], true)
         for reading in readings(request):
             outcome.attempts.append(reading)
             self.ending(name, request, reading)
@@ -182,12 +198,47 @@ class Judge:
         if request.get("is_stock"):
             why = outcome.attempts[-1].error or outcome.attempts[-1].attempt.get("why")
             is_served = [each.end for each in outcome.attempts] in (["complete"], ["hung up"])
-            self.check("P110", is_served, f"{name} failed a stock client: {outcome.end}, {str(why)[:160]}")
+            is_served |= outcome.end == "refused" and self.had_no_ring(outcome)
+            promises = self.settings.get("stock_promises", "P110")
+            self.check(promises, is_served, f"{name} failed a stock client: {outcome.end}, {str(why)[:160]}")
+        if promise := request.get("is_never_cut_by"):
+            cut = [each for each in outcome.attempts if each.end in ("error", "silent", "broken", "gave up")]
+            self.check(promise, not cut, f"{name} was cut: {[(each.end, str(each.error)[:160]) for each in cut]}")
         return outcome
 
-    def true_reading(self, request: dict) -> Reading | None:
-        if not (line := self.expected.get(request["id"])):
-            return None
+    def had_no_ring(self, outcome: Outcome) -> bool:
+        """P4 allows a refusal then."""
+        name = outcome.request["body"].get("model")
+        return any(
+            each["name"] == name and each["at"] < outcome.ended < each["until"] for each in self.lines["no ring"]
+        )
+
+    def one_model(self, name: str, request: dict, truths: dict[str, Reading | None]) -> Reading | None:
+        """All that its client holds must be one model's, and that model must have had the name as it asked."""
+        *_, last = readings(request)
+        fitting = [model for model, true in truths.items() if true and is_part_of(true, last)]
+        self.check("P111", fitting and len(last.fingerprints) <= 1, f"{name} is the reply of no one model")
+        if len(fitting) == 1:
+            self.fingerprints[fitting[0]] |= last.fingerprints
+            due = self.models_named(request["body"].get("model", "toy"), last.attempt)
+            self.check("P90", fitting[0] in due, f"{name} was answered by {fitting[0]}, and not by {due}")
+        return truths[(fitting or [*truths])[0]]
+
+    def models_named(self, name: str, attempt: dict) -> list[str]:
+        """The last that had been confirmed when it was sent, and any that was asked for before its first data."""
+        changes = [each for each in self.lines["model"] if each["name"] == name]
+        begun = attempt["data"][0][0] if attempt["data"] else attempt["ended"]
+        confirmed = [each["model"] for each in changes if each["until"] <= attempt["sent"]]
+        pending = [each["model"] for each in changes if each["at"] < begun and attempt["sent"] < each["until"]]
+        return confirmed[-1:] + pending
+
+    def models_are_told_apart(self) -> None:
+        for (one, its), (other, theirs) in itertools.combinations(self.fingerprints.items(), 2):
+            self.check("P111", not its & theirs, f"replies of {one} and {other} both carried {its & theirs}")
+        for model in {each["model"] for each in self.lines["model"]} - {*self.fingerprints}:
+            self.untested(f"no reply was plainly {model}'s")
+
+    def true_reading(self, request: dict, line: dict) -> Reading | None:
         if "attempt" not in line:
             reading = Reading(request, {"data": [], "status": 200, "cut": None}, {})
             reading.choices[0] = Choice(line["token_ids"], line["text"], finish="length")
@@ -493,6 +544,40 @@ class Judge:
             what = f"conversation {name}: tokens computed for each new one"
             self.within("P112", what, computed / max(new, 1), (turns[0].sent, turns[-1].ended), at_most=1.2)
 
+    def of_tenant(self, tenant: str) -> list[Outcome]:
+        return [each for each in self.outcomes if each.request["body"]["user"] == tenant]
+
+    def weights(self, line: dict) -> None:
+        """Output for each unit of weight, of each tenant over that of the heaviest. All send the same sizes."""
+        span, weights, shares = (line["at"], line["until"]), line["weights"], {}
+        for tenant, weight in weights.items():
+            outcomes = self.of_tenant(tenant)
+            waits = [(each.sent + 1, each.sent + each.wait_s) for each in outcomes]
+            if not all(any(a < at < b for a, b in waits) for at in range(*map(int, span))):
+                return self.untested(f"{line['what']}: {tenant} was not always waiting")
+            arrivals = (arrival for each in outcomes for attempt in each.attempts for arrival in attempt.arrivals)
+            shares[tenant] = sum(count for at, count in arrivals if span[0] <= at < span[1]) / weight
+        heaviest = max(weights, key=weights.get)
+        for tenant in (each for each in weights if each != heaviest):
+            what = f"{line['what']}: error in the ratio of weights {weights[heaviest]} and {weights[tenant]}"
+            self.within("P114", what, abs(shares[heaviest] / max(shares[tenant], 1) - 1), span, at_most=WEIGHT_SLACK)
+
+    def limits(self, line: dict) -> None:
+        span, what = (line["at"], line["until"]), f"{line['what']}, {line['tenant']}"
+        attempts = [attempt for each in self.of_tenant(line["tenant"]) for attempt in each.attempts]
+        attempts = [each for each in attempts if span[0] <= each.attempt["sent"] < span[1]]
+        served = [each for each in attempts if each.arrivals]
+        if not (served and any(each.attempt["status"] == 429 for each in attempts)):
+            return self.untested(f"{what}: it was not both served and refused")
+        if most := line.get("max_streams"):
+            lives = [(each.arrivals[0][0], each.arrivals[-1][0]) for each in served]
+            peak = max(sum(a <= at < b for a, b in lives) for at, _ in lives)
+            self.within("P116", f"{what}: streams at once", peak, span, at_most=LIMIT_SLACK * most)
+        if rate := line.get("tokens_per_minute"):
+            used = sum((each.prompt_tokens or 0) + count_tokens(each) for each in served)
+            allowed = rate * (span[1] - span[0]) / 60
+            self.within("P116", f"{what}: tokens", used, span, at_most=LIMIT_SLACK * allowed)
+
     def on_over_off(self, profile: str) -> None:
         arms = [
             [each for each in self.outcomes if each.request.get("arm") == [profile, arm]] for arm in ("off", "adaptive")
@@ -524,6 +609,20 @@ def overlap(one: dict, other: dict) -> bool:
 
 def starts(whole: list | str, part: list | str) -> bool:
     return whole[: len(part)] == part
+
+
+def is_part_of(true: Reading, reading: Reading) -> bool:
+    """Or all of it, if the reading is complete."""
+
+    def parts(choice: Choice) -> tuple:
+        calls = "".join(call["arguments"] for call in choice.calls.values())
+        return choice.tokens, choice.text, calls, [*choice.logprobs.values()]
+
+    return all(
+        held == whole if reading.end == "complete" else starts(whole, held)
+        for index, choice in reading.choices.items()
+        for held, whole in zip(parts(choice), parts(true.choices[index]))
+    )
 
 
 def resumed(reading: Reading) -> int:

@@ -3,12 +3,14 @@
     python selftest.py RECORD...
 
 Each lie goes into the first record that has a place for it, and that keeps the promise without it. Those of `no-spare`,
-`stages`, `fronts`, `conversations`, `trials`, `keys` and `from-04` have a place for all. Exits 1 if a lie goes
-unnoticed, and else 2 if one had no place.
+`stages`, `fronts`, `conversations`, `trials`, `keys`, `from-04`, `replacements`, `rolling`, `usage`, `weights` and
+`limits` have a place for all. Exits 1 if a lie goes unnoticed, and else 2 if one had no place.
 """
 
 import copy
 import json
+import math
+import re
 import sys
 from pathlib import Path
 
@@ -164,6 +166,71 @@ def send_a_dropped_trial(lines: list[dict]) -> None:
     edit(attempt, '"token_ids":[', lambda event: event["choices"][0]["token_ids"].append(69))
 
 
+def other_model(from_share: float):
+    """From that share of its tokens on, a stream has those that the other model would have given."""
+
+    def plant(lines: list[dict]) -> None:
+        first(lines, "model")
+        attempt = find(lines, where=lambda request, each: request["is_plain"] and request["body"]["temperature"] == 1)
+        request = next(each for each in lines if attempt in each.get("attempts", ()))
+        (held,) = (each.choices[0].tokens for each in readings(request))
+        truths = (each["token_ids"] for each in lines if each["kind"] == "expected" and each["id"] == request["id"])
+        other, cut = next(each for each in truths if each != held), int(from_share * len(held))
+        rewritten = iter(held[:cut] + other[cut:])
+        for line in lines:  # Only the tokens give it away.
+            if line["kind"] == "expected" and line["id"] == request["id"]:
+                line["text"] = ""
+        for piece in attempt["data"]:
+            for part in (event := parsed(piece[1]) or {}).get("choices", ()):
+                part |= {"text": "", "token_ids": [next(rewritten) for _ in part.get("token_ids") or ()]}
+                piece[1] = json.dumps(event)
+
+    return plant
+
+
+def one_fingerprint_for_both(lines: list[dict]) -> None:
+    first(lines, "model")
+    for attempt in (attempt for each in lines for attempt in each.get("attempts", ())):
+        for piece in attempt["data"]:
+            piece[1] = re.sub(r'"system_fingerprint":"[^"]*"', '"system_fingerprint":"fp_0"', piece[1])
+
+
+def only_with(kind: str, plant):
+    return lambda lines: first(lines, kind) and plant(lines)
+
+
+def bill(change, before_s: float | None = None):
+    """Changes the last usage of a tenant that had one whole answer; if given, so long before a disk was lost."""
+
+    def plant(lines: list[dict]) -> None:
+        at = first(lines, "fault", forgets_s=10)["at"] - before_s if before_s else math.inf
+        requests = [each for each in lines if each["kind"] == "request" and each["body"]["user"].startswith("u")]
+        resumed = (each for each in requests if before_s or each["attempts"][-1]["resume"])
+        told = [each for each in resumed if [*readings(each)][-1].end == "complete"]
+        tenant = next(each["body"]["user"] for each in told[::-1] if each["attempts"][-1]["ended"] < at)
+        change(next(row for row in first(lines, "usage", is_idle=True)["rows"] if row["tenant"] == tenant))
+
+    return plant
+
+
+def add(**more: int):
+    return lambda row: row.update({name: row[name] + count for name, count in more.items()})
+
+
+def cut_by(promise: str):
+    def plant(lines: list[dict]) -> None:
+        cut_short(find(lines, where=lambda request, _: request.get("is_never_cut_by") == promise), cut="broken")
+
+    return plant
+
+
+def lower_the_limit(tenant: str, name: str):
+    def plant(lines: list[dict]) -> None:
+        first(lines, "limits", tenant=tenant)[name] *= 0.6
+
+    return plant
+
+
 def first(lines: list[dict], kind: str, **having: object) -> dict:
     return next(each for each in lines if each["kind"] == kind and having.items() <= each.items())
 
@@ -227,6 +294,19 @@ LIES = {
     "a command that succeeds in a minority": ("P80", fact("P80", "`create` fails", False)),
     "an operator's key that uses /admin": ("P82", fact("P82", "answers under /admin to operator", [200, 403])),
     "a deleted key that an upgrade revives": ("P115", fact("P115", "answers to deleted", [200, 401])),
+    "a stream that changes model midway": ("P111", other_model(0.5)),
+    "two models under one fingerprint": ("P111", one_fingerprint_for_both),
+    "a reply of a model that was not serving": ("P90", other_model(0)),
+    "a request refused in a change of model": ("P90", only_with("model", refuse_a_stock_client)),
+    "a stream cut by an upgrade": ("P89", cut_by("P89")),
+    "a resumed request billed twice": ("P113", bill(add(requests=1))),
+    "one token too many billed": ("P113", bill(add(output_tokens=1))),
+    "one token too few billed": ("P113", bill(add(prompt_tokens=-1))),
+    "usage lost from over 10 s before a disk": ("P113", bill(lambda row: row.update(output_tokens=0), before_s=10)),
+    "a weight that counts for two thirds": ("P114", lambda lines: first(lines, "weights")["weights"].update(a=6)),
+    "a stream cut by a limit": ("P114", cut_by("P114")),
+    "streams past a limit": ("P116", lower_the_limit("capped", "max_streams")),
+    "tokens past a limit": ("P116", lower_the_limit("metered", "tokens_per_minute")),
     "a node that crashed unharmed": ("P10", lambda lines: first(lines, "fault", bound="stage").update(victims=[])),
 }
 

@@ -1,6 +1,20 @@
 """Each scenario is a function of a `Run`. It starts a cluster, loads it and harms it, and notes what it saw."""
 
-from scenarios import api, faults, fronts, keys, loads, machines, neighbours, routing, state, trials, upgrades
+from scenarios import (
+    api,
+    changes,
+    faults,
+    fronts,
+    keys,
+    loads,
+    machines,
+    neighbours,
+    routing,
+    state,
+    tenants,
+    trials,
+    upgrades,
+)
 
 SCENARIOS = {
     each.__name__.replace("_", "-"): each
@@ -31,6 +45,12 @@ SCENARIOS = {
         upgrades.from_03,
         upgrades.from_04,
         state.old_etcd,
+        changes.replacements,
+        changes.settings,
+        changes.rolling,
+        tenants.usage,
+        tenants.weights,
+        tenants.limits,
         neighbours.large_request,
         neighbours.grammars,
         loads.flood,

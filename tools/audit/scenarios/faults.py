@@ -80,6 +80,7 @@ async def stages_300(run: Run) -> None:
 async def no_spare(run: Run) -> None:
     """A stage that returns in time, and two that stay away past `--stall-s`."""
     run.write("scenario", stall_s=(stall_s := 15))
+    run.is_metered = True
     async with run.cluster(Up, f"--stall-s={stall_s}", spares=0) as up, run.load(up, 2 * CLIENTS):
         first, *others = run.rng.sample(range(4), 3)
         node = await up.stage(first)
@@ -107,6 +108,7 @@ async def rings(run: Run) -> None:
 
 async def gateways(run: Run) -> None:
     """Three gateways, each with a member of etcd. Clients turn to another when they lose theirs."""
+    run.is_metered = True
     async with run.cluster(Up, gateways=3) as up, run.load(up, CLIENTS):
 
         async def any_gateway() -> dict:
@@ -239,6 +241,7 @@ async def overlapping(run: Run, up: Up, count: int) -> None:
 async def random(run: Run) -> None:
     """Twins and three gateways on links that lose packets, through faults that overlap."""
     run.write("scenario", also=["P100"])
+    run.is_metered = True
     async with run.cluster(Up, "--profile=lossy", standby=True, gateways=3) as up, run.load(up, 30):
         await overlapping(run, up, 30)
 

@@ -14,6 +14,7 @@ from workload import mixed
 async def fronts(run: Run) -> None:
     """The core that the front prefers is killed and paused, and then loses its machine and its city."""
     near, far = run.rng.sample(["melbourne", "brisbane"], 2)
+    run.is_metered = True
     joiners = ["perth", "perth", CITIES[0]]
     async with run.cluster(Machines, gateways=[near, far], joiners=joiners, node_flags=COST) as cluster:
         first, preferred, *_ = cluster.machines
