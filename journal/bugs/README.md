@@ -156,6 +156,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H100](h100-drain-stopped-the-service.md) | `relay drain` could stop the service | mended |  |
 | [H101](h101-idle-pages-fill-a-container.md) | Workers that shared a container could fill it with idle pages | mended |  |
 | [H85](h85-tokens-on-trial-taken-for-harm.md) | A harmless stream whose tokens were on trial ended as `harmful` | mended |  |
+| [H170](h170-front-exits-after-a-power-cut.md) | A front that started before its gateways had caught up exited for good | mended |  |
+| [H171](h171-request-as-a-front-ends.md) | A request that came just after SIGINT got no answer | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -249,6 +249,24 @@ def test_each_kind_of_token_admits_only_its_own(fronted):
     assert all(words in said for words, said in zip(advice, refusals, strict=True)), refusals
 
 
+def test_a_front_that_is_back_before_its_gateways_waits_for_them(fronted):
+    """A lone gateway answers, but hands out no spec until the other is back too."""
+    for each in (fronted.near, fronted.far):
+        each.power_off()
+    for each in (fronted.far, fronted.front):
+        fronted.machines.reboot(each)
+    fronted.machines.wait_until(
+        lambda: fronted.front.has_said(fronted.near.name) or fronted.front.process.poll() is not None
+    )
+
+    fronted.machines.reboot(fronted.near)
+
+    fronted.machines.wait_until(
+        lambda: fronted.front.is_serving() or fronted.front.process.poll() is not None
+    )
+    assert fronted.front.process.poll() is None
+
+
 def test_a_front_that_is_removed_is_shut_out(fronted):
     assert fronted.far.operate("remove", f"{fronted.front.name}-front").returncode == 0
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.control.membership import LEASE_S
+from relay.gateway.errors import ApiError
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
@@ -139,3 +140,16 @@ def test_a_lost_fronts_streams_are_freed(power_loss):
     sim.crash("front-0", power_loss=power_loss)
 
     sim.run_until(lambda: not any(worker.used_pages for worker in sim.workers.values()), limit_s=12)
+
+
+def test_a_request_that_comes_as_a_front_ends_does_not_wait_for_a_core():
+    sim = cluster(gateway_count=1)
+    sim.crash(CORE)
+    sim.drain("front-0")
+    sim.run_for(0.1)
+    front = sim.fronts["front-0"]
+
+    asking = front.process.loop.create_task(front.tenant_of((), "/v1/models"))
+    sim.run_until(asking.done, limit_s=0.5)
+
+    assert isinstance(refusal := asking.exception(), ApiError) and refusal.status == 503

@@ -330,5 +330,6 @@ def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal) ->
             if identity.is_gateway and (held := folder.replicas()):
                 return held[-1].spec
             terminal.wait(f"Waiting for a gateway to answer ({error})")
-            Witness(folder).tell_all()  # One that has just started may be waiting for us in turn.
+            if not identity.is_front:
+                Witness(folder).tell_all()  # One that has just started may be waiting for us in turn.
             time.sleep(polling.EVERY_S)

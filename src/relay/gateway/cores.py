@@ -186,6 +186,9 @@ class Cores:
 
     def _tick(self) -> None:
         self._perform(self.front.tick(now_s := self._host.now_s()))
+        if self.out_of_time.is_set():  # Requests still arrive for a moment, and none may wait for a core.
+            for question in [each for each in self._questions if each.core is None]:
+                self._perform(self.front.fail(question, Ended(0, Reason.SHUTDOWN)))
         self._keep_links()
         own = (core.standing for core in self._channels if core.address == self._home.address)
         is_stopping = self._was_told_to_stop or any(each and each.is_retired for each in own)
