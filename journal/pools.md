@@ -1,0 +1,79 @@
+# Pools: changing the model with no outage
+
+**A pool is one spec that never changes, its machines, its keys in etcd and its planner. A change is a new pool, and its progress is one number that only rises, in the roster.** Names and machines follow from that
+number, so each step is one write, and any gateway may take it. Under stock clients that never retry, a model was replaced with a fault at each step on real processes, and no text was inexact.
+Requests can still fail if a ring loses a stage while its spares are between pools, as happened in one of those 26 runs.
+
+## The problem
+
+A cluster had one spec. Any change restarted every node at once and founded etcd afresh: 18 s down for `--max-queue-s`, 19 s for another model, and every open stream cut. `--stages 3` with two workers took a healthy cluster down for good.
+Two more mechanisms existed only because two specs could meet in one etcd: `Asked`, by which a plan said what settings it was for, and ballots, by which gateways voted a fingerprint out.
+
+## What is recorded
+
+`control/joining/catalog.py` has each pool's phase, and a posting for each machine that has been moved.
+
+    STARTING < SWITCHING < CANCELLED < ABANDONED < OPEN < REMOVED < CLOSED
+
+*Retiring* is not recorded: a pool retires because a later one of its lineage has switched. Nor is a machine's way back: one whose pool has ended is in the oldest open pool of that lineage. So a rollback needs no steps of its own.
+
+| option | why not |
+|---|---|
+| The change in etcd, with compare-and-swap | etcd may be founded afresh at any time. The roster is the only record that lasts. Not built. |
+| One last-writer-wins document | Of two commands at two gateways, one would be confirmed and then lost. Not built. |
+| A recorded phase for the old pool too | "The old retires" at one gateway and "the new is given up" at another merge into no pool at all. Not built. |
+| Four phases: starting, abandoned, open, closed | Built first. See the next table. |
+
+## What seeded histories found
+
+`tests/control/pool_world.py` runs the real catalog and steps on three gateways that die, go deaf, or pause for up to 90 s between deciding on a step and recording it. A history takes about 0.3 s.
+
+| found | how often | now |
+|---|---|---|
+| A switch that spread late revived a pool that had been given up, whose machines had left. It would also have undone `relay model cancel`. | Seen in 1 of 6 histories that I read, of 26 with refusals | The switch is two steps. The first loses to a cancellation. The second is taken only once most gateways use the pool, and only then may the old one close. |
+| With two steps, a late cancellation cut the streams that had begun on the new pool. | 4 of 1,000 | A cancelled pool finishes its streams, as any other does. |
+| A worker went back to the old pool, at the word of a gateway that had a higher version but lacked its posting. | 1 of 200 | News is ordered by the machine's own posting first. |
+
+My wrong guess was that letting *open* win every race was enough, since it never leaves a model without a pool. That keeps the record sound, but not the service.
+
+Right after these, 1,000 histories of overlapping commands all came to rest with every model served and no stream cut, and 400 of one replacement at a time refused no request.
+Of 400 of the former in which no ring is struck, 8 still refuse requests for a while. I did not trace them; a step that is recorded a minute after it was decided can still take a machine that is by then in use.
+
+## Real processes
+
+`python -m experiments.model_changes`: three gateways, three workers for a ring of one stage, a front, and 12 of OpenAI's and Anthropic's clients in three dialects, streamed and whole. All share four cores, with other tests.
+The toy and its sibling replace each other. They have one tokenizer, so only the text can show a mixture. Each cell is one run: requests failed, and the longest gap.
+
+| killed | just recorded | machines moving | switched | old pool closed |
+|---|---|---|---|---|
+| The command | 0, 0.8 s | 0, 0.1 s | 0, 0.3 s | 0, 0.2 s |
+| The gateway's machine that took it, and leads | 0, 0.2 s | 0, 0.2 s | 0, 0.2 s | 0, 0.3 s |
+| All three cores | 0, 7.2 s | 0, 11.0 s | 0, 8.7 s | 0, 7.6 s |
+| The old ring's machine | 0, 1.0 s | 0, 1.1 s | 0, 1.1 s | 0, 0.1 s |
+| The new ring's machine | 0, 0.1 s | 0, 0.2 s | 0, 9.4 s | **140 refused**, 10.3 s |
+
+None of the 13,949 texts was inexact. The command took 15 to 28 s.
+
+The refusals showed a fault in the design. All other machines waited for the old pool's last stream, which may take an hour, while one ring with no spare took all new requests. Now spares and idle rings move on at once, and the old pool takes one back if it loses a stage.
+The last two columns were run once more with that, for both rings' machines and the gateway: none of 4,264 requests failed. But the new ring's loss still left gaps of 16.7 and 11.4 s, since its spare was still restarting.
+So the window no longer grows with the old streams, but it is not closed, and one clean run does not show that no request is refused in it.
+
+`python -m tools simulate --changes` does the same in virtual time, with the real cores, workers and front, and adds and removes models too. In 32 seeds, with 287 faults, none of 8,744 requests had a wrong token.
+None failed in the 16 seeds that strike no stage. In the other 16, which do, 145 failed.
+
+## Smaller decisions
+
+- **The registrar adds a pool's prefix in etcd,** as it already added a cluster's. Passing the prefix through `keys.py` would have touched membership, the election, the guard and the simulator. This way none of them knows of pools.
+- **A core learns a model's facts from a helper process.** The probe of the arithmetic takes 3 to 4 s even with compiled kernels, and holds the interpreter, where fronts leave a core after 0.8 s of silence. I did not try a thread.
+- **On one ring's machines, the names move first.** I had moved the machines first, and the old pool answered 503 meanwhile. A front waits for a pool that has just been named, so now no request fails unless the restart outlasts `--stall-s`.
+  The estimate's 15 s is rounded up from a worker's restart, which took 4.4 s on quiet cores; on busy ones, gaps of 9 to 17 s include it. Its 1 Gbit/s is an assumption.
+- **An added model inherits no `--sites`.** With them, its ring waited 10 s for a city in which it had been given no machine.
+- **An outvoted gateway stays registered, and stands aside.** Ballots were needed only because it exited, and so could not be counted. A core of several pools cannot exit for one.
+- **`relay serve` asks for a change only when its command has changed,** or a reboot would undo `relay model replace`. It does not exit when the change cannot work, since it may be the only gateway.
+
+## Not done
+
+- A model of many rings is down to one at the switch, until the old rings fall idle and restart. Moving half of them beforehand would be better under heavy load. No run had more than two rings on real processes.
+- An added model gets one ring. No command gives it more.
+- A spare that becomes a stage of the last ring just as it is posted away still leaves, once that ring has run dry.
+- A gateway that missed the last `relay serve` of 0.4, and is upgraded after the rest, makes a pool of its older spec. That pool retires at once, but unposted workers may restart on the way. I only read this in the code.
