@@ -63,7 +63,9 @@ def opening(catalog: Catalog, pool: str) -> Catalog:
 def may_regroup(roster: Roster, pool: str, shape: Shape) -> bool:
     """Whether there would be a change if every machine were up. Only then need etcd be read."""
     members = members_of(roster, pool)
-    return _is_settled(roster.catalog, pool) and bool(regroup(shape, members, members, roster.catalog.pools))
+    return _is_settled(roster.catalog, pool) and bool(
+        regroup(shape, members, members, roster.catalog.pools, most_moves=1)
+    )
 
 
 def regrouping(roster: Roster, pool: str, shape: Shape, views: Mapping[str, View]) -> Catalog:

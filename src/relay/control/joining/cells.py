@@ -92,18 +92,20 @@ def in_order_of_need(view: View, machines: Iterable[str], rings: int) -> list[st
     return sorted(up, key=lambda machine: ranks.get(machine, rings - 0.5))
 
 
-def regroup(shape: Shape, members: Members, up: Members, used_ids: Collection[str]) -> dict[str, list[str]]:
+def regroup(
+    shape: Shape, members: Members, up: Members, used_ids: Collection[str], most_moves: int | None = None
+) -> dict[str, list[str]]:
     """The machines that should move, by the cell that they go to, which may be new.
 
     `up` has those that may, the most needed first. A cell that is left with none is to be closed.
     """
     if shape.most_cells == 1:
         return {}
-    return share_surplus(shape, members, up, used_ids) or _rescue(shape, members, up)
+    return share_surplus(shape, members, up, used_ids, most_moves) or _rescue(shape, members, up)
 
 
 def share_surplus(
-    shape: Shape, members: Members, up: Members, used_ids: Collection[str]
+    shape: Shape, members: Members, up: Members, used_ids: Collection[str], most_moves: int | None = None
 ) -> dict[str, list[str]]:
     surplus = [machine for id in members for machine in _beyond(shape, shape.quota(id), up[id])]
     surplus = [
@@ -113,7 +115,7 @@ def share_surplus(
     for id in itertools.chain(
         sorted(members, key=lambda id: len(members[id])), _new_ids(shape, members, used_ids)
     ):
-        if id not in members and seed - shape.by_place(surplus):
+        if len(moves) == most_moves or (id not in members and seed - shape.by_place(surplus)):
             break
         left = _beyond(shape, shape.quota(id) - shape.by_place(members.get(id, ())), surplus)
         if taken := sorted(set(surplus).difference(left)):
