@@ -226,6 +226,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T48](t48-twins-slower-than-spares.md) | Twins that were made of spares recovered from two losses later than spares would | mended |  |
 | [T49](t49-small-cache-never-idle.md) | A busy ring kept a small machine's KV cache long after that machine had gone | mended |  |
 | [T50](t50-two-losses-as-twins-form.md) | Two stages lost just as twins form stall streams for 3 s | mended |  |
+| [T170](t170-carried-request-waits-afresh.md) | A queued request whose core was lost could wait over 30 s for its 200 | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -104,7 +104,7 @@ class Replacement:
 def test_a_stream_goes_on_in_a_replacement_that_gives_the_same_tokens():
     (change := Replacement(arithmetic="1")).run_for(1)
 
-    assert change.stream.core.cell.order.id == "new" and change.stream.message().committed == (5,)
+    assert change.stream.core.cell.order.id == "new" and change.stream.message(0).committed == (5,)
 
 
 @pytest.mark.parametrize(("arithmetic", "name"), [("2", "toy"), ("1", "other")])

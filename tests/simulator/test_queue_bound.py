@@ -135,3 +135,16 @@ def test_a_request_that_only_a_lost_ring_could_hold_keeps_none_waiting_for_one_t
     sim.run_for(30)
 
     assert all(each.tokens for each in (*ahead, behind)) and not large.tokens
+
+
+def test_a_queued_request_has_its_200_in_time_though_its_core_is_lost():
+    sim = cluster(gateway_count=2, front_count=1, poison=False)
+    front = sim.fronts["front-0"]
+    opening = [front.process.loop.create_task(front.start(job(sim.rng, "a", 300, 4), [])) for _ in range(120)]
+    sim.run_for(15)
+    assert sum(each.done() for each in opening) < 40
+
+    sim.crash("gateway-0")
+    sim.run_for(11)
+
+    assert all(each.done() and not each.exception() for each in opening)

@@ -220,7 +220,8 @@ class Fronts:
     async def _start(self, link: _Link, start: Start) -> None:
         await (admitted := link.admitted[start.ticket]).check_limits()
         await self._desk.check_grammar(start.job)
-        reader = link.readers[start.ticket] = await self._rings.start(start.job, start.committed)
+        reader = await self._rings.start(start.job, start.committed, start.silent_s)
+        link.readers[start.ticket] = reader
         link.open[start.ticket].callback(reader.close)
         admitted.on_accepted(reader.record)
         link.channel.send(Accepted(start.ticket, reader.cached_tokens))

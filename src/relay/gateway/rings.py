@@ -204,9 +204,9 @@ class Rings:
             placer.offenders.bars,
         )
 
-    async def start(self, job: Job, committed: Sequence[int]) -> Reader:
+    async def start(self, job: Job, committed: Sequence[int], waited_s: float = 0) -> Reader:
         """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
-        began_s = self._now_s()
+        began_s = self._now_s() - waited_s
         route = Route(job, await self._inquiries.held_tokens(job, is_resumed=bool(committed)))
         if self.membership.member.draining or self._dissent:
             raise StreamError(Reason.UNAVAILABLE, self.problem)

@@ -70,7 +70,7 @@ class Placer:
     def start(
         self, job: Job, committed: Sequence[int], now_s: float, asked_s: float = 0, route: Route | None = None
     ) -> tuple[Record, list[Effect]]:
-        """Its client has already waited `asked_s`, for an `inquiry`."""
+        """Its client has already waited `asked_s`, for an `inquiry` or at another core."""
         most_slots = max(self.monitor.cache_slots, default=0)
         room_slots = self._most_slots_ever if committed else most_slots
         record = Record(job, list(committed), now_s, now_s, room_slots)

@@ -72,10 +72,14 @@ class HeldStream(_Errand):
     conversation: bytes = b""  # Its hash, once there has been a choice of cells.
     cell: CoreTable | None = None  # Where it last ran, or was sent.
     advanced_s: float = 0  # When it last had a token, or came to its cell.
+    arrived_s: float = field(init=False)
     # These three are kept until the reader takes them.
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
+
+    def __post_init__(self) -> None:
+        self.arrived_s = self.since_s
 
     @property
     def length(self) -> int:
@@ -94,11 +98,12 @@ class HeldStream(_Errand):
         self.trace += update.trace
         self.is_out_of_room, self.losses, self.tried, self.advanced_s = update.is_out_of_room, 0, (), now_s
 
-    def message(self) -> Start:
+    def message(self, now_s: float) -> Start:
         job = self.job
         if self.has_advanced:  # The prompt's scores came with the first token.
             job = replace(job, sampling=replace(job.sampling, prompt_logprobs=None))
-        start = Start(self.ticket, self.keys, job, tuple(self.tokens), is_carried=self.is_carried)
+        silent_s = 0 if self.is_accepted else now_s - self.arrived_s
+        start = Start(self.ticket, self.keys, job, tuple(self.tokens), Label(), self.is_carried, silent_s)
         if self.item is None:
             return start
         self.item.bill.sends += 1
@@ -136,7 +141,7 @@ class Question(_Errand):
     def keys(self) -> Keys:
         return self.asked.keys
 
-    def message(self) -> Identify | Ask | Report:
+    def message(self, _now_s: float) -> Identify | Ask | Report:
         self.parts.clear()
         if self.bill:
             self.bill.sends += 1

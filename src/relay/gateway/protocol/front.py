@@ -317,7 +317,7 @@ class Front:
         if isinstance(errand, HeldStream) and errand.cell is not core.cell:
             errand.cell, errand.advanced_s = core.cell, now_s
             core.cell.unreported += 1
-        return [Send(core, errand.message())]
+        return [Send(core, errand.message(now_s))]
 
     def _choose(self, errand: Errand, now_s: float) -> Core | None:
         if isinstance(errand, Question):

@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 
 from relay.backend.interface import Logprobs
 from relay.control.protocols import SPOKEN, Protocols
-from relay.fields import Count, Id, Text, Tokens
+from relay.fields import Count, Id, Seconds, Text, Tokens
 from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.options import SITE_PATTERN
 from relay.placement.pool_load import PoolLoad
@@ -70,6 +70,7 @@ class Start(_Message, frozen=True, forbid_unknown_fields=True):
     committed: Tokens
     label: Label = Label()
     is_carried: bool = False  # Another link has had it, so no tenant's limit may refuse it.
+    silent_s: Seconds = 0  # How long its client has been waiting for a 200.
 
 
 class Told(_Message, frozen=True):
