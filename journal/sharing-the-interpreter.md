@@ -1,7 +1,8 @@
 # Sharing the interpreter between the step and the sockets
 
 **The choice.** A worker's computing thread keeps the GIL until it enters a long kernel, so that the socket thread works while the layers run. With that, and less Python around each step,
-`steady` went from about 12.5 tokens a second to 13.8, where 0.4 makes 13.5 and copies no pages. That is **2.72 times off, which misses our aim of 2.8.** Twins reach their aim of 3.3.
+`steady` went from about 12.5 tokens a second to 13.9, which is at least level with 0.4, though that copies no pages. It is **2.73 times off, which misses our aim of 2.8.**
+Twins just miss theirs, and `lan` reaches its own. First tokens' p99 is still 0.04 to 0.17 s later than 0.4's, and we have not traced why.
 
 ## The problem
 
@@ -38,16 +39,19 @@ Not timed alone: pages exported in one copy, parity of one shard without arrays,
 
 ## The result
 
-This is `relay bench --workload steady.jsonl.gz`, with every output exact. The first two rows ran in turn, each alone on 32 cores. The host was busy during 0.4's first run.
+This is `relay bench --workload steady.jsonl.gz`, with every output exact. Each run had 32 cores to itself, and the first two rows ran in turn. But off, across the cities, had 11 or 13 cores beside other clusters.
+The host was busy during 0.4's first run, and the twins'.
 
 | | median | slowest 1% | first token p99, s | off | on over off | aim |
 |---|---|---|---|---|---|---|
-| 0.4 | 12.69, 13.54 | 10.10, 10.58 | 0.57, 0.58 | 5.09, [earlier](cost-of-mending.md) | | |
-| now | 13.76, 13.92 | 10.64, 10.68 | 0.61, 0.62 | 5.02 on seven cores, so we divide by 0.4's | **2.72** | 2.8 |
-| twins, on eight machines | 17.05 | 13.28 | 0.52 | 5.11 on seven cores | **3.34** | 3.3 |
-| `lan`, on 18 cores beside two other clusters | 17.69 | 15.35 | 0.72 | 15.49 | **1.14** | 1.2 |
+| 0.4 | 12.69, 13.54, 13.88 | 10.10, 10.58, 10.71 | 0.57, 0.58, 0.56 | | | |
+| now | 13.76, 13.92, 13.99 | 10.64, 10.68, 10.81 | 0.61, 0.62, 0.73 | 5.10 | **2.73** | 2.8 |
+| twins, on eight machines | 17.05 | 13.28 | 0.52 | 5.21 | **3.27** | 3.3 |
+| `lan` | 22.45 | 17.11 | 0.58 | 18.16 | **1.24** | 1.2 |
 
-The twins' margin is within what off may have lost to its few cores. These pairs ran once, side by side on 16 cores each, with eight threads on the first stage and three on the others, before the table's last change:
+So a ring inside one city is 1.6 times as fast at 300 streams, where we wanted 1.75. With fewer cores, off made 5.02 and as twins 5.11, which flattered both ratios, and `lan` on 18 made 17.69 against 15.49.
+
+These pairs ran once, side by side on 16 cores each, with eight threads on the first stage and three on the others, before the last of our changes:
 
 | | | |
 |---|---|---|
@@ -76,7 +80,7 @@ What is left would need sequences in arrays, or the links in another process. We
 
 ## Under a schema
 
-**We hardly moved this.** The toy's `schemas` made 21.8 where the version before made 20.6, side by side on six busy cores. [The ceiling](trials.md) is 32. A trained model with no drafter gained nothing.
+**We hardly moved this.** The toy's `schemas` made 21.8 where the version before made 20.6, side by side on six busy cores, and 19.4 on eight slower ones. [The ceiling](trials.md) is 32. A trained model with no drafter gained nothing.
 
 The guide used to review the candidates after every new draft, and the drafter's forecast then replaced them. It now leaves those of an unlikely draft to a drafter that has logits.
 It also checks drafts as each level grows, so a sibling that drafts ahead of the stage finds the grammar's states ready. We have not measured that.

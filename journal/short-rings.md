@@ -52,7 +52,7 @@ and rings chosen when fewer were expected to follow than did.
 ## What a ring inside one city gains
 
 **It makes streams 2.8 times as fast at 20 streams, and only 1.34 times at 300.** At 300 the first stage's own work is the limit, and shorter hops do not shorten that.
-We found that cause, and have not removed it.
+[Later work](sharing-the-interpreter.md) removed part of that cause, and on 32 cores gave 1.6.
 
 These are the median stream's tokens a second on `steady`, with speculation and real processes, at `d828b63`. `harbourline` had 18 cores of a quiet AMD EPYC, and `lan` the other 14, which gives
 each of its stages two threads. Every output was exact. The machine's host was busy during the first run of each.
