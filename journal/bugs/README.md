@@ -26,6 +26,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L18](l18-edit-before-the-rename.md) | An edit of `api-keys` just before Relay's own rewrite was lost | mended | yes |
 | [L19](l19-mark-hides-the-version.md) | A byte order mark hid the version line, so an editor's old buffer deleted a newer key | mended |  |
 | [L25](l25-confirmed-but-not-on-disk.md) | A change of keys was confirmed though the files had been deleted | mended |  |
+| [L190](l190-reboot-undid-a-replacement.md) | A reboot undid `relay model replace`, or failed for want of the old model | mended |  |
+| [L191](l191-one-change-took-anothers-model.md) | A setting cancelled a replacement, and a flag of `relay serve` replaced an unrelated model | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -88,6 +90,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W79](w79-named-but-not-honoured.md) | Fields that change a reply were only named as ignored | mended |  |
 | [W80](w80-wrapper-in-the-prompt.md) | A template's JSON or YAML still went into the prompt | mended |  |
 | [W81](w81-second-tool-of-a-name.md) | A tool that shared its name, and a thought in a user's message, were dropped in silence | mended |  |
+| [W193](w193-a-setting-served-edited-files.md) | `relay config set` began to serve files that had been edited | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -158,6 +161,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H85](h85-tokens-on-trial-taken-for-harm.md) | A harmless stream whose tokens were on trial ended as `harmful` | mended |  |
 | [H170](h170-front-exits-after-a-power-cut.md) | A front that started before its gateways had caught up exited for good | mended |  |
 | [H171](h171-request-as-a-front-ends.md) | A request that came just after SIGINT got no answer | mended |  |
+| [H192](h192-one-models-files-held-up-all.md) | One model's lost files kept the API closed for every model | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -240,3 +244,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D12](d12-noise-at-start-up.md) | A first start filled its log, and told a newcomer to distil again | mended |  |
 | [D20](d20-cache-without-a-listing.md) | Offline, a model was served without files that it may have had, and without a word | mended |  |
 | [D15](d15-notices-about-keys.md) | A lost file of keys brought advice to revoke them all, and an empty one brought none | mended |  |
+| [D194](d194-command-lost-with-a-pool.md) | A command by `--url`, just after a change, said that the gateway was lost | mended |  |

@@ -4,12 +4,15 @@ import json
 import shutil
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import httpx
 import pytest
 
+from relay.control.joining.replica import GIVE_UP_S
 from relay.model.checkpoint import TOY
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
@@ -18,6 +21,7 @@ from tests.agent.machines import machines as machines
 from tests.agent.machines import power_off, relay
 from tests.gateway.stock_clients import MESSAGES, stock_load, unsplit_text
 from tools.machines import Machine, Machines
+from tools.random_model import write_random_checkpoint
 
 pytestmark = pytest.mark.long
 on_one_cluster = pytest.mark.xdist_group("changing")
@@ -115,10 +119,69 @@ def test_one_rings_machines_are_changed_only_with_consent_and_a_reboot_undoes_no
     assert serves(first.url, SIBLING)
 
     power_off(machines, first)
-    shutil.rmtree(copy)
+    copy.rename(tmp_path / "unmounted")
+    machines.reboot(first)
+    assert f"{copy}, which has changed or gone" in first.refusal()
+
+    first.folder.serve_command.unlink()
     machines.reboot(first)
     machines.wait_until(first.is_serving)
     assert serves(first.url, TOY)
+
+
+def test_a_reboot_does_not_depend_on_the_files_of_a_model_that_was_replaced(
+    machines: Machines, tmp_path: Path
+) -> None:
+    first = machines.serve(str(old := write_random_checkpoint(tmp_path / "old")))
+    machines.wait_until(first.is_serving)
+    change(first, "replace", "old", SIBLING, "--yes")
+
+    for befall in (partial(write_random_checkpoint, seed=1), shutil.rmtree):
+        power_off(machines, first)
+        befall(old)
+        machines.reboot(first)
+        machines.wait_until(lambda: first.process.poll() is not None or first.is_serving())
+        assert serves(first.url, SIBLING, "old")
+
+
+def test_a_model_whose_files_have_gone_keeps_no_other_from_starting(
+    machines: Machines, tmp_path: Path
+) -> None:
+    first = machines.serve("toy", "--rings=1")
+    machines.join("second", first.token())
+    machines.wait_until(lambda: first.is_serving() and len(first.nodes()) == 3)
+    change(first, "add", small := write_random_checkpoint(tmp_path / "small"), "--name=small")
+
+    (small / "tokenizer_config.json").write_text('{"chat_template": "edited"}')
+    refused = first.operate("config", "set", "speculation=off", "--model=small", "--yes")
+    assert f"{small} has changed" in refused.stderr
+
+    power_off(machines, first)
+    shutil.rmtree(small)
+    machines.reboot(first)
+    machines.wait_until(first.is_serving, timeout_s=GIVE_UP_S / 2)
+    assert serves(first.url, TOY)
+
+
+def test_a_setting_or_a_flag_never_takes_away_a_model_that_was_chosen(machines: Machines) -> None:
+    first = machines.serve("toy", "--rings=1")
+    machines.join("second", first.token())
+    machines.wait_until(lambda: first.is_serving() and len(first.nodes()) == 3)
+
+    with ThreadPoolExecutor() as threads:
+        replacing = threads.submit(change, first, "replace", "toy", SIBLING)
+        machines.wait_until(lambda: first.folder.roster.catalog.starting)
+        assert "under way" in first.operate("config", "set", "speculation=off").stderr
+        replacing.result()
+    assert serves(first.url, SIBLING)
+
+    change(first, "add", SIBLING, "--name=small")
+    change(first, "remove", "toy")
+    power_off(machines, first)
+    first.command.append("--speculation=off")
+    machines.reboot(first)
+    machines.wait_until(lambda: first.is_serving() and ask(first.url).is_success)
+    assert serves(first.url, TOY) and serves(first.url, SIBLING, "small")
 
 
 def test_serving_again_with_too_many_stages_waits_for_machines_and_serves_meanwhile(

@@ -54,6 +54,30 @@ def test_a_pool_that_cannot_have_a_ring_says_why(served, pool, wanted, lack):
     assert lack in found.lack and not found.recruits
 
 
+def test_of_two_models_that_are_given_one_name_at_once_only_the_first_is_served():
+    world = World(0, [2] * 4, needs(1, rings=1))
+    world.gateways["g-1"].deaf_until_s = 2
+    first = world.ask("g-0", "b", needs(1), "more")
+    world.run_for(TICK_S)
+    second = world.ask("g-1", "c", needs(1), "more")
+
+    world.run_for(120)
+
+    assert list(world.catalog.live) == [FIRST.id, first] and "name" in world.catalog.pools[second].failure
+
+
+def test_a_replacement_does_not_bring_back_a_model_that_another_gateway_has_just_removed():
+    world = World(0, [2] * 4, needs(1, rings=1))
+    world.ask("g-0", "b", needs(1), "more")
+    world.run_for(120)
+
+    world.remove("g-0", "more")
+    world.ask("g-1", "c", needs(1), "more")
+    world.run_for(120)
+
+    assert world.served() == {"main": "a"}
+
+
 def test_a_pool_that_one_gateway_opened_and_another_gave_up_is_served():
     start = Catalog({FIRST.id: FIRST, REPLACEMENT.id: REPLACEMENT})
     steps = [

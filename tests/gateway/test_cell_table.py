@@ -72,6 +72,17 @@ def test_a_model_is_unhealthy_only_once_each_of_its_cells_has_said_so():
     assert len(asked) == 3 and question.failure.message == "No ring"
 
 
+def test_a_command_does_not_travel_by_a_pool_that_is_about_to_close():
+    [(front, spec)] = PaperCells([1, 1], fronts=1).fronts.items()
+    orders = [PoolOrder("0", "a", (), ("core",)), PoolOrder("1", "a", ("a",), ("core",))]
+    front.table.follow(orders, {"a": spec}, 0)
+    front.tick(0)
+
+    front.open(question := Question(Ask(0, (), "/admin/models"), since_s=0), 0)
+
+    assert question.core.cell.order.names
+
+
 class Replacement:
     """A stream has begun in the old pool. Then the new one takes its name, and the old leaves the orders."""
 

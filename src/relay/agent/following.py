@@ -126,7 +126,7 @@ class Follower:
         """A new drafter decides no token, so it can wait until there is room for it."""
         if id not in self._files.replicas and (last := self._folder.replica_of(id)):
             with suppress(UserError, OSError), self._printer.aside():
-                await self._files.adopt(last.spec, self._terminal)
+                await self._files.adopt(last.spec, self._terminal, has_source=id in self._duties.sources)
 
     def _delete_unwanted(self, wanted: set[str]) -> None:
         self._files.unannounced -= wanted

@@ -75,30 +75,37 @@ class Models:
         replica, notes = await asyncio.to_thread(
             spec_for, asked, old.names, self._replica_of(old), is_added=False
         )
-        id = await self._replace(asked.name, replica, allow_downtime=asked.allow_downtime)
+        async with self._deciding:
+            id = await self._replace(asked.name, old, replica, allow_downtime=asked.allow_downtime)
         return replace(await self.outcome(id, wait=asked.wait), notes=notes)
 
     async def change_options(self, name: str, options: Mapping[str, object], *, allow_downtime: bool) -> str:
         """Replace a model by one of the same files. Returns the pool whose `outcome` tells how that goes."""
-        replica = self._replica_of(self._named(name))
+        replica = self._replica_of(old := self._named(name))
         layout = replace(replica.spec.layout, **{key: options[key] for key in OF_LAYOUT if key in options})
         rest = replica.spec.options | {key: value for key, value in options.items() if key not in OF_LAYOUT}
         spec = replace(replica.spec, stamp=self._next_stamp(), options=rest, layout=layout)
         await asyncio.to_thread(check_options, replica := replace(replica, spec=spec.identified()))
-        return await self._replace(name, replica, allow_downtime=allow_downtime)
-
-    async def _replace(self, name: str, replica: Replica, *, allow_downtime: bool) -> str:
         async with self._deciding:
-            old, spec = self._named(name), replica.spec.id
-            pools = self._catalog.open
-            sure = [
-                id for id, each in pools.items() if (each.lineage, each.phase) == (old.lineage, Phase.OPEN)
-            ]
-            if sure and pools[sure[-1]].spec == spec:
-                await self._abandon(self._starting_in(old.lineage))
-                return sure[-1]
-            pool = Pool(Phase.STARTING, self._next_stamp(), spec, old.names, old.lineage, allow_downtime)
-            return self._pending(replica) or await self._begin(pool, replica)
+            if self._starting_in(old.lineage) and not self._pending(replica):  # This would cancel it.
+                why = f"a change of {name} is under way; wait for it, or run `relay model cancel`"
+                raise ApiError(409, "conflict", f"nothing has changed: {why}")
+            return await self._replace(name, old, replica, allow_downtime=allow_downtime)
+
+    async def _replace(self, name: str, old: Pool, replica: Replica, *, allow_downtime: bool) -> str:
+        """The replica has inherited from `old`, perhaps before a long download."""
+        pools, spec = self._catalog.open, replica.spec.id
+        sure = [id for id, each in pools.items() if (each.lineage, each.phase) == (old.lineage, Phase.OPEN)]
+        if sure and pools[sure[-1]].spec == spec:
+            await self._abandon(self._starting_in(old.lineage))
+            return sure[-1]
+        if id := self._pending(replica):
+            return id
+        if ((now := self._named(name)).lineage, now.spec) != (old.lineage, old.spec):
+            why = f"another command changed {name} meanwhile; give this one again"
+            raise ApiError(409, "conflict", f"nothing has changed: {why}")
+        pool = Pool(Phase.STARTING, self._next_stamp(), spec, old.names, old.lineage, allow_downtime)
+        return await self._begin(pool, replica)
 
     async def remove(self, asked: NameModel) -> PoolInfo:
         async with self._deciding:
@@ -162,6 +169,8 @@ class Models:
             found = await self._staffing(pool, replica)
         except EtcdError as error:
             raise ApiError(503, "not_confirmed", f"nothing has changed: {error}") from None
+        if not pool.is_addition:
+            self._named(pool.names[0])  # Or it would bring back a model that was removed meanwhile.
         if found.lack:
             raise ApiError(409, "does_not_fit", f"nothing has changed: {found.lack}")
         if found.loss is Loss.SERVICE and not pool.may_interrupt:

@@ -41,6 +41,9 @@ def spec_for(
 def check_options(replica: Replica) -> None:
     """Blocks. Raises UserError."""
     try:
+        if replica.is_original and not replica.is_intact():  # The new pool would give other tokens, or none.
+            model = replica.path(replica.spec.model)
+            raise UserError(f"{model} has changed or gone; put it back, or run `relay model replace`")
         check_serving(replica.open(), replica.serving, replica.spec.layout.stages, lambda _: None)
     except (CheckpointError, OSError) as error:
         raise UserError(str(error)) from None
@@ -62,7 +65,9 @@ def _write(
             structs.replace(layout, stages=1, rings=None, sites=()),
             replace(serving, standby=False),
         )
-    layout = structs.replace(layout, stages=asked.stages or min(layout.stages, checkpoint.config.layers))
+    if (layers := checkpoint.config.layers) < layout.stages and not asked.stages:
+        notes.say(f"{checkpoint.name} has only {layers} layers, so --stages is {layers} from now on.")
+    layout = structs.replace(layout, stages=asked.stages or min(layout.stages, layers))
     is_named_by_file = serving.served_model_name is None and names == (checkpoint.name,)
     serving = replace(
         serving,

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster
 from relay.control.joining.settings import MOST
 from relay.disk import LOOK_EVERY_S, write_whole
+from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, CheckpointError
 from relay.options import LiveOptions, ServingOptions, flags
 from relay.terminal import Terminal
@@ -31,6 +33,46 @@ DECIDING_S = 120.0  # After this long, the API opens with the last model.
 OVERRULED = (
     "The cluster goes on with what `relay model` last chose, since this command is as it was before that."
 )
+
+
+def command_of(model: str, serving: ServingOptions, layout: Layout) -> bytes:
+    """What it asks of a pool, as typed. Finding this out opens no file."""
+    defaults, live = asdict(ServingOptions()), asdict(LiveOptions())
+    given = {name: str(value) for name, value in asdict(serving).items() if value != defaults[name]}
+    options = {name: value for name, value in given.items() if name not in live}
+    return msgspec.json.encode((model, options, layout.stages, layout.rings, layout.sites), order="sorted")
+
+
+def is_overruled(folder: StateFolder, command: bytes) -> bool:
+    """Whether it is last time's command, whose pool has since been replaced. Then its model may have gone.
+
+    Raises UserError if no model that the cluster serves can be had.
+    """
+    roster, last = folder.roster, Replica.found_at(folder.served)
+    if not (last and folder.serve_command.exists() and folder.serve_command.read_bytes() == command):
+        return False
+    catalog = roster.catalog
+    if any(pool.is_from_serve for pool in (catalog.current | catalog.starting).values()):
+        return False
+    held = [each for pool in set(catalog.current.values()) if (each := folder.replica_of(pool.spec))]
+    lost = [_model_of(each) for each in held if each.is_original and not each.is_intact()]
+    if not held or _model_of(last) in lost:  # New files in the place that the command names are a change.
+        return False
+    if len(lost) == len(held) and len(roster.current_gateways) == 1:
+        raise UserError(
+            f"`relay model` last chose {lost[0]}, which has changed or gone; put it back, serve another "
+            f"MODEL, or delete {folder.serve_command} to go back to this one"
+        )
+    return True
+
+
+def _model_of(replica: Replica) -> Path:
+    return replica.path(replica.spec.model)
+
+
+def note_command(folder: StateFolder, command: bytes) -> None:
+    with suppress(OSError):
+        write_whole(folder.serve_command, command)
 
 
 def spec_to_serve(
@@ -49,8 +91,7 @@ def ask_for(
     replica: Replica, names: tuple[str, ...], folder: StateFolder, files: ModelFiles, terminal: Terminal
 ) -> None:
     roster, spec = folder.roster, replica.spec.id
-    asked = (each for each in roster.catalog.pools.values() if each.is_from_serve)
-    last, live = max(asked, key=lambda each: each.stamp, default=None), roster.catalog.live.values()
+    last, live = _last_asked(roster.catalog), roster.catalog.live.values()
     is_as_before = last is not None and last.spec == spec and not last.failure
     is_served = any(each.spec == spec for each in live)
     if not (
@@ -67,6 +108,11 @@ def ask_for(
         write_whole(folder.served, msgspec.json.encode(replica))
 
 
+def _last_asked(catalog: Catalog) -> Pool | None:
+    asked = (each for each in catalog.pools.values() if each.is_from_serve)
+    return max(asked, key=lambda each: each.stamp, default=None)
+
+
 def choose_settings(
     folder: StateFolder, options: LiveOptions, now_ms: int, tell: Callable[[str], None]
 ) -> None:
@@ -79,15 +125,17 @@ def choose_settings(
 
 
 def _replacement(replica: Replica, names: tuple[str, ...], folder: StateFolder, roster: Roster) -> Catalog:
-    """Of the model that has one of these names, or else of the oldest."""
+    """Of the model with one of these names, or else of its own last. If that was removed, it is added."""
     catalog, spec = roster.catalog, replica.spec
-    namesakes = [each for each in catalog.live.values() if set(names) & set(each.names)]
-    lineage = next((each.lineage for each in (*namesakes, *catalog.live.values())), 0)
-    earlier = [id for id, each in catalog.live.items() if each.lineage == lineage]
     stamp = max([spec.stamp, *(each.stamp + 1 for each in catalog.pools.values())])
+    wanted, last = (catalog.current | catalog.starting).values(), _last_asked(catalog)
+    namesakes = [each for each in wanted if set(names) & set(each.names)]
+    own = [each for each in wanted if last is None or each.lineage == last.lineage]
+    lineage = next((each.lineage for each in (*namesakes, *own)), stamp if wanted else 0)
+    earlier = [id for id, each in catalog.live.items() if each.lineage == lineage]
     pool = Pool(Phase.STARTING, stamp, spec.id, names, lineage, may_interrupt=True, is_from_serve=True)
     serving = {catalog.pools[id].spec for id in earlier if id in catalog.current}
-    if any(_could_serve(folder.replica_of(each), roster) for each in serving):
+    if pool.is_addition or any(_could_serve(folder.replica_of(each), roster) for each in serving):
         return Catalog({pool.id: pool})
     return Catalog({pool.id: replace(pool, phase=Phase.OPEN)}).merge(catalog.advance(earlier, Phase.CLOSED))
 

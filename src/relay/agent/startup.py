@@ -21,7 +21,14 @@ from relay.agent.first_keys import make_first_keys, migrate
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
-from relay.agent.served import ask_for, choose_settings, migrate_record, spec_to_serve
+from relay.agent.served import (
+    OVERRULED,
+    ask_for,
+    choose_settings,
+    migrate_record,
+    note_command,
+    spec_to_serve,
+)
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder, first_folder
 from relay.agent.witness import Witness
 from relay.control.joining.client import NoAnswerError, Registrars
@@ -40,15 +47,19 @@ from relay.transport.tcp import is_loopback, join_address, listen_on, split_addr
 from relay.transport.tls import Credentials, Role
 
 
+def folder_of_serve(layout: Layout, node: NodeOptions) -> StateFolder:
+    return first_folder(node.state_dir, _kind_of_serve(layout))
+
+
 def last_served(layout: Layout, node: NodeOptions) -> list[str]:
     """The paths of the files that this `serve` had at its last start."""
-    last = Replica.found_at(first_folder(node.state_dir, _kind_of_serve(layout)).served)
+    last = Replica.found_at(folder_of_serve(layout, node).served)
     return [*last.paths.values()] if last else []
 
 
 def must_keep_its_spec(layout: Layout, node: NodeOptions) -> bool:
     """Whether a change that nobody asked for would disturb other gateways, or undo an operator's command."""
-    roster = first_folder(node.state_dir, _kind_of_serve(layout)).roster
+    roster = folder_of_serve(layout, node).roster
     is_overruled = not all(pool.is_from_serve for pool in roster.catalog.current.values())
     return is_overruled or len(roster.current_gateways) > 1
 
@@ -59,7 +70,7 @@ def _kind_of_serve(layout: Layout) -> str:
 
 @contextmanager
 def serve(
-    checkpoint: Checkpoint,
+    checkpoint: Checkpoint | None,
     layout: Layout,
     serving: ServingOptions,
     api: ApiOptions,
@@ -70,7 +81,9 @@ def serve(
     group: ProcessGroup,
     *,
     invites: bool = True,
+    command: bytes = b"",
 ) -> Iterator[Agent]:
+    """With no `checkpoint`, it asks for no model, and goes on with those that the cluster has."""
     with ExitStack() as stack:
         wanted = layout.stages * (layout.rings or 1) * (2 if serving.standby else 1) - (1 if compute else 0)
         listeners = Listeners(node.advertise or (own_host() if wanted else LOOPBACK), stack)
@@ -87,13 +100,18 @@ def serve(
             is_needed = wanted > 0 or len(folder.roster.current_gateways) > 1
             _await_network(folder, listeners, own_host, terminal, is_needed=is_needed)
         migrate_record(folder, is_serve=True)
-        replica = spec_to_serve(folder, checkpoint, serving, layout, terminal)
+        replica = spec_to_serve(folder, checkpoint, serving, layout, terminal) if checkpoint else None
         is_new = identity is None
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
         _renew_as_gateway(folder, identity.name, listeners.advertise)
-        _choose_etcd(folder, replica.spec, etcd_credentials)
+        _choose_etcd(folder, layout, etcd_credentials)
         choose_settings(folder, serving, int(time.time() * 1000), terminal.say)
-        ask_for(replica, replica.names(checkpoint), folder, files := ModelFiles(folder), terminal)
+        files = ModelFiles(folder)
+        if replica and checkpoint:
+            ask_for(replica, replica.names(checkpoint), folder, files, terminal)
+            note_command(folder, command)
+        else:
+            terminal.say(OVERRULED)
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)
@@ -235,10 +253,10 @@ def _get_admitted(
     return identity
 
 
-def _choose_etcd(folder: StateFolder, spec: ClusterSpec, credentials: Credentials | None) -> None:
+def _choose_etcd(folder: StateFolder, layout: Layout, credentials: Credentials | None) -> None:
     """On a full disk the last choice will do, if it is the same."""
     roster = folder.roster
-    choice = choice_of(next_stamp(roster.etcd_choice.stamp, time.time()), spec.layout.etcd, credentials)
+    choice = choice_of(next_stamp(roster.etcd_choice.stamp, time.time()), layout.etcd, credentials)
     try:
         folder.save_roster(roster.merge(Roster(etcd_choice=choice)))
     except OSError:

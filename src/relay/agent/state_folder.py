@@ -54,6 +54,7 @@ class StateFolder:
         self.outside_etcd = Credentials(self.secrets / "etcd")
         self.etcd = path / "etcd"
         self.served = path / "replica.json"  # What `relay serve` was last given here.
+        self.serve_command = path / "serve-command.json"  # And the words by which it was given that.
         self.roster_file = path / "roster.json"
         self.keys_folder = path / "keys"  # A file for each shard.
         self.accounts = path / "accounts"  # Usage, and the records of requests.
@@ -79,7 +80,7 @@ class StateFolder:
         ours = (
             *("identity.json", "roster.json", "roster.sealed", "replica.json", "orders.json", "port-from-*"),
             *("api-keys", "keys-taken-*.json", f"keys.sealed/{SHARD_GLOB}", "secrets/*/ca*.pem"),
-            f"specs/{SPEC_GLOB}.json",
+            *(f"specs/{SPEC_GLOB}.json", self.serve_command.name),
         )
         for file in (file for pattern in ours for file in self.path.glob(pattern)):
             file.unlink()

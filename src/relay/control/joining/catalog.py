@@ -49,6 +49,10 @@ class Pool(Struct, frozen=True, order=True, omit_defaults=True):
         """That of its first cell."""
         return hashlib.sha256(f"{self.spec} {self.stamp}".encode()).hexdigest()[:8]
 
+    @property
+    def is_addition(self) -> bool:
+        return self.lineage == self.stamp
+
 
 class Posting(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int

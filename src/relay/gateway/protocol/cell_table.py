@@ -49,7 +49,8 @@ class CellDrawbacks(NamedTuple):
 class CellTable:
     def __init__(self, home: Home) -> None:
         self.home = home
-        self.cells: dict[str, CoreTable] = {}  # By id, those of our own core first.
+        # By id. A question goes to the first that will do: our own core's, and not one that may soon close.
+        self.cells: dict[str, CoreTable] = {}
         self.linked: list[CoreTable] = []
         self._serving: dict[Spec, list[CoreTable]] = {}
         self._mean_streams: dict[Spec, float] = {}  # For each ring.
@@ -59,7 +60,7 @@ class CellTable:
         """`specs` are those that have been loaded, by their replicas."""
         known, self.cells = self.cells, {}
         is_change = bool(known) or any(spec.is_settled for spec in specs.values())
-        for order in sorted(pools, key=lambda each: self.home.address not in each.cores):
+        for order in sorted(pools, key=lambda each: (self.home.address not in each.cores, not each.names)):
             if spec := specs.get(order.replica):
                 if (cell := known.get(order.id)) is None or cell.spec is not spec:
                     cell = CoreTable(PoolOrder(order.id, order.replica), spec, self.home)
