@@ -30,7 +30,7 @@ Open lines are copied whole with each page, so none needs a tombstone.
 ## `resume`
 
 Counting only a resumed request's new tokens would make every prompt free to a client that adds one token of `resume`. So it reports all that it tells its client, and is joined to a broken stream of the same tenant,
-prompt and seed, if there is one. Tokens that were in flight at the break then count once too. Taking only the greatest would let one stream be resumed for ever, so at most one answer's length is forgiven.
+model, prompt and seed, if there is one ([which one](bugs/w200-resume-joined-wrongly.md)). Tokens that were in flight at the break then count once too. Taking only the greatest would let one stream be resumed for ever, so at most one answer's length is forgiven.
 A client can still have the prompt and the resumed tokens of a stream that it broke read again at no charge, within its limits.
 
 Every hang-up leaves a line, so after three days a day's lines are replaced by what they came to. Lines that only a gateway which was away for longer had are then lost.

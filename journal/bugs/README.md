@@ -28,6 +28,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L25](l25-confirmed-but-not-on-disk.md) | A change of keys was confirmed though the files had been deleted | mended |  |
 | [L190](l190-reboot-undid-a-replacement.md) | A reboot undid `relay model replace`, or failed for want of the old model | mended |  |
 | [L191](l191-one-change-took-anothers-model.md) | A setting cancelled a replacement, and a flag of `relay serve` replaced an unrelated model | mended |  |
+| [L201](l201-drain-left-usage-behind.md) | `relay drain` returned before the usage had been copied | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -91,6 +92,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W80](w80-wrapper-in-the-prompt.md) | A template's JSON or YAML still went into the prompt | mended |  |
 | [W81](w81-second-tool-of-a-name.md) | A tool that shared its name, and a thought in a user's message, were dropped in silence | mended |  |
 | [W193](w193-a-setting-served-edited-files.md) | `relay config set` began to serve files that had been edited | mended |  |
+| [W200](w200-resume-joined-wrongly.md) | A resumed stream was billed twice, or as another model or stream | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -162,6 +164,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H170](h170-front-exits-after-a-power-cut.md) | A front that started before its gateways had caught up exited for good | mended |  |
 | [H171](h171-request-as-a-front-ends.md) | A request that came just after SIGINT got no answer | mended |  |
 | [H192](h192-one-models-files-held-up-all.md) | One model's lost files kept the API closed for every model | mended |  |
+| [H202](h202-damage-that-no-core-met.md) | One damaged page stopped `relay usage` on a gateway for good | mended |  |
+| [H203](h203-hang-up-kept-its-place.md) | After a hang-up, a tenant was refused though it had no stream open | mended |  |
+| [H204](h204-endless-users.md) | Without keys, each new `user` took room on every gateway for ever | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -4,6 +4,7 @@ import json
 import resource
 import shutil
 import signal
+import sqlite3
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -157,6 +158,24 @@ def test_a_resumed_stream_counts_once_and_a_forged_resume_in_full(billed):
     assert billed.usage("resumer") == whole + told(forged.usage)
 
 
+def test_a_greedy_stream_that_is_resumed_without_a_seed_counts_once(billed):
+    http, greedy = billed.client("greedy"), {"temperature": 0, "seed": None}
+    with closing(Stream(http, billed.gateways[1], **greedy)) as broken:
+        tokens = broken.until(60).tokens
+    resumed = Stream(http, billed.gateways[2], **greedy, resume={"token_ids": tokens}).until()
+
+    assert billed.usage("greedy") == told(resumed.usage)
+
+
+def test_more_choices_than_the_limit_are_refused_for_good(billed):
+    http = billed.client("choosy")
+    billed.gateways[0].operate("tenants", "set", "choosy", "--max-streams=2")
+
+    refusal = http.post(f"{billed.front.url}/v1/completions", json=LONG | {"n": 3})
+    assert refusal.status_code == 400 and "your limit is 2" in refusal.text
+    assert Stream(http, billed.front, n=2, max_tokens=2).until().usage
+
+
 def test_a_burst_through_three_gateways_is_held_to_the_limit_on_streams(billed):
     http = billed.client("burst")
     assert billed.gateways[2].operate("tenants", "set", "burst", "--max-streams=4").returncode == 0
@@ -254,6 +273,40 @@ def test_on_a_full_disk_serving_goes_on_with_an_alert_and_no_usage_is_lost(bille
     core.rlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
     billed.machines.wait_until(lambda: billed.usage("crowded") == expected, 60)
     assert not is_alerting()
+
+
+def test_a_gateway_that_is_switched_off_once_it_has_drained_takes_no_usage_with_it(billed):
+    http, machine, machines = billed.client("drained"), billed.gateways[2], billed.machines
+    expected = told(Stream(http, machine, max_tokens=2).until().usage)
+    billed.admin.post("/admin/drain", json={"node": f"{machine.name}-gateway"}).raise_for_status()
+    power_off(machines, machine)
+    found = billed.usage("drained")
+    machines.reboot(machine)
+
+    assert found == expected
+
+
+def test_damage_to_a_page_that_no_core_reads_is_repaired_from_the_other_gateways(billed):
+    http, machine, machines = billed.client("torn"), billed.gateways[2], billed.machines
+    resumed = LONG | {"max_tokens": 1, "resume": {"token_ids": [5]}}  # Each leaves a row of its own.
+    replies = (http.post(f"{machine.url}/v1/completions", json=resumed | {"seed": n}) for n in range(600))
+    expected = sum((told(reply.json()["usage"]) for reply in replies), Counter())
+    assert billed.usage("torn") == expected
+    power_off(machines, machine)
+    with closing(sqlite3.connect(file := machine.folder.accounts / "accounts.sqlite")) as sql:
+        leaves = "SELECT pgoffset, pgsize FROM dbstat WHERE name = 'counts' AND pagetype = 'leaf'"
+        offset, size = sql.execute(leaves).fetchall()[-3]
+    with file.open("r+b") as opened:
+        opened.seek(offset)
+        opened.write(bytes(size))
+    machines.reboot(machine)
+    machines.wait_until(billed.is_whole)
+
+    machines.wait_until(lambda: machine.operate("usage").returncode == 0, 30)
+    expected += told(Stream(http, machine, max_tokens=2).until().usage)
+    machines.wait_until(billed.is_whole)
+    assert [billed.usage("torn", gateway) for gateway in range(3)] == [expected] * 3
+    machines.wait_until(lambda: "Damaged accounts" in billed.admin.get(f"{machine.url}/status").text, 30)
 
 
 @pytest.mark.parametrize("disk", ["kept", "old", "empty", "damaged"])

@@ -8,12 +8,16 @@ from random import Random
 
 import pytest
 
+from relay.backend.interface import Sampling
 from relay.control.joining.key_commands import set_tenants
 from relay.control.joining.keyring import Keyring
 from relay.control.joining.tenants import SetTenant, Tenant
 from relay.errors import UserError
 from relay.gateway.accounts.limiter import FORGET_S, Amount, Call, Limiter
 from relay.gateway.accounts.limits import Hold, Limits, over_limit
+from relay.gateway.accounts.tabs import Accounts, Caller
+from relay.gateway.protocol.messages import Start
+from relay.ring.messages import Job
 
 
 def test_settings_that_were_changed_apart_merge_in_any_order_and_demand_no_key():
@@ -80,3 +84,25 @@ def test_a_core_that_cannot_reach_the_arbiter_holds_the_limit_alone():
         return denials
 
     assert list(map(bool, asyncio.run(story()))) == [False, False, True]
+
+
+def test_the_arbiter_hears_of_a_hang_up_without_waiting_for_a_timer(tmp_path):
+    limiter, tenant = Limiter(), Tenant("acme", max_streams=1)
+
+    async def arbiter(call: Call) -> list:
+        return limiter.hear(call, 0)
+
+    async def story() -> list:
+        accounts, start = (
+            Accounts("", tmp_path / "accounts", arbiter),
+            Start(1, (), Job("acme", (1,), 9, Sampling(1)), ()),
+        )
+        running = asyncio.create_task(accounts.run())
+        with accounts.metering(start, Caller("acme", None, "toy", ""), tenant) as stream:
+            await stream.check_limits()
+        for _ in range(5):
+            await asyncio.sleep(0)
+        running.cancel()
+        return await arbiter(Call("another core", [], [Amount(tenant, 1, 0)]))
+
+    assert asyncio.run(story()) == [None]

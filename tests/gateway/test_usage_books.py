@@ -4,13 +4,14 @@ import asyncio
 import shutil
 from contextlib import closing
 from functools import reduce
+from itertools import permutations
 from random import Random
 
 import pytest
 
 from relay.gateway.accounts.database import MAX_RECORDS, PAGE_ROWS, Changes, Database
 from relay.gateway.accounts.records import Part
-from relay.gateway.accounts.tabs import Accounts, Caller, Tab
+from relay.gateway.accounts.tabs import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, Tab
 from relay.gateway.accounts.totals import Counts, Heading, Row, Usage
 from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.messages import Report
@@ -146,6 +147,48 @@ def test_a_stream_that_is_resumed_again_and_again_is_not_free(one):
     one.write("a", 1, lines(Row(MONDAY, Counts(1, 5, 0, 1), "0/broken", "digest"), *resumes))
 
     assert total(one).output_tokens == 1 + 50 * 100 - 101
+
+
+@pytest.mark.parametrize("names", list(permutations("abc")))
+def test_a_resume_joins_the_stream_that_it_follows_among_others_that_asked_the_same(one, names):
+    long, short, later = (f"0/{name}" for name in names)
+    rows = [
+        Row(MONDAY, Counts(1, 5, 0, 150), long, "digest"),
+        Row(MONDAY, Counts(1, 5, 0, 300), "0/resumed", "digest", 148),
+        Row(MONDAY, Counts(1, 5, 0, 9), short, "digest"),
+        Row(MONDAY, Counts(1, 5, 0, 200), later, "digest"),
+    ]
+    totals = []
+    for version, row in enumerate(rows, 1):
+        one.write("a", version, lines(row))
+        totals.append(total(one).output_tokens)
+
+    assert totals == [150, 300, 309, 509]
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_once(one, other, tmp_path):
+    def tell(core: Accounts, tenant: str, key: str | None = None):
+        report = Report(0, (), tenant, Label(tenant), (Line(0, "alike", 1, 1, 0, 2),), COMPLETE)
+        return core.on_report(report, Caller(tenant, key, "toy", ""))
+
+    async def story() -> None:
+        crowded, quiet = cores = [Accounts("", tmp_path / name, None) for name in ("one", "other")]
+        running = [asyncio.create_task(core.run()) for core in cores]
+        await asyncio.gather(*(tell(crowded, f"user {number}") for number in range(MAX_USERS_A_DAY + 50)))
+        await asyncio.gather(tell(crowded, "acme", "key"), tell(crowded, "carried"), tell(quiet, "carried"))
+        while crowded.book.notices:  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+        await crowded.finish()
+        for task in running:
+            task.cancel()
+
+    asyncio.run(story())
+    copy_some(other, one)
+
+    requests = {row.tenant: row.requests for row in one.usage()}
+    assert (len(requests), requests["acme"], requests[OTHER_USERS]) == (MAX_USERS_A_DAY + 2, 1, 51)
 
 
 @pytest.mark.parametrize("name", ["", "007", "1e3", "null", '["x"]', "é🙂'\";--"])

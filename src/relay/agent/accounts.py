@@ -13,7 +13,7 @@ from msgspec import Meta, Struct
 
 from relay.agent.gossip import Gossiper
 from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
-from relay.gateway.accounts.database import Database, Page, sync
+from relay.gateway.accounts.database import Database, Page, is_damage, set_aside, sync
 from relay.gateway.accounts.limiter import Limiter
 from relay.gateway.accounts.records import UNFINISHED, Part, RequestRecord, combined
 from relay.gateway.accounts.totals import Usage
@@ -52,6 +52,7 @@ class Accountant:
     def __init__(self, folder: Path, gossiper: Gossiper, registrars: Registrars) -> None:
         self._folder, self._gossiper, self._registrars = folder, gossiper, registrars
         self.limiter = Limiter()
+        self._repairs = 0
 
     @property
     def arbiter(self) -> str:
@@ -80,7 +81,7 @@ class Accountant:
                     group.create_task(self._close_days())
 
     async def hand_over(self) -> None:
-        """For a gateway that has drained, and may never be back."""
+        """After this gateway or another has drained, since it may never be back."""
         await asyncio.gather(*map(self._try_exchange, self._gossiper.answering))
 
     async def _close_days(self) -> None:
@@ -149,13 +150,23 @@ class Accountant:
             with closing(Database(self._folder)) as database:
                 return work(database)
 
+        repairs = self._repairs
         try:
             return await asyncio.to_thread(run)
         except (sqlite3.Error, OSError) as error:
             problem = f"{self._gossiper.name} cannot use {self._folder} ({error})"
-            raise ApiError(
-                503, "disk_failed", f"{problem}; make room there, or ask another gateway"
-            ) from None
+            advice = self._repair(repairs) if is_damage(error) else "make room there, or ask another gateway"
+            raise ApiError(503, "disk_failed", f"{problem}; {advice}") from None
+
+    def _repair(self, earlier_repairs: int) -> str:
+        """The core reads few pages, so it may never meet the damage. Returns what an operator should do."""
+        if not self._gossiper.answering:
+            return "no other gateway answers, so start one, or stop this one and restore that from a backup"
+        if earlier_repairs == self._repairs:  # Otherwise the damaged file has gone already.
+            self._repairs += 1
+            with suppress(OSError):
+                set_aside(self._folder)
+        return "it is being filled again from the other gateways, so try again"
 
 
 def _covers(later: Books, earlier: Books) -> bool:

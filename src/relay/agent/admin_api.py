@@ -128,6 +128,7 @@ class AdminApi:
     async def _drain(self, request: web.Request) -> object:
         body = await _body(request, _Drain)
         await draining.drain(self._etcd, lambda: self._gossiper.roster.catalog.live, body.node)
+        await self._accountant.hand_over()
         return body
 
     async def _list_config(self, _: web.Request) -> object:

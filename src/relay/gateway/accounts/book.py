@@ -15,7 +15,16 @@ from pathlib import Path
 import structlog
 from prometheus_client import Gauge
 
-from relay.gateway.accounts.database import FILE, Changes, Database, new_book, set_aside, sync
+from relay.gateway.accounts.database import (
+    FILE,
+    Changes,
+    Database,
+    is_damage,
+    new_book,
+    set_aside,
+    sync,
+    those_set_aside,
+)
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.totals import Counts, Row
 from relay.gateway.protocol.core_table import FrontTiming
@@ -44,12 +53,15 @@ class Book:
         self._threads = {"written": ThreadPoolExecutor(1), "synced": ThreadPoolExecutor(1)}
         self._database: Database | None = None
         self._inode = 0
+        self._damaged = those_set_aside(folder)
         self.gauge = Gauge("relay:usage_unsaved", "1 while usage cannot be saved on disk.", registry=None)
         self.gauge.set_function(lambda: bool(self._problems))
 
     @property
     def notices(self) -> list[str]:
-        return list(self._problems.values())
+        lost = "Usage that no other gateway had is missing from the totals. Move it away to end this notice."
+        damaged = (f"Damaged accounts are in {each}. {lost}" for each in self._damaged if each.exists())
+        return [*self._problems.values(), *damaged]
 
     def put(self, row: Row) -> None:
         self._changes.lines[row.line] = row
@@ -142,7 +154,7 @@ class Book:
                 raise BookLostError(f"{file} has been deleted or replaced")
             self._database.write(self._name, self._version, changes)
         except sqlite3.DatabaseError as error:
-            if not error.sqlite_errorname.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
+            if not is_damage(error):
                 raise
             notice = f"{file} is damaged, and is now in {set_aside(self._folder)}."
             log.warning("usage", notice=f"{notice} Any other gateway has a copy of its usage.")

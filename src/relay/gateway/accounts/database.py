@@ -29,7 +29,7 @@ PAGE_ROWS = 5000  # Copying so many holds up the core's writes for some tens of 
 MAX_RECORDS = {"served": 200_000, "refused": 50_000}
 
 _COUNTS = ", ".join(Counts._fields)
-_ROW = f"day, tenant, model, {_COUNTS}, line, digest, resumed_tokens, is_open"
+_ROW = f"day, tenant, model, {_COUNTS}, line, digest, resumed_tokens, is_open, is_complete"
 _IS_LINE = f"line > '{OLD_LINES}'"
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
@@ -39,7 +39,7 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS counts (
         book TEXT, version INTEGER, day TEXT, tenant TEXT, model TEXT,
         requests INTEGER, prompt_tokens INTEGER, cached_tokens INTEGER, output_tokens INTEGER,
-        line TEXT, digest TEXT, resumed_tokens INTEGER, is_open INTEGER,
+        line TEXT, digest TEXT, resumed_tokens INTEGER, is_open INTEGER, is_complete INTEGER,
         PRIMARY KEY (line, day, tenant, model, book)
     ) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS by_version ON counts (book, is_open, version);
@@ -56,11 +56,15 @@ def _fields(*paths: str) -> str:
     return ", ".join(f"json_extract(value, '${path}')" for path in paths)
 
 
-_ROW_PATHS = (*(f"[0][{n}]" for n in range(3)), *(f"[1][{n}]" for n in range(4)), "[2]", "[3]", "[4]", "[5]")
+_ROW_PATHS = (
+    *(f"[0][{n}]" for n in range(3)),
+    *(f"[1][{n}]" for n in range(4)),
+    *(f"[{n}]" for n in range(2, 7)),
+)
 _PUT = f"""
     INSERT INTO counts SELECT ?, {_fields("[0]", *(f"[1]{path}" for path in _ROW_PATHS))}
     FROM json_each(?) WHERE true ON CONFLICT (line, day, tenant, model, book)
-    DO UPDATE SET version = excluded.version, is_open = excluded.is_open,
+    DO UPDATE SET version = excluded.version, is_open = excluded.is_open, is_complete = excluded.is_complete,
 """
 _RAISE = _PUT + ", ".join(f"{name} = max({name}, excluded.{name})" for name in Counts._fields)
 _ADD = _PUT + ", ".join(f"{name} = {name} + excluded.{name}" for name in Counts._fields)
@@ -158,12 +162,12 @@ class Database:
 
     def _rows(self, condition: str, *values: object) -> Iterator[tuple[int, Row]]:
         for row in self._sql.execute(f"SELECT version, {_ROW} FROM counts WHERE {condition}", values):
-            yield row[0], Row(Heading(*row[1:4]), Counts(*row[4:8]), row[8], row[9], row[10], bool(row[11]))
+            heading, counts = Heading(*row[1:4]), Counts(*row[4:8])
+            yield row[0], Row(heading, counts, row[8], row[9], row[10], bool(row[11]), bool(row[12]))
 
     def _lines(self) -> Iterator[Row]:
-        return (
-            row for _, row in self._rows(f"{_IS_LINE} ORDER BY digest, tenant, resumed_tokens, line, day")
-        )
+        order = "digest, resumed_tokens, line, day, tenant, model"
+        return (row for _, row in self._rows(f"{_IS_LINE} ORDER BY {order}"))
 
     def _grouped(self, line: str, since: str, until: str, *, by_day: bool) -> dict[Heading, Counts]:
         counts = ", ".join(f"{'sum' if line == SUM else 'max'}({name})" for name in Counts._fields)
@@ -220,6 +224,14 @@ def sync(folder: Path) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+def is_damage(error: Exception) -> bool:
+    return getattr(error, "sqlite_errorname", "").startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB"))
+
+
+def those_set_aside(folder: Path) -> list[Path]:
+    return sorted(folder.parent.glob(f"{folder.name}.damaged-*"))
 
 
 def set_aside(folder: Path) -> Path:

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 from relay.control.joining.tenants import Tenant
 from relay.gateway.accounts.limiter import FORGET_S, Amount, Call, Denial, Limiter
-from relay.gateway.errors import ApiError
+from relay.gateway.errors import ApiError, bad_field
 
 CALL_EVERY_S = 0.25
 TIMEOUT_S = 1.0
@@ -31,6 +31,7 @@ class Hold:
     tenant: Tenant
     measure: Callable[[], tuple[int, int]]  # Its streams now, and all the tokens that it is to be charged.
     charged: int = 0
+    last_call: asyncio.Event | None = None  # It is set once the arbiter knows that this has ended.
 
 
 class Limits:
@@ -52,10 +53,11 @@ class Limits:
         self._holds.add(hold)
         self._has_news.set()
 
-    async def shared(self) -> None:
-        """Returns once the arbiter knows of all that has ended, so that its client may start another."""
-        self._has_news.set()
-        await self._next_call.wait()
+    def on_ended(self, hold: Hold) -> None:
+        """A client that has hung up may be asking another gateway already."""
+        if hold in self._holds:
+            hold.last_call = self._next_call
+            self._has_news.set()
 
     async def run(self) -> None:
         """For ever. One call is made at a time, so each counts all that the last one granted."""
@@ -100,7 +102,11 @@ def _uncharged(hold: Hold) -> Amount:
     return Amount(hold.tenant, streams, tokens - hold.charged)
 
 
-def over_limit(tenant: Tenant, denial: Denial) -> ApiError:
+def over_limit(tenant: Tenant, denial: Denial, choices: int = 1) -> ApiError:
+    if tenant.max_streams and choices > tenant.max_streams:  # No wait would help.
+        return bad_field(
+            "n", f"this request has {choices} choices, and your limit is {tenant.max_streams} at once"
+        )
     if denial.limit == "tokens":
         problem = f"You have reached your limit of {tenant.tokens_per_minute:,} tokens a minute."
     else:

@@ -4,6 +4,7 @@ What must always hold: a request joins the book's sums only if no other book can
 """
 
 import asyncio
+import hashlib
 import secrets
 import time
 from collections.abc import Iterator
@@ -31,6 +32,8 @@ from relay.ring.messages import Job
 RESERVED_TOKENS = 512
 IDLE_S = 20.0  # A tab with no stream is closed after this. Its front has been lost, or has left us.
 SWEEP_EVERY_S = 5.0
+MAX_USERS_A_DAY = 20_000  # Without keys, clients name their own tenants. Later names are counted as...
+OTHER_USERS = "(other users)"
 
 
 class Caller(NamedTuple):
@@ -44,6 +47,7 @@ class Tab:
     def __init__(self, label: Label, caller: Caller) -> None:
         self.label, self.caller, self.name = label, caller, secrets.token_hex(8)
         self.since, self.active_s = datetime.now(UTC), time.monotonic()
+        self.payer = caller.tenant  # Whose usage it counts as.
         self.sends = 0  # As in `Bill`: those that came here.
         self.lines: dict[int, Row] = {}  # By choice.
         self.streams: set[MeteredStream] = set()  # Those that are open.
@@ -64,12 +68,13 @@ class Tab:
         return len(self.streams) + unseen, any_stream.prompt_tokens + output
 
     def row_for(self, line: Line) -> Row:
-        assert self.caller.tenant is not None
-        tenant = self.caller.tenant.replace("\0", "\ufffd")  # SQLite would end the name there.
+        assert self.payer is not None
+        tenant = self.payer.replace("\0", "\ufffd")  # SQLite would end the name there.
         heading = Heading(self.since.date().isoformat(), tenant, self.caller.model)
         counts = Counts(int(line.choice == 0), line.prompt_tokens, line.cached_tokens, line.output_tokens)
         name = f"{line.choice}/{self.label.serial}"
-        row = self.lines[line.choice] = Row(heading, counts, name, line.digest, line.resumed_tokens, True)
+        digest = hashlib.sha256(f"{line.digest}\n{self.caller.tenant}".encode()).hexdigest()[:32]
+        row = self.lines[line.choice] = Row(heading, counts, name, digest, line.resumed_tokens, True)
         return row
 
     def record(self, gateway: str) -> RequestRecord:
@@ -108,7 +113,7 @@ class MeteredStream:
     async def check_limits(self) -> None:
         hold, verdict = self._tab.hold, self._tab.verdict
         if hold and verdict and (denial := await asyncio.shield(verdict)):
-            raise over_limit(hold.tenant, denial)
+            raise over_limit(hold.tenant, denial, self._tab.label.choices)
 
     def on_accepted(self, record: Record) -> None:
         is_first, self._tab.prompt_tokens, self.record = (
@@ -128,6 +133,7 @@ class Accounts:
         self._gateway, self.book, self._limits = gateway, Book(folder), Limits(arbiter)
         self._spans: Spans | None = None
         self._tabs: dict[str, Tab] = {}  # By serial.
+        self._day, self._users = datetime.now(UTC).date(), set[str]()
 
     async def run(self) -> None:
         """For ever. It starts threads."""
@@ -139,7 +145,7 @@ class Accounts:
                 await asyncio.sleep(SWEEP_EVERY_S)
                 since_s = time.monotonic() - IDLE_S
                 for tab in [tab for tab in self._tabs.values() if not tab.streams and tab.active_s < since_s]:
-                    self._close(tab, is_whole=False)
+                    self._close(tab, is_alone=False, is_complete=False)
 
     async def finish(self) -> None:
         """Before the core exits."""
@@ -149,7 +155,7 @@ class Accounts:
 
     @contextmanager
     def metering(self, start: Start, caller: Caller, tenant: Tenant) -> Iterator[MeteredStream]:
-        tab = self._tab_for(start.label, caller)
+        tab = self._tab_for(start.label, caller, has_settings=tenant != Tenant(tenant.name))
         tab.started = tab.started + 1 if tab.streams else 1
         tab.streams.add(stream := MeteredStream(self, tab, start))
         if tab.started == 1 and tenant.is_limited:
@@ -159,6 +165,8 @@ class Accounts:
         finally:
             tab.streams.remove(stream)
             tab.active_s = time.monotonic()
+            if tab.hold and not tab.streams:
+                self._limits.on_ended(tab.hold)
             if record := stream.record:
                 tab.generated_tokens += stream.generated_tokens
                 tab.accepted_drafts += record.accepted_drafts
@@ -186,12 +194,12 @@ class Accounts:
         if summary := report.summary:
             # A report with lines may be repeated to another core, if our answer to it is lost.
             is_alone = tab.sends == report.sends and not report.lines
-            self._close(tab, is_whole=is_alone and summary.outcome == COMPLETE)
+            self._close(tab, is_alone=is_alone, is_complete=summary.outcome == COMPLETE)
             self.write_record(tab, summary)
         if report.lines:
             await self.book.written()
-            if tab.hold and not summary:
-                await self._limits.shared()
+            if tab.hold and tab.hold.last_call and not summary:  # So that its client may start another.
+                await tab.hold.last_call.wait()
 
     def write_record(self, tab: Tab, summary: Summary | None = None) -> None:
         record = tab.record(self._gateway)
@@ -203,19 +211,29 @@ class Accounts:
                 self._spans.send(record, summary)
         self.book.record(tab.name, Part(tab.since, record), is_refusal=not (tab.prompt_tokens or tab.lines))
 
-    def _tab_for(self, label: Label, caller: Caller) -> Tab:
+    def _tab_for(self, label: Label, caller: Caller, *, has_settings: bool = False) -> Tab:
         """A request stays its first caller's if that key is revoked. No other tenant can join it."""
         tab = self._tabs.get(label.serial)
         if not label.serial or (tab and caller.tenant not in (None, tab.caller.tenant)):
             tab, label = None, replace(label, serial=secrets.token_hex(12))
-        tab = self._tabs[label.serial] = tab or Tab(label, caller)
+        if tab is None:
+            tab = self._tabs[label.serial] = Tab(label, caller)
+            if caller.tenant and not (caller.key or has_settings or self._has_room_for(caller.tenant, tab)):
+                tab.payer = OTHER_USERS
         tab.sends, tab.active_s = tab.sends + 1, time.monotonic()
         return tab
 
-    def _close(self, tab: Tab, *, is_whole: bool) -> None:
+    def _has_room_for(self, user: str, tab: Tab) -> bool:
+        if self._day != tab.since.date():
+            self._day, self._users = tab.since.date(), set()
+        if len(self._users) < MAX_USERS_A_DAY:
+            self._users.add(user)
+        return user in self._users
+
+    def _close(self, tab: Tab, *, is_alone: bool, is_complete: bool) -> None:
         del self._tabs[tab.label.serial]
-        if is_whole and not any(row.resumed_tokens for row in tab.lines.values()):
+        if is_alone and is_complete and not any(row.resumed_tokens for row in tab.lines.values()):
             self.book.add_to_sums(tab.lines.values())
         else:
             for row in tab.lines.values():
-                self.book.put(row._replace(is_open=False))
+                self.book.put(row._replace(is_open=False, is_complete=is_complete))

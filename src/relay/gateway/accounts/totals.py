@@ -7,8 +7,10 @@ line are not added up: the greatest counts.
 What must always hold: any set of books, each of any age, adds up to no more than clients were sent.
 """
 
+from bisect import bisect_left, insort
 from collections.abc import Iterable, Iterator
 from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -43,6 +45,7 @@ class Row(NamedTuple):
     digest: str = ""
     resumed_tokens: int = 0
     is_open: bool = False  # It may yet leave, for the book's sum.
+    is_complete: bool = False  # Its client was sent the whole answer.
 
 
 class Usage(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -73,20 +76,38 @@ def add_up(entries: Iterable[tuple[Heading, Counts]]) -> dict[Heading, Counts]:
 
 
 def answers_in(lines: Iterable[Row]) -> Iterator[Answer]:
-    """`lines` are in the order of digest, tenant, resumed tokens, line and day.
+    """`lines` are in the order of digest, resumed tokens, line and heading.
 
     Any client can say that it resumes. So one that follows no known stream is an answer of its own.
     """
-    for _, alike in groupby(lines, lambda row: (row.digest, row.heading.tenant)):
-        chains: list[list[Row]] = []
-        for turn, (_, copies) in enumerate(groupby(alike, lambda row: row.line)):
+    for _, alike in groupby(lines, lambda row: row.digest):
+        chains: list[_Chain] = []  # The shortest first.
+        for _, copies in groupby(alike, lambda row: row.line):
             first, *others = copies
             row = first._replace(counts=_greatest([first, *others])) if others else first
-            if row.resumed_tokens and chains:
-                chains[turn % len(chains)].append(row)
-            else:
-                chains.append([row])
-        yield from map(_answer, chains)
+            if not row.resumed_tokens and any(each.is_complete for each in (first, *others)):
+                yield _answer([row])  # As if it were in a sum.
+                continue
+            is_sequel = row.resumed_tokens and chains
+            tokens, rows = chains.pop(_nearest(chains, row.resumed_tokens)) if is_sequel else _Chain(0, [])
+            rows.append(row)
+            insort(chains, _Chain(max(tokens, row.counts.output_tokens), rows), key=_length)
+        yield from (_answer(chain.rows) for chain in chains)
+
+
+class _Chain(NamedTuple):
+    tokens: int  # As far as any of its rows got.
+    rows: list[Row]
+
+
+_length = attrgetter("tokens")
+
+
+def _nearest(chains: list[_Chain], resumed_tokens: int) -> int:
+    """Of streams that asked the same, a resume follows the one that broke closest to where it begins."""
+    after = bisect_left(chains, resumed_tokens, key=_length)
+    neighbours = range(max(after - 1, 0), min(after + 1, len(chains)))
+    return min(neighbours, key=lambda place: abs(chains[place].tokens - resumed_tokens))
 
 
 def _answer(chain: list[Row]) -> Answer:

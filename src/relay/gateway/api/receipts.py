@@ -104,8 +104,10 @@ class Receipt:
         assert self._request
         job, (prompt, rank) = choice.job, divmod(choice.index, len(self._request.seeds))
         if prompt not in self._digests:
-            self._digests[prompt] = hashlib.sha256(msgspec.msgpack.encode(job.prompt)).hexdigest()[:24]
-        digest = f"{self._digests[prompt]}{job.sampling.seed:x}"
+            asked = msgspec.msgpack.encode((self._bill.label.model, job.prompt))
+            self._digests[prompt] = hashlib.sha256(asked).hexdigest()[:24]
+        seed = f"{job.sampling.seed:x}" if job.sampling.temperature else ""  # A greedy `resume` needs none.
+        digest = self._digests[prompt] + seed
         of_prompt = (0, 0) if rank else (len(job.prompt), choice.cached_tokens)
         return Line(choice.index, digest, len(self._request.resumed), *of_prompt, choice.committed_tokens)
 

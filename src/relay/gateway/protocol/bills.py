@@ -28,7 +28,7 @@ class Line(Struct, frozen=True, array_like=True, gc=False):
     """One choice's part of the `usage` so far. Each is the whole count, so it may be told twice."""
 
     choice: Count
-    digest: Word  # Of its prompt and seed, which a request that resumes it repeats.
+    digest: Word  # Of its model, prompt and seed, which a request that resumes it repeats.
     resumed_tokens: Count
     prompt_tokens: Count
     cached_tokens: Count
