@@ -8,7 +8,7 @@ from typing import NamedTuple
 import psutil
 import pytest
 
-from tests.gateway.readings import Reading, connect, reference
+from tests.gateway.readings import Reading, connect, reference, request
 from tests.gateway.stock_clients import KINDS, harmed, stock_load
 from tools.machines import Machine, Machines
 
@@ -115,3 +115,19 @@ def test_serve_run_again_changes_the_flags_that_differ_and_founds_no_new_etcd(pa
     assert pair.first.has_said("--max-queue-s=100 holds")
     after = pair.first.folder.roster
     assert (after.etcd_stamp, after.catalog.current) == (before.etcd_stamp, before.catalog.current)
+
+
+def test_tokens_alone_resume_a_stream_only_if_the_present_model_would_have_written_them(pair):
+    def follows_other_tokens() -> bool:
+        return any(each.follows_other_tokens for each in pair.first.folder.orders().pools)
+
+    assert not follows_other_tokens()
+    pair.first.command.append('--override-generation-config={"temperature": 0}')
+    pair.machines.reboot(pair.first)
+    pair.machines.wait_until(lambda: pair.first.has_said("Serving at") and follows_other_tokens())
+
+    old, new = reference(30), reference(30, temperature=0)
+    with connect(pair.first.url) as http:
+        refused = http.post("/v1/completions", json=request(max_tokens=30, resume={"token_ids": old[:20]}))
+        assert (refused.status_code, refused.json()["error"]["code"]) == (400, "fingerprint_mismatch")
+        assert Reading(http, max_tokens=30, resume={"token_ids": new[:20]}).until().tokens == new[20:]

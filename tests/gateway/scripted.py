@@ -73,7 +73,7 @@ class ScriptedGateway:
         self.model, self.tokens = model, list[int]()
         self.ring_count, self.cache_slots, self._history = 0, (), History()
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
-        self.check_schema = _check_schema
+        self.check_schema, self.follows_other_tokens = _check_schema, False
         self._admissions = AdmissionControl(self, model.context)
         self._metrics = RequestMetrics(SharedCounts(), model.name)
         self._parsed = cache(lambda path, body: ROUTES[path].prepare(body, model, None))

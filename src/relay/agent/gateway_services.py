@@ -32,6 +32,7 @@ from relay.control.joining.duties import DutyTable
 from relay.control.joining.messages import Access, News, SpecSource
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Gateway, Roster, next_stamp
+from relay.control.protocols import EDITION
 from relay.processes import LOOPBACK, Ports, ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.certificates import Authority
@@ -138,7 +139,7 @@ class GatewayServices:
         stack.enter_context(closing(self._registrars))
         self._announce()
         with suppress(OSError):  # It holds, and is saved later.
-            self.gossiper.merge(Roster(demands_keys=self._demands_keys))
+            self.gossiper.merge(Roster(demands_keys=self._demands_keys, editions=frozenset({EDITION})))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
         admin = AdminApi(
             folder,

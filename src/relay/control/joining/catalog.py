@@ -19,6 +19,7 @@ from relay.control.joining.settings import Settings
 
 POOL_PATTERN = r"[0-9a-z.]{1,32}"
 PoolId = Annotated[str, Meta(pattern=rf"\A{POOL_PATTERN}\Z")]
+TOKENS_DIGITS = 7  # Specs that give the same tokens have ids that begin alike, for so long.
 SpecId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,16}\Z")]
 
 
@@ -141,6 +142,15 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         """Those that it answers to now."""
         pool = self.current.get(id)
         return tuple(name for name in pool.names if self._lineages[name] == pool.lineage) if pool else ()
+
+    def follows_other_tokens(self, id: str) -> bool:
+        """Whether a request that it now gets may once have gone to a pool that gave other tokens."""
+        pool, others = self.pools[id], (each for at, each in self.pools.items() if at not in self.current)
+        return any(
+            each.spec[:TOKENS_DIGITS] != pool.spec[:TOKENS_DIGITS]
+            for each in others
+            if each.lineage <= pool.lineage or not set(each.names).isdisjoint(pool.names)
+        )
 
     def cells_of(self, id: str) -> list[str]:
         """That pool and its fellow cells. The first cell is first."""

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
-from relay.control.joining.catalog import PoolId, SpecId
+from relay.control.joining.catalog import TOKENS_DIGITS, PoolId, SpecId
 from relay.control.joining.catching_up import Standing
 from relay.control.joining.keyring import SHARD_DIGITS, Offer
 from relay.control.joining.manifest import File
@@ -22,6 +22,8 @@ ACCESS_HELD_S = 1.0  # The longest that a registrar keeps a gateway waiting for 
 NEWS_HELD_S = 3.0  # Likewise a worker's machine, for `News`.
 
 UNSTATED = Protocols(0, 0)  # Before 0.5, no release stated a range.
+
+DECIDING_TOKENS = ("model", "chat_template", "quantize", "max_model_len", "override_generation_config")
 
 ROSTER = "roster"  # The name of that part of a sealed copy. The others bear the names of shards.
 
@@ -79,7 +81,11 @@ class ClusterSpec(Struct, frozen=True):
         options = {name: value for name, value in given.items() if name not in live}
         files = {name: file for name, file in self.files.items() if name != self.drafter}
         fixed = self.model, files, options, self.file_options, layout.stages, layout.rings, layout.sites
-        id = hashlib.sha256(msgspec.json.encode(fixed, order="sorted")).hexdigest()[:16]
+        of_tokens = (
+            {name: file for name, file in files.items() if name.partition("/")[0] in DECIDING_TOKENS},
+            {name: value for name, value in options.items() if name in DECIDING_TOKENS},
+        )
+        id = (_digest(of_tokens)[:TOKENS_DIGITS] + _digest(fixed))[:16]
         return replace(self, id=id, options=given)  # An older build would refuse a new option, even unused.
 
     def for_a_front(self) -> "ClusterSpec":
@@ -88,6 +94,10 @@ class ClusterSpec(Struct, frozen=True):
         wanted = (name for name in self.files if name.startswith("model/") or name in options.values())
         files = {name: self.files[name].without_other_weights() for name in wanted if name != self.drafter}
         return replace(self, files=files, file_options=options, layout=replace(self.layout, etcd=()))
+
+
+def _digest(value: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(value, order="sorted")).hexdigest()
 
 
 class SpecSource(Struct, frozen=True, order=True):
@@ -105,6 +115,7 @@ class PoolDuty(Struct, frozen=True, omit_defaults=True):
     is_held: bool = False
     machines: int = 0
     departed: tuple[str, ...] = ()
+    follows_other_tokens: bool = False
 
 
 class Duties(Struct, frozen=True):

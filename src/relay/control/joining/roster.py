@@ -49,6 +49,7 @@ class Roster(Struct, frozen=True, omit_defaults=True):
     confirmed_contexts: frozenset[int] = frozenset()  # Those of them that most gateways are known to have.
     fronts: dict[str, str] = {}  # As `machines`, for those that run only a front. They witness nothing.
     catalog: Catalog = Catalog()
+    editions: frozenset[int] = frozenset()  # That its gateways have had.
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -66,6 +67,7 @@ class Roster(Struct, frozen=True, omit_defaults=True):
             confirmed_contexts=self.confirmed_contexts | other.confirmed_contexts,
             fronts=greatest(self.fronts, other.fronts),
             catalog=self.catalog.merge(other.catalog),
+            editions=self.editions | other.editions,
         )
 
     def digest(self) -> bytes:

@@ -74,6 +74,7 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     answer_schema: bytes | None = None  # What a finished answer must satisfy, unless it calls a tool.
     truncation: Truncation | None = None
     cut_to: int | None = None  # The KV cache's size, once a prompt has been cut to fit it.
+    has_fingerprint: bool = False  # Its `resume` says which model it began on.
 
     def with_options(self, **changes: object) -> "ParsedRequest":
         return replace(self, options=replace(self.options, **changes))

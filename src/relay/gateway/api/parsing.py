@@ -79,6 +79,7 @@ def parse_generation(
         must_fit=must_fit,
         truncation=truncation,
         answer_schema=schema,
+        has_fingerprint=bool(body.resume and body.resume.system_fingerprint),
     )
 
 

@@ -19,6 +19,7 @@ from relay.gateway.api.choice import PIECE_TOKENS, Choice, Piece
 from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.receipts import Receipt
+from relay.gateway.api.replay import check_by_replay
 from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.tools.checks import SchemaCheck
@@ -142,10 +143,11 @@ class RequestHandler(Response):
             choice.pass_over(part)
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
+        cluster = self._admissions.cluster
+        if resumed and not self._request.has_fingerprint and cluster.follows_other_tokens:
+            await check_by_replay(cluster, choice.job, resumed, keys)
         if not choice.has_ended or self._awaits_prefill(choice):
-            stream = await self._admissions.cluster.start(
-                choice.job, resumed, keys, self._receipt.item(choice)
-            )
+            stream = await cluster.start(choice.job, resumed, keys, self._receipt.item(choice))
             self._streams[choice.index] = stream
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
 
