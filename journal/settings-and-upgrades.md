@@ -33,6 +33,7 @@ Ranges of protocols took 40 lines. We guessed that the rest would work, since ms
 | A spec listed every option, so an older worker refused a newer gateway's unused one | By reading | A spec lists only what differs from the defaults. |
 | A machine refused its own join token, which it checks by writing it again | The first run | A token may never grow. |
 
+Leaving out defaults was itself a bug at first. msgspec omits only the very object that is the default, so equal records had different digests, and gateways could fail to sync. The seeded histories caught it, and digests now go through `merging.canonical`.
 Forbidding unknown fields broke `relay reference`, which had relied on their being ignored. We did not write the protocol into each plan, as we had sketched: no feature needs it yet, and each node's range is in etcd for the first that does.
 
 ## Builds that give other tokens
