@@ -51,6 +51,14 @@ A core whose file is damaged or replaced exits. Its fronts carry its streams and
 
 ## What it costs
 
+A whole request for four tokens of the toy takes about 1.5 ms longer, and 32 such clients get a fifth fewer answers. These are four alternating runs, with one machine and its clients on three cores:
+
+| build | median of one client, ms | answers a second to 32 |
+|---|---|---|
+| `9c12f060`, before there were books | 11.4 to 13.6 | 465 to 524 |
+| With them | 12.0 to 14.7 | 388 to 407 |
+| The same, with reports and records cut out | 9.1 to 12.5 | 421 to 554 |
+
 On `steady`, the accounts were 21 of 276 samples of the core's interpreter, and 18 of 407 of the front's.
 
 With 10,000 more tenants, each with a key and settings but idle, `steady`'s median was 10.21 and 10.59 tokens a second, against 9.71 and 9.95 without them (`python -m experiments.tenants many`).

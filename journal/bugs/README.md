@@ -29,6 +29,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L190](l190-reboot-undid-a-replacement.md) | A reboot undid `relay model replace`, or failed for want of the old model | mended |  |
 | [L191](l191-one-change-took-anothers-model.md) | A setting cancelled a replacement, and a flag of `relay serve` replaced an unrelated model | mended |  |
 | [L201](l201-drain-left-usage-behind.md) | `relay drain` returned before the usage had been copied | mended |  |
+| [L205](l205-ctrl-c-lost-whole-replies.md) | Ctrl-C lost the usage of replies that were not streamed | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |

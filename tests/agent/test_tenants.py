@@ -333,3 +333,27 @@ def test_a_gateway_that_loses_power_or_its_disk_loses_no_usage_and_counts_none_t
     resumed = Stream(http, machine, seed=2, max_tokens=600, resume={"token_ids": cut.tokens}).until()
 
     assert [billed.usage(disk, gateway) for gateway in range(3)] == [expected + told(resumed.usage)] * 3
+
+
+def test_what_whole_replies_had_committed_at_ctrl_c_counts(tmp_path):
+    with closing(Machines(tmp_path)) as machines, ThreadPoolExecutor(20) as threads:
+        only = machines.serve("toy", "--speculation=off")
+        machines.wait_until(only.is_serving)
+
+        def committed(name: int) -> int:
+            body, headers = LONG | {"max_tokens": 8000}, {"X-Request-Id": str(name)}
+            url = f"{only.url}/v1/completions"
+            reply = httpx.post(url, json=body, headers=headers, timeout=120, trust_env=False)
+            return len(reply.json()["error"]["committed"]["token_ids"])
+
+        lengths = threads.map(committed, range(20))
+        machines.wait_until(
+            lambda: all(only.operate("explain", name).returncode == 0 for name in ("19", "0"))
+        )
+        only.process.send_signal(signal.SIGINT)
+        only.process.wait(120)
+        machines.reboot(only)
+        machines.wait_until(only.is_serving)
+
+        printed = json.loads(only.operate("usage", "--json").stdout)
+        assert [row["output_tokens"] for row in printed] == [sum(lengths)]

@@ -25,6 +25,7 @@ from relay.gateway.pools import OpenPool, Pools
 from relay.gateway.switchboard import Switchboard
 
 DRAIN_POLL_S = 0.1
+LAST_REPORTS_S = 1.0  # Ctrl-C stops our front too, which then says what its clients' errors held.
 
 log = structlog.get_logger()
 
@@ -32,7 +33,7 @@ log = structlog.get_logger()
 async def run_core(
     host: RealHost, pools: Pools, keys: ApiKeys, word: AgentsWord, accounts: Accounts, drain_s: float
 ) -> None:
-    """Returns after SIGTERM once its streams have ended or moved to other cores, or after SIGINT at once."""
+    """Returns after SIGTERM once its streams have ended or moved, or after SIGINT within a second."""
     prepare_loop()
     switchboard, registry, form_checker = Switchboard(host), CollectorRegistry(), open_form_checker()
     registry.register(PoolMetrics(pools))
@@ -67,24 +68,31 @@ async def run_core(
         settle_memory()
         async with switchboard.listening():
             log.info("listening for fronts")
-            await _until_stopped(pools, drain_s)
+            await _until_stopped(pools, accounts, drain_s)
         await accounts.finish()
         for task in tasks:
             task.cancel()
     log.info("stopped")
 
 
-async def _until_stopped(pools: Pools, drain_s: float) -> None:
-    told, deadlines_s = asyncio.Event(), list[float]()
+async def _until_stopped(pools: Pools, accounts: Accounts, drain_s: float) -> None:
+    told, deadlines_s, is_interrupted = asyncio.Event(), list[float](), asyncio.Event()
 
     def stop(limit_s: float) -> None:
         log.info("draining", limit_s=limit_s)
         deadlines_s.append(time.monotonic() + limit_s)
         told.set()
 
+    def interrupt() -> None:
+        is_interrupted.set()
+        stop(LAST_REPORTS_S)
+
+    def is_needed() -> bool:
+        return accounts.awaits_reports if is_interrupted.is_set() else not pools.are_idle
+
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop, drain_s)
-    asyncio.get_running_loop().add_signal_handler(signal.SIGINT, stop, 0)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGINT, interrupt)
     await told.wait()
     pools.drain()
-    while not pools.are_idle and time.monotonic() < min(deadlines_s):  # noqa: ASYNC110
+    while is_needed() and time.monotonic() < min(deadlines_s):  # noqa: ASYNC110
         await asyncio.sleep(DRAIN_POLL_S)

@@ -147,6 +147,10 @@ class Accounts:
                 for tab in [tab for tab in self._tabs.values() if not tab.streams and tab.active_s < since_s]:
                     self._close(tab, is_alone=False, is_complete=False)
 
+    @property
+    def awaits_reports(self) -> bool:
+        return bool(self._tabs)
+
     async def finish(self) -> None:
         """Before the core exits."""
         await self.book.written()
