@@ -185,6 +185,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [The cost of a turn](cost-of-a-turn.md). Cut a prompt where its tokenizer must, and cache the pieces.
 - [156 machines, before a single request](many-machines.md). An idle mesh of datagram links took a gateway's whole core.
   Large clusters use TCP for those, and each node talks to three members of etcd.
+- [Hollow workers](hollow-workers.md). Real agents and workers around no model showed that calls to etcd must grow with the gateways, and not with the machines.
+- [Ten thousand streams](ten-thousand-streams.md). 34 real rings on 156 machines ran at 0.97 of one ring's speed.
 - [Eight rings on 44 machines](eight-rings.md). 2,400 streams ran at 0.99 of one ring's speed, and survived the loss of
   a city.
 

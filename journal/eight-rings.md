@@ -1,7 +1,7 @@
 # Eight rings on 44 machines
 
 *These runs predate [datagram links](lossy-links.md), [twin rings](twins.md), [`relay join`](joining.md) and [the
-present drafter](cheaper-drafter.md). [Ten thousand streams](../docs/scale.md) has the current figures.*
+present drafter](cheaper-drafter.md). [Ten thousand streams](ten-thousand-streams.md) has the current figures.*
 
 **The problem.** Until then every figure had come from one machine, with emulated links. One ring holds about 300
 streams, and the aim is thousands. We did not know whether speed would hold as rings were added, or what real machines

@@ -7,7 +7,7 @@ second. Our first try at that size never finished joining.
 
 **The choice.** Keep the full mesh, and make its edges cheap. In a large cluster a gateway's links are plain TCP, and a
 first stage sends each gateway one packet a heartbeat. A node uses three members of etcd, in different sites. With
-those, 155 machines joined and 34 rings served 32 s after the command. [Ten thousand streams](../docs/scale.md) has the
+those, 155 machines joined and 34 rings served 32 s after the command. [Ten thousand streams](ten-thousand-streams.md) has the
 run under load.
 
 ## How we knew

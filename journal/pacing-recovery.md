@@ -62,7 +62,7 @@ gateway spaces what it sends to bystanders. In the simulator, with ten rings:
 With only four real rings the same gentleness took 27 s, since three bystanders have little to give. So it applies from
 eight rings on.
 
-[Ten thousand streams](../docs/scale.md) has both faults on real machines. There the other rings lost 4 to 7% for ten
+[Ten thousand streams](ten-thousand-streams.md) has both faults on real machines. There the other rings lost 4 to 7% for ten
 seconds, and the last stream was back from a lost city in 31 to 39 s, which misses our bound. Sharing prefixes is the
 largest gain left: they were 30% of the lost rows. The place for it is probably the first stage, which could look in its
 prefix cache again when a waiting prompt's turn comes, and not only when it is admitted.

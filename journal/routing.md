@@ -88,7 +88,7 @@ of them has room at that moment. Remembering sends it back to the one that has i
 
 ### Agents, on 34 rings
 
-Counting requests was not enough for [the mix of the large run](../docs/scale.md), in which a tenth of the requests come
+Counting requests was not enough for [the mix of the large run](ten-thousand-streams.md), in which a tenth of the requests come
 from agents with 6,000-token prompts. All of the large tenant's agents hash to one ring, which took them until it had
 1.1 times the mean *number* of streams. On four real rings those agents ran at 7.7 tokens a second, against 9.5 on a
 ring with its fair share, and they were most of the slowest 1%.

@@ -6,9 +6,13 @@ from collections.abc import Callable
 
 import pytest
 
+from relay.backend.interface import Sampling
+from relay.backend.reference import decode, whole_model
+from relay.model.checkpoint import open_checkpoint
 from tools.scale.clients import Chat, Clients
 from tools.scale.options import Pace, Traffic
-from tools.scale.outcomes import Outcome, bystanders, summary
+from tools.scale.outcomes import Evidence, Outcome, bystanders, summary
+from tools.scale.real_rings import is_real_or_hollow
 from tools.scale.tokens import answer, first_token
 
 SEED, LENGTH = 7, 12
@@ -77,3 +81,15 @@ def test_a_planted_cut_is_caught(cut):
 def test_a_bystander_that_pauses_at_a_loss_shows_in_the_speed_that_is_kept():
     paused = Outcome(SEED, 0, held={8: 10, 9: 20, 10: 30, 11: 30, 12: 40})
     assert bystanders([paused], lost_s=10, span_s=2)["speed_kept"] == 0.5
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+def test_a_stream_that_moved_to_a_real_ring_and_back_passes_and_a_wrong_token_there_does_not():
+    prompt, model = [1, 2, 3], whole_model(open_checkpoint())
+    tokens = [*RIGHT[:3], *decode(model, [*prompt, *RIGHT[:3]], Sampling(SEED), 5), *RIGHT[8:]]
+    assert is_real_or_hollow(Outcome(SEED, 0, evidence=Evidence(prompt, LENGTH, tokens)))
+
+    tokens[5] += 1
+
+    assert not is_real_or_hollow(Outcome(SEED, 0, evidence=Evidence(prompt, LENGTH, tokens)))

@@ -20,7 +20,7 @@ import msgspec
 
 from relay.transport.tcp import allow_many_connections, split_address
 from tools.scale.options import Pace, Traffic
-from tools.scale.outcomes import Outcome
+from tools.scale.outcomes import Evidence, Outcome
 from tools.scale.tokens import answer
 
 CONNECT_S = 3.0
@@ -34,6 +34,7 @@ LARGEST_TENANTS_SHARE = 0.25  # The others' shares follow Zipf's law.
 
 _TEXT = re.sub(r"\s+", " ", Path(argparse.__file__).read_text())
 _TOKENS = re.compile(rb'"token_ids":(\[[\d,]+\])')
+_PROMPT = re.compile(rb'"prompt_token_ids":(\[[\d,]+\])')
 _FINISHED = re.compile(rb'"finish_reason":"')
 _ERROR_CODE = re.compile(rb'"code":"(\w+)"')
 
@@ -45,6 +46,7 @@ class Chat:
         self.outcome = Outcome(seed, time.time())
         self._prompt, self._length, self._key, self._late_s = prompt, length, key, interval_s + LATE_S
         self._tokens: list[int] = []
+        self.prompt_ids = b""  # As JSON, from the first event.
 
     def request(self, host: str) -> bytes:
         fields = {
@@ -74,6 +76,8 @@ class Chat:
         outcome.is_wrong = (
             bool(tokens) and tokens != answer(tokens[0], outcome.seed, self._length)[: len(tokens)]
         )
+        if outcome.is_wrong:
+            outcome.evidence = Evidence(msgspec.json.decode(self.prompt_ids or b"[]"), self._length, tokens)
         outcome.is_complete = has_ended and len(tokens) >= self._length
         return outcome
 
@@ -109,6 +113,8 @@ class Exchange(asyncio.Protocol):
             elif event == b"data: [DONE]":
                 self.end(None if self._has_finished else "truncated")
             else:
+                if not self.chat.prompt_ids and (found := _PROMPT.search(event)):
+                    self.chat.prompt_ids = found[1]
                 if found := _TOKENS.search(event):
                     self.chat.take(msgspec.json.decode(found[1]), self._now_s)
                 self._has_finished |= _FINISHED.search(event) is not None

@@ -135,12 +135,22 @@ def clients(
 
 @scale.command()
 def report(
-    files: Annotated[list[Path], Argument(exists=True, dir_okay=False)], as_json: Json = False
+    files: Annotated[list[Path], Argument(exists=True, dir_okay=False)],
+    real_rings: Annotated[
+        bool, Option("--real-rings", help="Some rings were real, so the reference's tokens are right too.")
+    ] = False,
+    as_json: Json = False,
 ) -> None:
     """Add up the outcomes that `clients` wrote."""
     from tools.scale.outcomes import read_outcomes, summary
 
-    raise typer.Exit(_show(summary(read_outcomes(files)), as_json=as_json))
+    outcomes, figures = read_outcomes(files), {}
+    if real_rings:
+        from tools.scale.real_rings import judge_again
+
+        judge_again(outcomes)
+        figures["on_real_rings"] = summary([each for each in outcomes if each.evidence])
+    raise typer.Exit(_show({**summary(outcomes), **figures}, as_json=as_json))
 
 
 def _show(figures: Mapping[str, object], *, as_json: bool) -> bool:

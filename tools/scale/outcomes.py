@@ -4,11 +4,18 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
 AFTER_LOSS_S = 10  # Streams' speed is compared over at most this long before a loss, and after it.
+
+
+class Evidence(NamedTuple):
+    prompt: list[int]
+    max_tokens: int
+    tokens: list[int]
 
 
 class Outcome(Struct, gc=False):
@@ -23,6 +30,7 @@ class Outcome(Struct, gc=False):
     late_events: int = 0
     held: dict[int, int] = {}  # Its tokens so far, at each whole second.
     is_wrong: bool = False
+    evidence: Evidence | None = None  # If it is wrong.
     is_complete: bool = False
     troubles: list[str] = []  # Why each exchange that did not complete it ended.
 

@@ -157,7 +157,7 @@ def join(
         before = folder.identity
         identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, role)
         folder.save_port(node.node_port, worker_port)
-        spec = _latest_spec(folder, identity, terminal)
+        spec = _latest_spec(folder, identity, terminal, is_new=identity != before)
         if not (node.advertise or identity.name in folder.roster.gateways):
             listeners.offer(find_host())  # A gateway has answered, so the network is up.
             if identity.is_gateway:
@@ -335,12 +335,12 @@ def _invite(folder: StateFolder, wanted: int, terminal: Terminal) -> None:
         )
 
 
-def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal) -> ClusterSpec:
+def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal, *, is_new: bool) -> ClusterSpec:
     """A worker waits for a gateway. A gateway that has run before does not: it may be the first one back."""
     while True:
         terminal.wait("Asking the cluster what it serves")
         try:
-            if not identity.is_gateway:
+            if not (identity.is_gateway or is_new):
                 _renew(folder.worker)
             with closing(Registrars(folder.worker, polling.TIMEOUT_S)) as registrars:
                 return registrars.ask_any(folder.worker.gateways(), "spec", ClusterSpec)
