@@ -70,6 +70,7 @@ def sleep_until(at_s: float) -> None:
 
 def measure(cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss) -> dict[str, object]:
     """A loss comes after a third of the steady time."""
+    cluster.wait_until(lambda: cluster.progress()[0])
     layout, (rings, workers) = cluster.layout, cluster.progress()
     lose = None if loss == "nothing" else cluster.prepare_loss(loss)
     load = Load(cluster, traffic, pace)

@@ -1,11 +1,13 @@
 """An agent's part in the accounts: it copies books between gateways, answers operators, and arbitrates."""
 
 import asyncio
+import random
 import sqlite3
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from datetime import UTC, date, datetime, timedelta
+from functools import partial
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -21,6 +23,9 @@ from relay.gateway.errors import ApiError
 
 COPY_EVERY_S = 2.0
 PARTNERS = 3  # The gateways that each one calls. They are at different sites, if there are any.
+# A copy of a book has a row for each open stream. With more in the cluster than this passes in a round, a round
+# copies only the gateway's own book, and the others' are passed on as often as this allows.
+PASSED_ON_ROWS_PER_S = 500
 CLOSE_DAYS_EVERY_S = 3600.0
 OPEN_DAYS = 3  # A broken stream that is resumed later than this counts again.
 MAX_PAGES = 10_000  # In one exchange.
@@ -34,6 +39,7 @@ class Books(Struct, frozen=True):
 
     versions: dict[str, int]  # Of every book that the sender has.
     pages: list[Page] = []  # Some of what the receiver was last known to lack.
+    wants_pages: bool = True
 
 
 class UsageQuery(Struct, frozen=True, forbid_unknown_fields=True):
@@ -53,6 +59,7 @@ class Accountant:
         self._folder, self._gossiper, self._registrars = folder, gossiper, registrars
         self.limiter = Limiter()
         self._repairs = 0
+        self._copied: set[str] = set()  # The books that other gateways have sent, and so are not our core's.
 
     @property
     def arbiter(self) -> str:
@@ -67,18 +74,40 @@ class Accountant:
     async def run(self) -> None:
         """For ever. A gateway that is slow, or far behind, holds up no other's copy."""
         calls: dict[str, asyncio.Task[None]] = {}
-        closed_s = time.monotonic()
+        closed_s = passed_on_s = time.monotonic()
         async with asyncio.TaskGroup() as group:
             while True:
                 await asyncio.sleep(COPY_EVERY_S)
                 answering = self._gossiper.answering
                 in_order = self._gossiper.roster.addresses_for(self._gossiper.name)
-                for address in [each for each in in_order if each in answering][:PARTNERS]:
+                partners = [each for each in in_order if each in answering][:PARTNERS]
+                if in_full := await self._to_tell_all(partners, time.monotonic() - passed_on_s):
+                    passed_on_s = time.monotonic()
+                for address in partners:
                     if address not in calls or calls[address].done():
-                        calls[address] = group.create_task(self._try_exchange(address))
+                        copy = self._try_exchange if address in in_full else self._give_own
+                        calls[address] = group.create_task(copy(address))
                 if time.monotonic() > closed_s + CLOSE_DAYS_EVERY_S:
                     closed_s = time.monotonic()
                     group.create_task(self._close_days())
+
+    async def _to_tell_all(self, partners: list[str], since_s: float) -> list[str]:
+        pause_s = 0.0
+        with suppress(ApiError):
+            pause_s = await self._with_database(Database.open_rows) / PASSED_ON_ROWS_PER_S if partners else 0
+        if pause_s <= COPY_EVERY_S:
+            return partners
+        return [random.choice(partners)] if since_s >= pause_s else []
+
+    async def _give_own(self, address: str) -> None:
+        def lacked(theirs: Books, database: Database) -> list[Page]:
+            others = {book: version for book, version in database.versions().items() if book in self._copied}
+            return database.pages_for(theirs.versions | others)
+
+        with suppress(ApiError):
+            theirs = await self._ask(address, "books", Books, Books({}, wants_pages=False))
+            if theirs and (pages := await self._with_database(partial(lacked, theirs))):
+                await self._ask(address, "books", Books, Books({}, pages, wants_pages=False))
 
     async def hand_over(self) -> None:
         """After this gateway or another has drained, since it may never be back."""
@@ -94,9 +123,9 @@ class Accountant:
 
         def merge(database: Database) -> Books:
             if theirs and theirs.pages:
-                database.merge(theirs.pages)
+                self._copied.update(database.merge(theirs.pages))
                 sync(self._folder)
-            pages = database.pages_for(theirs.versions) if theirs else []
+            pages = database.pages_for(theirs.versions) if theirs and theirs.wants_pages else []
             return Books(database.versions(), pages)
 
         return await self._with_database(merge)

@@ -153,12 +153,20 @@ class Database:
         rows = [*self._rows(f"{closed} AND version <= ?", book, after, version)]
         return Page(book, after, version, [*rows, *self._rows("book = ? AND is_open = 1", book)])
 
-    def merge(self, pages: Iterable[Page]) -> None:
+    def merge(self, pages: Iterable[Page]) -> list[str]:
+        """Returns the books that have advanced."""
+        advanced = []
         for page in pages:
             with self._transaction():
                 if page.after <= self._version_of(page.book) < page.version:
                     self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [page.book])
                     self._put(_RAISE, page.book, page.version, page.rows)
+                    advanced.append(page.book)
+        return advanced
+
+    def open_rows(self) -> int:
+        query = "SELECT count(*) FROM counts WHERE book IN (SELECT book FROM books) AND is_open = 1"
+        return int(self._sql.execute(query).fetchone()[0])
 
     def _rows(self, condition: str, *values: object) -> Iterator[tuple[int, Row]]:
         for row in self._sql.execute(f"SELECT version, {_ROW} FROM counts WHERE {condition}", values):
