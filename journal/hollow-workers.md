@@ -7,8 +7,6 @@ processor, which is what runs out. Reading the code said that several things gre
 etcd must grow with the gateways, and not with the machines,** or a crowd of joiners starts an overload that feeds itself. So five gateways vote, and a registrar makes one
 watch, one read and one batch of renewals for all the nodes that call it. All cells share that etcd.
 
-RESULT
-
 ## How hollow
 
 | option | |

@@ -26,6 +26,7 @@ ENVIRONMENT = NODE_ENVIRONMENT | {"PYTHONPATH": str(Path(__file__).parents[2])}
 STAGES = 4
 MACHINES_A_PROCESS = 48
 RINGS_A_SPARE = 6
+GATEWAYS_NICENESS = 5
 FORMING_SUSPECT_S = 5  # Machines that start together in one process hold up each other's heartbeats.
 
 
@@ -106,6 +107,11 @@ class HollowCluster:
         told = self.gateways[0].operate("config", "set", f"suspect-after-s={LiveOptions.suspect_after_s}")
         if told.returncode:
             raise UserError(told.stderr.strip())
+        if len(self._hosts) > 1:  # Real workers have their own cores, so a full host must not silence ours.
+            for agent in (psutil.Process(each.process.pid) for each in self.gateways):
+                for process in (agent, *agent.children(recursive=True)):
+                    with suppress(psutil.Error):
+                        process.nice(process.nice() + GATEWAYS_NICENESS)
 
     def progress(self) -> tuple[int, int]:
         """The rings that serve, and the workers that are registered."""
@@ -117,11 +123,12 @@ class HollowCluster:
     def prepare_loss(self, what: Loss) -> Callable[[], Lost]:
         """Choosing takes a moment, so it is done beforehand."""
         workers = [node for node in self.gateways[0].nodes().values() if node.role != "gateway"]
-        victim = next(
-            node
-            for node in reversed(workers)
-            if node.stage == self.layout.stages // 2 and node.health == "healthy"
-        )
+        sound = [
+            node for node in workers if node.stage == self.layout.stages // 2 and node.health == "healthy"
+        ]
+        if not sound:
+            raise UserError("no middle stage is healthy, so none can be lost; the host may be overloaded")
+        victim = sound[-1]
         cell = [node.name for node in workers if node.pool == victim.pool]
         if what == "cell" and len(cell) == len(workers):
             raise UserError(

@@ -1,6 +1,7 @@
 """`python -m tools scale`, and its parts for machines of their own."""
 
 import json
+import math
 import re
 import time
 from collections.abc import Mapping
@@ -14,6 +15,7 @@ from typer import Argument, Option
 from relay.cli.groups import with_groups
 from relay.errors import UserError
 from relay.options import NodeOptions, check_site, listed
+from relay.processes import wait_until
 from tools.scale.options import SITES, Loss, Pace, Traffic
 
 FIRST_PORT = 16000
@@ -116,6 +118,7 @@ def clients(
     api_keys: Annotated[Path, Option(help="KEY TENANT on each line. The first tenant is the largest.")],
     out: Annotated[Path, Option(help="For each request's outcome.")],
     start: Annotated[float | None, Option(help="Seconds since the epoch.", show_default="now")] = None,
+    start_file: Annotated[Path | None, Option(help="Make --out, and then wait for --start in this.")] = None,
 ) -> None:
     """Keep streams in flight, in this one process, which can read about 4,000."""
     import uvloop
@@ -128,6 +131,10 @@ def clients(
         raise UserError("give each front as http://HOST:PORT")
     if not (tenants := read_keys(api_keys)):
         raise UserError(f"{api_keys} lists no key")
+    if start_file:
+        out.touch()
+        wait_until(start_file.exists, math.inf)
+        start = float(start_file.read_text())
     outcomes = uvloop.run(Clients(urls, tenants, traffic, pace).run(start or time.time()))
     write_outcomes(out, outcomes)
     raise typer.Exit(_show(summary(outcomes), as_json=True))

@@ -25,8 +25,8 @@ from tools.scale.tokens import answer, first_token
 
 TRIP_S = 0.2  # Until a stream's first token.
 STEP_S = 0.025  # Between one sending of tokens and the next.
-TICKS_A_BATCH = 3  # A real ring that is idle sends one at every tick.
-BROKEN_AFTER_S = (TICKS_A_BATCH + 2) * HEARTBEAT_S  # With no batch back.
+BATCHES_APART_S = 0.25  # A real ring that is idle sends one at every heartbeat.
+BROKEN_AFTER_S = 0.7  # With no batch back.
 
 
 @dataclass(slots=True)
@@ -44,7 +44,7 @@ class HollowEngine:
         self.nan_guard, self.files = NanGuard(), FileIndex(0)
         self.perform: Callable[[list[Effect]], None] = lambda _: None
         self.streams: dict[tuple[GatewayId, int], Stream] = {}  # With their tickets.
-        self._pace, self._numbers, self._ticks = pace, itertools.count(), itertools.count()
+        self._pace, self._numbers, self._batch_s = pace, itertools.count(), 0.0
         self._assigned = asyncio.Event()
         self._ours: Assignment | None = None
         self._has_layers = False
@@ -100,8 +100,9 @@ class HollowEngine:
         if now_s >= self._tick_s:
             self._tick_s = now_s + HEARTBEAT_S - STEP_S / 2
             self._answered += is_whole
-            if (tick := next(self._ticks)) % TICKS_A_BATCH == 0:
-                self._pass_on(ours, tick, ())
+            if now_s >= self._batch_s:
+                self._batch_s = now_s + BATCHES_APART_S
+                self._pass_on(ours, next(self._numbers), ())
             self.perform([Announce(self._status(ours))])
 
     def _admit(self, submit: ring.Submit, source: GatewayId) -> None:

@@ -4,11 +4,12 @@ What workers send each other does not grow with the cluster, and would be most o
 has one link, by TCP, to the next stage, with one in three of the heartbeats and no pings.
 """
 
-import itertools
+import time
 from typing import Any, Unpack, cast
 
 from relay.control import wire
 from relay.control.host import Closable, RealHost
+from relay.placement.timing import HEARTBEAT_S
 from relay.transport.connection import Callbacks, Connection, OnChange, OnFrame, Priority, Redialer
 from relay.transport.tcp import split_address
 from relay.transport.tls import Credentials
@@ -48,12 +49,13 @@ class HollowHost(RealHost):
 
 
 def _thinned(connection: Connection) -> Connection:
-    send, heartbeats = connection.send_together, itertools.count()
+    send, due_s = connection.send_together, 0.0
 
     def send_some(frames: list[bytes], priority: Priority = Priority.NORMAL) -> None:
-        kind = wire.kind_of(frames[0])
-        is_spared_heartbeat = kind is wire.Heartbeat and next(heartbeats) % HEARTBEATS_FOR_ONE
-        if not is_spared_heartbeat and kind is not wire.Ping:
+        nonlocal due_s
+        kind, now_s = wire.kind_of(frames[0]), time.monotonic()
+        if kind is not wire.Ping and (kind is not wire.Heartbeat or now_s >= due_s):
+            due_s = now_s + (HEARTBEATS_FOR_ONE - 1) * HEARTBEAT_S  # A count would multiply the loop's lag.
             send(frames, priority)
 
     cast(Any, connection).send_together = send_some

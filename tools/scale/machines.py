@@ -212,6 +212,7 @@ async def run_machines(token: Token, nodes: Sequence[NodeOptions], pace: Pace, f
                 group.create_task(machine.agent.run())
                 await asyncio.sleep(HEARTBEAT_S)
                 await _until_calm(*clocks)
+            gc.freeze()
             await _work_in_bursts()
 
 

@@ -6,16 +6,16 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
 
+from relay.disk import write_whole
 from relay.errors import UserError
 from relay.options import arguments, flags
-from relay.processes import Process, last_line
+from relay.processes import POLL_S, Process, last_line
 from tools.scale.cluster import HollowCluster, Lost
 from tools.scale.options import Loss, Pace, Traffic
 from tools.scale.outcomes import AFTER_LOSS_S, Outcome, bystanders, read_outcomes, summary
 from tools.scale.usage import Meter
 
 STREAMS_A_PROCESS = 2200
-CLIENTS_START_S = 3
 LOOK_EVERY_S, WORKERS_LOOKED_AT_PER_S = 1.0, 400
 SETTLED_S = 30.0  # With no further ring for this long, the run goes on, and reports those that it has.
 
@@ -40,11 +40,10 @@ def await_forming(cluster: HollowCluster, tell: Callable[[str], None]) -> None:
 
 
 class Load:
-    """Client processes, which begin by themselves at a whole second."""
+    """Client processes, which begin together at a whole second, once all have loaded."""
 
     def __init__(self, cluster: HollowCluster, traffic: Traffic, pace: Pace, processes: int = 0) -> None:
-        start_s = math.ceil(time.time()) + CLIENTS_START_S
-        self.steady = range(start_s + traffic.ramp_s, start_s + traffic.ramp_s + traffic.seconds)
+        (start_file := cluster.folder / "start").unlink(missing_ok=True)
         self._clients: dict[Path, Process] = {}
         urls = [each.url for each in cluster.gateways]
         processes = processes or math.ceil(traffic.streams / STREAMS_A_PROCESS)
@@ -52,14 +51,17 @@ class Load:
             share = replace(traffic, streams=len(range(number, traffic.streams, processes)))
             out = cluster.folder / f"clients-{number}.jsonl"
             out.unlink(missing_ok=True)
-            own = [*flags(api_keys=cluster.api_keys, start=start_s, out=out), *arguments(share)]
+            own = [*flags(api_keys=cluster.api_keys, start_file=start_file, out=out), *arguments(share)]
             self._clients[out] = cluster.spawn(out.stem, "clients", *urls, *own, *arguments(pace))
+        cluster.wait_until(lambda: all(out.exists() or each.poll() for out, each in self._clients.items()))
+        write_whole(start_file, b"%d" % (start_s := math.ceil(time.time() + 2 * POLL_S)))
+        self.steady = range(start_s + traffic.ramp_s, start_s + traffic.ramp_s + traffic.seconds)
 
     def outcomes(self) -> list[Outcome]:
         """Waits for the last stream to end."""
         for out, process in self._clients.items():
             process.wait()
-            if not out.exists():
+            if not (out.exists() and out.stat().st_size):
                 raise UserError(f"{out.stem} has failed: {last_line(out.with_suffix('.log'))}")
         return read_outcomes(self._clients)
 

@@ -23,7 +23,7 @@ from relay.gateway.errors import ApiError
 
 COPY_EVERY_S = 2.0
 PARTNERS = 3  # The gateways that each one calls. They are at different sites, if there are any.
-# A copy of a book has a row for each open stream. With more in the cluster than this passes in a round, a round
+# A copy of a book has a row for each open stream. Once the cluster has more than a round allows, each round
 # copies only the gateway's own book, and the others' are passed on as often as this allows.
 PASSED_ON_ROWS_PER_S = 500
 CLOSE_DAYS_EVERY_S = 3600.0

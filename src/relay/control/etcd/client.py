@@ -8,6 +8,7 @@ there are more endpoints, one that keeps failing makes way for the next.
 
 import asyncio
 import itertools
+import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any
@@ -31,6 +32,9 @@ from relay.transport.backoff import Backoff
 # A write on its way to a leader that has just died is never answered, so an urgent one is sent once for
 # each of these waits. Nothing else is repeated: that takes new connections, and would swamp a slow etcd.
 URGENT_WAITS_S = (0.2, 0.2, 0.2, 0.2, 0.4, 0.4, 0.4, 1.0)
+# When many nodes suspect their neighbours at once, etcd is slow for that very reason.
+# So repeats are rationed.
+MOST_REPEATS, REPEAT_EARNED_IN_S = 14, 5.0
 RETRY_S = 0.2
 ALONE_S = 0.4  # After this, the other endpoints are asked too.
 ENDPOINTS_AT_ONCE = 3
@@ -46,6 +50,7 @@ class Etcd:
         self.urls = urls if callable(urls) else lambda: urls
         self._connect = connect
         self._known: dict[str, Endpoint] = {}
+        self._repeats_repaid_s = -math.inf
         self._turns = itertools.count()
         self._calls: set[asyncio.Task[Any]] = set()
 
@@ -138,11 +143,19 @@ class Etcd:
         """The first good answer. The slower calls run on, because cancelling one closes its connection."""
         calls: list[asyncio.Task[Reply]] = []
         for wait_s in URGENT_WAITS_S if urgent else (None,):
-            calls += self._send(self._endpoints, path, request, reply)
+            if not calls or self._may_repeat():
+                calls += self._send(self._endpoints, path, request, reply)
             with suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):  # Python 3.11's `wait_for` can swallow a cancellation.
                     return await _first_answer(calls)
         raise EtcdError("no answer")
+
+    def _may_repeat(self) -> bool:
+        now_s = asyncio.get_running_loop().time()
+        repaid_s = max(self._repeats_repaid_s, now_s) + REPEAT_EARNED_IN_S
+        if is_allowed := repaid_s - now_s <= MOST_REPEATS * REPEAT_EARNED_IN_S:
+            self._repeats_repaid_s = repaid_s
+        return is_allowed
 
     async def _ask_in_turn(self, path: str, request: Json, reply: type[Reply]) -> Reply:
         others = self._endpoints
