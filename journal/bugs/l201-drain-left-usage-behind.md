@@ -4,7 +4,7 @@ State: mended
 
 ## How it showed
 
-By reading. A gateway that was destroyed under load took 7 of 101 requests with it, and nothing in `relay drain` would have saved them.
+By reading. A gateway that was destroyed under load took 7 of 101 requests with it. That one had not been drained, but `relay drain` waited for no copy either.
 
 ## Cause
 
@@ -16,7 +16,7 @@ The gateway that answers `relay drain` exchanges books with all the others befor
 
 ## Test
 
-`test_a_gateway_that_is_switched_off_once_it_has_drained_takes_no_usage_with_it`.
+`test_a_gateway_that_is_switched_off_once_it_has_drained_takes_no_usage_with_it`. It is weak: the regular copy can fall within the drain, and it passed its one run without the fix.
 
 ## Cost
 
