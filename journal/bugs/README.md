@@ -169,6 +169,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H202](h202-damage-that-no-core-met.md) | One damaged page stopped `relay usage` on a gateway for good | mended |  |
 | [H203](h203-hang-up-kept-its-place.md) | After a hang-up, a tenant was refused though it had no stream open | mended |  |
 | [H204](h204-endless-users.md) | Without keys, each new `user` took room on every gateway for ever | mended |  |
+| [H196](h196-awaiting-too-few-machines.md) | A change that could not work kept the service down while it awaited a machine | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -252,3 +253,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D20](d20-cache-without-a-listing.md) | Offline, a model was served without files that it may have had, and without a word | mended |  |
 | [D15](d15-notices-about-keys.md) | A lost file of keys brought advice to revoke them all, and an empty one brought none | mended |  |
 | [D194](d194-command-lost-with-a-pool.md) | A command by `--url`, just after a change, said that the gateway was lost | mended |  |
+| [D195](d195-serving-before-it-served.md) | With no spare, a model was called serving before it was, and its command gave up | mended |  |

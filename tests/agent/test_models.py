@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 import httpx
+import psutil
 import pytest
 
 from relay.control.joining.replica import GIVE_UP_S
@@ -139,7 +140,17 @@ def test_a_reboot_does_not_depend_on_the_files_of_a_model_that_was_replaced(
 ) -> None:
     first = machines.serve(str(old := write_random_checkpoint(tmp_path / "old")))
     machines.wait_until(first.is_serving)
-    change(first, "replace", "old", SIBLING, "--yes")
+    worker = psutil.Process(first.nodes()[first.name].pid)
+    with ThreadPoolExecutor() as threads:
+        replacing = threads.submit(change, first, "replace", "old", SIBLING, "--yes")
+        machines.wait_until(lambda: first.folder.roster.catalog.retiring)
+        worker.suspend()
+        try:
+            _, new = json.loads(first.operate("model", "list", "--json").stdout)
+        finally:
+            worker.resume()
+        assert (new["state"], new["is_settled"]) == ("starting", False) and new["detail"]
+        replacing.result()
 
     for befall in (partial(write_random_checkpoint, seed=1), shutil.rmtree):
         power_off(machines, first)
@@ -174,6 +185,11 @@ def test_a_setting_or_a_flag_never_takes_away_a_model_that_was_chosen(machines: 
     machines.wait_until(lambda: first.is_serving() and len(first.nodes()) == 3)
 
     with ThreadPoolExecutor() as threads:
+        cancelled = threads.submit(first.operate, "model", "replace", "toy", str(SIBLING))
+        machines.wait_until(lambda: first.folder.roster.catalog.postings)
+        change(first, "cancel", "toy")
+        assert "since a later command" in cancelled.result().stderr
+
         replacing = threads.submit(change, first, "replace", "toy", SIBLING)
         machines.wait_until(lambda: first.folder.roster.catalog.starting)
         assert "under way" in first.operate("config", "set", "speculation=off").stderr

@@ -78,6 +78,19 @@ def test_a_replacement_does_not_bring_back_a_model_that_another_gateway_has_just
     assert world.served() == {"main": "a"}
 
 
+def test_a_change_that_has_stopped_the_service_does_not_await_machines_that_would_be_too_few():
+    world = World(0, [2] * 2, needs(2))
+    world.workers["w-1"].version = 10**9, 0  # It stays where it is, as one does that cannot fetch the files.
+    pool = world.ask("g-0", "b", needs(2), may_interrupt=True)
+    while not world.catalog.postings:
+        world.run_for(TICK_S)
+
+    world.kill_worker("w-0", for_s=190)
+    world.run_for(210)
+
+    assert world.served() == {"main": "a"} and "worker.log" in world.catalog.pools[pool].failure
+
+
 def test_a_pool_that_one_gateway_opened_and_another_gave_up_is_served():
     start = Catalog({FIRST.id: FIRST, REPLACEMENT.id: REPLACEMENT})
     steps = [

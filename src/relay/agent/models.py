@@ -45,13 +45,16 @@ class Models:
         return self._gossiper.roster.catalog
 
     def every_pool(self) -> list[PoolInfo]:
-        return [self._describe(id, is_settled=id in self._catalog.current) for id in self._catalog.live]
+        served = self._catalog.current.keys() - self._catalog.unconfirmed
+        return [self._describe(id, is_settled=id in served) for id in self._catalog.live]
 
     async def add(self, asked: ServeModel) -> PoolInfo:
         names = tuple(dict.fromkeys(listed(asked.name)))
         if not (names and asked.name.isprintable()):
             raise UserError("--name must be printable text, with commas between several names")
-        base = self._replica_of(next(iter(self._catalog.current.values()), None))
+        if not self._catalog.current:  # Two gateways each removed one of the last two, at once.
+            raise UserError("every model has been removed; start `relay serve` again, with the one to serve")
+        base = self._replica_of(next(iter(self._catalog.current.values())))
         replica, notes = await asyncio.to_thread(spec_for, asked, names, base, is_added=True)
         async with self._deciding:
             id = self._pending(replica) or await self._add(replica, names)
@@ -153,9 +156,9 @@ class Models:
             404, "model_not_found", f"no model called {name} is served; there is {known or 'none'}"
         )
 
-    def _replica_of(self, pool: Pool | None) -> Replica:
+    def _replica_of(self, pool: Pool) -> Replica:
         """Its record is enough, so a model whose files have been deleted can still be replaced."""
-        if not (replica := pool and self._files.record_of(pool.spec)):
+        if not (replica := self._files.record_of(pool.spec)):
             raise ApiError(
                 503, "catching_up", "nothing has changed: this gateway has yet to fetch what is served"
             )
@@ -237,11 +240,10 @@ class Models:
     def _describe(self, id: str, *, is_settled: bool) -> PoolInfo:
         catalog, workers = self._catalog, self._gossiper.roster.workers
         pool, step = catalog.pools[id], self._steward.step_of(id)
-        detail = pool.failure or (step.what if step and id in catalog.live.keys() - catalog.current else "")
+        state = _state(catalog, id)
+        detail = pool.failure or (step.what if step and state in ("starting", "retiring") else "")
         machines = sum(catalog.pool_of(machine) == id for machine in workers)
-        info = PoolInfo(
-            id, pool.names, _state(catalog, id), is_settled, machines=machines, detail=detail or None
-        )
+        info = PoolInfo(id, pool.names, state, is_settled, machines=machines, detail=detail or None)
         if replica := self._files.replicas.get(pool.spec):
             return replace(
                 info, model=PurePosixPath(replica.spec.model).name, stages=replica.spec.layout.stages
@@ -253,7 +255,7 @@ def _state(catalog: Catalog, id: str) -> State:
     if catalog.pools[id].phase in (Phase.CANCELLED, Phase.ABANDONED):
         return "abandoned"
     if id in catalog.live:
-        return "starting" if id in catalog.starting else "serving" if id in catalog.current else "retiring"
+        return "starting" if id in catalog.unconfirmed else "serving" if id in catalog.current else "retiring"
     return "closed"
 
 

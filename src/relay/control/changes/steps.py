@@ -133,6 +133,9 @@ class Steps:
     def _await_machines(self, id: str, pool: Pool) -> Step | None:
         sight, (own, moving) = self._sight, self._workers_of(id)
         if moving:
+            are_too_few = len(own) + len(moving) < sight.planning[pool.spec].stages
+            if self._has_lasted("lacking", id, are_too_few and pool.phase is Phase.SWITCHING):
+                return self._abandon(id, "too few of its workers start; see each one's worker.log")
             return Step(f"machines are moving to it: {', '.join(moving)}")
         has_begun = any(posting.pool == id for posting in sight.catalog.postings.values())
         is_settled = pool.phase is Phase.SWITCHING or sight.is_at_rest or self._has_lasted("restless", id)
