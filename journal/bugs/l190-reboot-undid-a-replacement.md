@@ -26,3 +26,4 @@ New files in the very place that both the command and the cluster use still coun
 ## Test
 
 `tests/agent/test_models.py`: the two tests of a reboot. One had asserted the silent way back. It now asserts the refusal, and then the way back by consent.
+That way was shut for as long as the first pool was still retiring, which counted as served: `tests/agent/test_served.py`.

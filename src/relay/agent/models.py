@@ -61,7 +61,7 @@ class Models:
         return replace(await self.outcome(id, wait=asked.wait), notes=notes)
 
     async def _add(self, replica: Replica, names: tuple[str, ...]) -> str:
-        wanted = [*self._catalog.current.values(), *self._catalog.starting.values()]
+        wanted = self._catalog.wanted.values()
         if taken := [name for pool in wanted for name in pool.names if name in names]:
             raise ApiError(
                 409,

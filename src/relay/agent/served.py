@@ -52,7 +52,7 @@ def is_overruled(folder: StateFolder, command: bytes) -> bool:
     if not (last and folder.serve_command.exists() and folder.serve_command.read_bytes() == command):
         return False
     catalog = roster.catalog
-    if any(pool.is_from_serve for pool in (catalog.current | catalog.starting).values()):
+    if any(pool.is_from_serve for pool in catalog.wanted.values()):
         return False
     held = [each for pool in set(catalog.current.values()) if (each := folder.replica_of(pool.spec))]
     lost = [_model_of(each) for each in held if each.is_original and not each.is_intact()]
@@ -91,12 +91,11 @@ def ask_for(
     replica: Replica, names: tuple[str, ...], folder: StateFolder, files: ModelFiles, terminal: Terminal
 ) -> None:
     roster, spec = folder.roster, replica.spec.id
-    last, live = _last_asked(roster.catalog), roster.catalog.live.values()
+    last, wanted = _last_asked(roster.catalog), roster.catalog.wanted.values()
     is_as_before = last is not None and last.spec == spec and not last.failure
-    is_served = any(each.spec == spec for each in live)
-    if not (
-        is_as_before and (is_served or any(_has_files(folder.replica_of(each.spec), roster) for each in live))
-    ):
+    is_served = any(each.spec == spec for each in wanted)
+    held = (folder.replica_of(each.spec) for each in wanted)
+    if not (is_as_before and (is_served or any(_has_files(each, roster) for each in held))):
         change = _replacement(replica, names, folder, roster)
         files.announce(replica)
         folder.save_roster(roster.merge(Roster(catalog=change)))
@@ -128,7 +127,7 @@ def _replacement(replica: Replica, names: tuple[str, ...], folder: StateFolder, 
     """Of the model with one of these names, or else of its own last. If that was removed, it is added."""
     catalog, spec = roster.catalog, replica.spec
     stamp = max([spec.stamp, *(each.stamp + 1 for each in catalog.pools.values())])
-    wanted, last = (catalog.current | catalog.starting).values(), _last_asked(catalog)
+    wanted, last = catalog.wanted.values(), _last_asked(catalog)
     namesakes = [each for each in wanted if set(names) & set(each.names)]
     own = [each for each in wanted if last is None or each.lineage == last.lineage]
     lineage = next((each.lineage for each in (*namesakes, *own)), stamp if wanted else 0)

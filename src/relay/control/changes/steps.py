@@ -111,9 +111,7 @@ class Steps:
             return Step("the same is already served", catalog.advance([id], Phase.CANCELLED))
         if any(each.phase is Phase.REMOVED for each in kin.values()):
             return self._abandon(id, "the model was removed meanwhile")
-        elders = (
-            each for each in (catalog.current | catalog.starting).values() if each.lineage < pool.lineage
-        )
+        elders = (each for each in catalog.wanted.values() if each.lineage < pool.lineage)
         if pool.is_addition and any(set(each.names) & set(pool.names) for each in elders):
             return self._abandon(id, "another model was given its name first")
         return self._await_files(id, pool) or self._await_machines(id, pool) or self._await_service(id)

@@ -122,6 +122,11 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         named = ((id, pool) for id, pool in self.open.items() if pool.phase in (Phase.SWITCHING, Phase.OPEN))
         return {id: pool for id, pool in named if pool.id == latest[pool.lineage]}
 
+    @property
+    def wanted(self) -> dict[str, Pool]:
+        """Those that new requests go to, or are to."""
+        return self.current | self.starting
+
     @cached_property
     def retiring(self) -> dict[str, Pool]:
         """Those that only finish their streams."""
