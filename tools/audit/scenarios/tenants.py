@@ -100,7 +100,7 @@ async def weights(run: Run) -> None:
             async with run.fault(up, None, "kill a core", [node]):
                 await up.harm("kill", node, 5)
         given = await weigh(a=1, b=2, c=4)
-        await asyncio.sleep(45)  # A weight holds for new requests, and the lightest had waited about this long.
+        await run.outlast_open_streams()  # A weight holds only for new requests.
         async with measuring("reversed"):
             pass
 
