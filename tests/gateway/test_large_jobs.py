@@ -62,13 +62,19 @@ def test_a_backlog_of_large_jobs_drops_no_link_holds_up_nobody_and_can_be_withdr
     asyncio.run(story())
 
 
-def test_a_tenants_grammars_count_against_its_share_of_a_core():
+def test_a_tenants_grammars_count_against_its_share_of_a_core(tmp_path):
     rings, front = (
         SimpleNamespace(view=SimpleNamespace(plans={})),
         Hello("", "a", "http://a:1", 0, demands_keys=False),
     )
     desk = RealDesk(
-        rings, ApiKeys(ApiOptions(), 1), ModelLimits(100, 100), None, None, Accounts("", None, None), "toy"
+        rings,
+        ApiKeys(ApiOptions(), 1),
+        ModelLimits(100, 100),
+        None,
+        None,
+        Accounts("", tmp_path, None),
+        "toy",
     )
     with ExitStack() as held:
         for ticket in range(2**27 // MAX_GRAMMAR_BYTES):
