@@ -11,6 +11,8 @@ from relay.cli import build_app
 from relay.errors import UserError
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 def test_nothing_is_raised_where_debians_python_would_wrap_it_in_a_group():
     """Up to 3.11.3, that is done to whatever an `except*` clause raises."""
     trees = {file: ast.parse(file.read_text()) for file in Path(relay.__file__).parent.rglob("*.py")}

@@ -6,6 +6,7 @@ import tomllib
 from importlib.metadata import packages_distributions
 from pathlib import Path
 
+import pytest
 from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
 
@@ -24,6 +25,8 @@ def imported_packages() -> set[str]:
     return {name.partition(".")[0] for name in names} - sys.stdlib_module_names - {"relay"}
 
 
+@pytest.mark.long
+@pytest.mark.untimed
 def test_every_import_is_a_dependency_or_an_extra():
     distributions = {**packages_distributions(), "opentelemetry": ["opentelemetry-sdk"]}  # Several share it.
 

@@ -153,6 +153,8 @@ def test_a_value_may_have_its_rarer_spellings_and_no_other_gets_in_by_them(schem
 
 @settings(max_examples=50, deadline=None)
 @given(st.timedeltas(timedelta(-999), timedelta(999)), st.ip_addresses(v=4))
+@pytest.mark.long
+@pytest.mark.untimed
 def test_a_format_allows_what_pydantic_writes_for_it(duration, address):
     durations = [pydantic.TypeAdapter(timedelta).dump_json(duration).decode(), '"PT1H30S"', '"P2W"']
     heads = [":".join(["1"] * a) + "::" + "2:" * b for a in range(6) for b in range(6 - a)]

@@ -252,6 +252,8 @@ def test_a_wide_model_of_all_types_in_three_parts_is_near_transformers(name, tmp
 
 
 @pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.long
+@pytest.mark.untimed
 def test_a_model_of_each_type_is_near_transformers(kind, tmp_path):
     oracle = random_model("llama", 0.02, **WIDE)
     write_gguf(tmp_path / "wide.gguf", oracle, [kind])

@@ -164,6 +164,8 @@ def test_attention_over_several_segments_has_the_specified_bits():
 
 @pytest.mark.parametrize("name", CONFIGS)
 @pytest.mark.parametrize("bits", [0x7FC00000, 0xFFFFFFFF, 0x7F800000], ids=hex)
+@pytest.mark.long
+@pytest.mark.untimed
 def test_a_broken_row_stays_broken_and_harms_no_earlier_one(name, bits):
     states = np.random.default_rng(0).standard_normal((4, 256), np.float32)
     states.view(np.uint32)[2, 5] = bits

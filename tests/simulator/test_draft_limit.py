@@ -62,6 +62,7 @@ def usual_limit(sim: Simulation, after_s: float = 2 * SLOW_START_S, for_s: float
     ],
     ids=lambda each: each if isinstance(each, str) else "",
 )
+@pytest.mark.long
 def test_a_status_names_what_limits_drafts(limit, settings):
     assert usual_limit(ring(**settings)) == limit
 

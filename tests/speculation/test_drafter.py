@@ -155,6 +155,8 @@ def test_the_served_drafter_drafts_what_the_trained_one_does(bench: Bench) -> No
 
 
 @pytest.mark.parametrize("width", [48, 192, 288])
+@pytest.mark.long
+@pytest.mark.untimed
 def test_served_drafters_of_other_shapes_draft_what_the_trained_ones_do(tmp_path: Path, width: int) -> None:
     model = open_checkpoint(write_random_checkpoint(tmp_path, width=width, context=1024))
     assert_served_as_trained(Bench(list(range(64)), Sampling(seed=1), model, random_drafter(model, 50)))
