@@ -95,6 +95,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W193](w193-a-setting-served-edited-files.md) | `relay config set` began to serve files that had been edited | mended |  |
 | [W200](w200-resume-joined-wrongly.md) | A resumed stream was billed twice, or as another model or stream | mended |  |
 | [W170](w170-resume-across-models.md) | A stream that was resumed by its tokens alone could go on with another model's | mended |  |
+| [W171](w171-another-model-answers.md) | A request for a model whose files a gateway lacked could be answered by another | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

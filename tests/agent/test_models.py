@@ -177,6 +177,9 @@ def test_a_model_whose_files_have_gone_keeps_no_other_from_starting(
     machines.reboot(first)
     machines.wait_until(first.is_serving, timeout_s=GIVE_UP_S / 2)
     assert serves(first.url, TOY)
+    asked = {"model": "small", "max_tokens": 1, "messages": [{"role": "user", "content": "Hi"}]}
+    for route in ("chat/completions", "messages"):  # A lone model answers the second under any name.
+        assert httpx.post(f"{first.url}/v1/{route}", json=asked, trust_env=False).status_code == 503
 
 
 def test_a_setting_or_a_flag_never_takes_away_a_model_that_was_chosen(machines: Machines) -> None:

@@ -142,7 +142,8 @@ class Follower:
         kept_names = {each.id: each.names for each in self.orders.pools if awaited.intersection(each.names)}
         pools = tuple(self._order(each, each.names or kept_names.get(each.id, ())) for each in held)
         if pools:
-            self.orders = Orders(self._duties.settings, pools)
+            names = dict.fromkeys(name for each in self._duties.pools for name in each.names)
+            self.orders = Orders(self._duties.settings, pools, tuple(names))
             try:
                 if self.orders != self._folder.orders():
                     self._folder.orders.write(self.orders)

@@ -30,6 +30,7 @@ class PoolOrder(Struct, frozen=True):
 class Orders(Struct, frozen=True):
     settings: LiveOptions = LiveOptions()
     pools: tuple[PoolOrder, ...] = ()
+    names: tuple[str, ...] = ()  # Of every model, the default first, even if its files are not here.
 
 
 class OrdersFile(Watched[Orders]):

@@ -145,6 +145,9 @@ class Models:
             model := self._to_resume(addressee.model, addressee.system_fingerprint)
         ):
             return model
+        wanted = addressee.model or next(iter(self._orders.names), None)
+        if wanted in self._orders.names and wanted not in self._replicas:
+            raise not_serving(Problem(NOT_LOADED), to_operator=False)
         return await self.named(addressee.model if len(self._named_s) > 1 else None)
 
     def _to_resume(self, name: str | None, fingerprint: str) -> OpenModel | None:
@@ -160,8 +163,8 @@ class Models:
         self, route: str, tenant: str | None, content: bytearray
     ) -> tuple[OpenModel, ParsedRequest | DirectReply]:
         """By the helpers of the model that the body is for. Raises ApiError."""
-        guess = None
-        if len(self._keepers) > 1 or not all(map(self._is_ready, self._named_s)):
+        guess, lacks_one = None, not all(map(self._replicas.__contains__, self._orders.names))
+        if len(self._keepers) > 1 or lacks_one or not all(map(self._is_ready, self._named_s)):
             guess = Addressee(name if (name := guessed_model(content)) in self._replicas else None)
         model = await self.choose(guess or Addressee())
         if isinstance(parsed := await model.prepare(route, tenant, content, guess), Addressee):
