@@ -7,6 +7,8 @@ processor, which is what runs out. Reading the code said that several things gre
 etcd must grow with the gateways, and not with the machines,** or a crowd of joiners starts an overload that feeds itself. So five gateways vote, and a registrar makes one
 watch, one read and one batch of renewals for all the nodes that call it. All cells share that etcd.
 
+**That was not enough.** 168 rings now form in 73 to 161 s, and carry 12,800 streams, but [the overload can still be started](#six-runs-on-32-cores), and 340 rings do not form on one host.
+
 ## How hollow
 
 | option | |
@@ -82,6 +84,33 @@ Smaller runs on six cores collapsed three times, and taught us about the rig mor
 - Their survey measured the host's load, and took it for distance, and the planner kept moving stages. 36 rings had not formed after 120 s; with no distances they took 42.
 - A crowd is admitted long before any worker is up, so all went to the first cell. [Cells](cells.md) are now founded at admission. That one was the product's.
 
+## Six runs on 32 cores
+
+All had 168 rings and 14 gateways. [The manual](../docs/scale.md#figures) has the last two in full.
+
+| | what had changed | what happened |
+|---|---|---|
+| 1 | Five voters, shared watches, held news | It did not form, as above. |
+| 2 | Batched renewals, shared reads, cheaper hollow machines | Void: other tenants of the host took 42% of its time. |
+| 3 | No renewal of a certificate just after admission | Formed in 161 s, with a fifth of the time stolen. Under 12,800 streams the agents took 0.79 of a core each, and the longest gap was 12 s. |
+| 4 | Others' books of usage are passed on less often | Formed in 82 s. The agents still took 0.70, and the gap was 25 s. |
+| 5 | Repeats of urgent writes are rationed. Hollow heartbeats are thinned by time, and gateways run at a lower priority. | The agents took 0.29, and the gap was 2.0 s. The next load collapsed. |
+| 6 | Only the load: 6,400 streams | No stream was cut. A lost gateway started two minutes of lapsing leases. |
+
+**We blamed the books too soon.** With 1,500 streams they were a third of an agent's samples, and each copy has a row for every open stream, so they were the obvious suspect. But run 4 was no better, and we never measured
+that change alone. Its logs had 200 changes of suspicion a second. Each is an urgent write, sent to three gateways up to eight times, mostly on new connections. The rig made it worse: by sending every third heartbeat, it tripled
+its own loop's lag. Run 5 changed both at once, so we cannot say which helped more.
+
+**What is left is in the leases.** The collapse of run 5 had only 195 changes of suspicion in all, but 2,164 lapses. It began within seconds of the lost stage, on a host that had just fallen to 2% idle, so the stage may not be its cause.
+In run 6 the lapses began in the minute that the founding gateway was lost. We did not profile either. These are the suspects, from reading the code:
+
+- A batch that takes over a second falls back to one call for each lease, which is the load that batches were to remove.
+- A call that times out loses its connection and ends the endpoint's watch, so each costs two TLS handshakes, and a registrar gives handshakes only 0.4 of its time.
+- Each lapse is a grant, a write and a new view at the cell's gateways.
+
+So **whether cells can share one etcd is settled only for calm weather:** its busiest member took 0.25 to 0.31 of a core, and the busiest agent 0.4 to 0.5. Sharing is also how one gateway's loss reached every cell. An etcd for each
+cell would contain that, and was not built.
+
 ## Status
 
 A core knows only its own cells. We first had the front ask each cell's cores, which failed: the key that `relay status` uses on a gateway's machine is good only at that core. It would also have kept an idle front linked
@@ -91,6 +120,8 @@ to every cell. So the question goes through the agents.
 
 **Does a real cell keep a lone ring's speed while the gateways carry 50,000 streams of ten events a second over real distances, and what does it lose while it recomputes its share of a lost cell or site?**
 One host has no distance, so the leader's renewals, gossip and fronts' links to far cores cost no time. Hollow rings recompute nothing. And 50,000 such streams are 13 times the events that we ran.
+
+A cheaper question comes first: **do leases still lapse after a lost gateway, when gateways and hollow machines have cores to spare?** 14 gateways of 2 cores and 32 cores for the rest would answer that.
 
 The smallest cluster that we think would answer it, on paper:
 
