@@ -171,6 +171,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H203](h203-hang-up-kept-its-place.md) | After a hang-up, a tenant was refused though it had no stream open | mended |  |
 | [H204](h204-endless-users.md) | Without keys, each new `user` took room on every gateway for ever | mended |  |
 | [H196](h196-awaiting-too-few-machines.md) | A change that could not work kept the service down while it awaited a machine | mended |  |
+| [H172](h172-names-collide-at-scale.md) | In a large cluster a joiner was refused, since its name was taken | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

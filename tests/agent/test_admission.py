@@ -9,7 +9,7 @@ import pytest
 from relay.agent import enrolment, join_handler
 from relay.agent.admin import new_token
 from relay.agent.gossip import Gossiper
-from relay.agent.join_handler import JoinHandler
+from relay.agent.join_handler import JoinHandler, name_for
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.roster import Roster
@@ -37,3 +37,7 @@ def test_a_token_that_is_revoked_during_the_call_back_admits_nobody(
     with pytest.raises(UserError, match="revoked"):
         asyncio.run(JoinHandler(folder, gossiper).admit(request, []))
     assert folder.roster.machines.keys() == {name}
+
+
+def test_the_machines_of_a_large_site_get_distinct_names():
+    assert len({name_for("site", str(key), b"secret") for key in range(5000)}) == 5000

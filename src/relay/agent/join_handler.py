@@ -25,7 +25,7 @@ from relay.transport.tls import Role
 
 CERTIFICATE_LIFE_S = 30 * 24 * 3600
 CALL_BACK_TIMEOUT_S = 4.0
-NAME_DIGITS = 5
+NAME_DIGITS = 8  # With a hundred machines in a site, two have one name about once in a million.
 NEWCOMER_S = 30.0  # For this long, a machine loses little by changing cells.
 
 
