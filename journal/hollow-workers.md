@@ -111,6 +111,12 @@ In run 6 the lapses began in the minute that the founding gateway was lost. We d
 So **whether cells can share one etcd is settled only for calm weather:** its busiest member took 0.25 to 0.31 of a core, and the busiest agent 0.4 to 0.5. Sharing is also how one gateway's loss reached every cell. An etcd for each
 cell would contain that, and was not built.
 
+## The same code on faster cores
+
+On a quiet Zen 5, the cluster formed in 52 s, twice, and 12,800 streams left about five cores idle. One cluster lost nothing and then a cell, and the other a stage, etcd and a gateway. None was cut, and nothing collapsed.
+So the overload seems to need a full host. But the gateway was lost last, and that run ended within a minute, so it would not have shown leases that lapse later. Its other streams had a gap of 3.6 s, which we did not trace.
+A third try did not form, since [two machines drew one name](bugs/h172-names-collide-at-scale.md).
+
 ## Status
 
 A core knows only its own cells. We first had the front ask each cell's cores, which failed: the key that `relay status` uses on a gateway's machine is good only at that core. It would also have kept an idle front linked

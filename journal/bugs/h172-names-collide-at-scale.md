@@ -4,7 +4,7 @@ State: mended
 
 ## How it showed
 
-One of two runs with 700 hollow workers in eight sites did not form.
+One run with 700 hollow workers in eight sites did not form.
 
 ## Cause
 
