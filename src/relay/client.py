@@ -47,7 +47,8 @@ class Chunk:
     seed: int
     system_fingerprint: str
     reasoning: str = ""
-    # Pieces to join by their `index`. Run none before the `finish_reason` "tool_calls" has come.
+    # Pieces to join by their `index`. Run none before the `finish_reason` "tool_calls" has come,
+    # or "function_call" if the request had the older `functions`.
     tool_calls: Sequence[Mapping[str, Any]] = ()
     logprobs: Mapping[str, Any] | None = None
     trace: Sequence[Mapping[str, Any]] = ()
@@ -154,6 +155,7 @@ class Client:
 
 def _chunk(event: Mapping[str, Any], choice: Mapping[str, Any]) -> Chunk:
     delta = choice.get("delta", {})
+    older_call = delta.get("function_call")
     return Chunk(
         choice.get("text") or delta.get("content", ""),
         choice["token_ids"],
@@ -161,7 +163,7 @@ def _chunk(event: Mapping[str, Any], choice: Mapping[str, Any]) -> Chunk:
         event["seed"],
         event["system_fingerprint"],
         delta.get("reasoning", ""),
-        delta.get("tool_calls", ()),
+        [{"index": 0, "function": older_call}] if older_call else delta.get("tool_calls", ()),
         choice.get("logprobs"),
         choice.get("trace", ()),
         event.get("usage"),

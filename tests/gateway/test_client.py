@@ -30,6 +30,16 @@ def test_a_tool_call_arrives(client):
     assert json.loads("".join(each["arguments"] for each in pieces)) == {"mode": "read only"}
 
 
+def test_a_call_of_the_older_functions_arrives_as_a_tool_call(client):
+    older = {"functions": [FORCED["tools"][0]["function"]], "function_call": {"name": "open"}}
+
+    chunks = list(client.chat(HELLO, **FORCED | {"tools": None, "tool_choice": None} | older))
+
+    pieces = [call["function"] for chunk in chunks for call in chunk.tool_calls if call["index"] == 0]
+    assert (pieces[0]["name"], chunks[-1].finish_reason) == ("open", "function_call")
+    assert json.loads("".join(each["arguments"] for each in pieces)) == {"mode": "read only"}
+
+
 def test_a_call_that_breaks_a_keyword_which_no_grammar_keeps_is_raised_at_once(client):
     twice = {"type": "array", "items": {"const": 1}, "minItems": 2, "maxItems": 2, "uniqueItems": True}
     tools = [{"function": {"name": "open", "parameters": SCHEMA | {"properties": {"mode": twice}}}}]
