@@ -10,8 +10,11 @@ import shutil
 import signal
 import subprocess
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+
+import psutil
 
 from relay.agent.state_folder import StateFolder
 from relay.errors import UserError
@@ -60,6 +63,14 @@ class Machine:
         return (
             {node.name: node for node in status.nodes if node.role not in ("lost", "front")} if status else {}
         )
+
+    def child(self, command: str) -> psutil.Process | None:
+        """Its `worker`, `gateway` or `front`. The kernel is asked, since a gateway's view may be stale."""
+        for each in psutil.Process(self.process.pid).children():
+            with suppress(psutil.Error):
+                if each.cmdline()[len(RELAY) :][:1] == [command]:
+                    return each
+        return None
 
     def refusal(self) -> str:
         """Its last words, once it has given up."""

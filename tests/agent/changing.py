@@ -95,10 +95,9 @@ class Changing:
 
 
 def _kill_core(gateway: Machine) -> None:
-    for child in psutil.Process(gateway.process.pid).children():
+    if core := gateway.child("gateway"):
         with suppress(psutil.Error):
-            if "gateway" in child.cmdline():
-                child.kill()
+            core.kill()
 
 
 def harmed_by_change(calls: list[Call], old: Path, new: Path, changed_s: float) -> list[Call]:

@@ -43,6 +43,13 @@ def is_whole(gateways: list[Machine]) -> bool:
     )
 
 
+def list_each_other(gateways: list[Machine], workers: list[Machine]) -> bool:
+    """Whether each gateway lists, as healthy, just the processes that now run. An old view names others."""
+    running = [each.child("gateway") for each in gateways] + [each.child("worker") for each in workers]
+    expected = {(each and each.pid, "healthy") for each in running}
+    return all({(node.pid, node.health) for node in each.nodes().values()} == expected for each in gateways)
+
+
 def import_keys(machine: Machine, text: str) -> None:
     """As soon as it has caught up."""
     (file := machine.log.with_suffix(".keys")).write_text(text)

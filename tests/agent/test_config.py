@@ -62,7 +62,7 @@ def test_a_limit_changes_under_load_with_no_restart(pair):
 def test_a_stream_is_held_to_the_new_limit(pair):
     """It is longer than the client would wait, until it is changed."""
     pair.change("stall-s=1e6")
-    stage = psutil.Process(pair.first.nodes()[pair.second.name].pid)
+    stage = pair.second.child("worker")
     with connect(pair.first.url) as http:
         reading = Reading(http, max_tokens=4000).until(1)
         stage.suspend()

@@ -31,8 +31,7 @@ def machines(tmp_path: Path) -> Iterator[Machines]:
 
 
 def front_processes(machine: Machine) -> list[psutil.Process]:
-    children = psutil.Process(machine.process.pid).children()
-    return next(each for each in children if "front" in each.cmdline()).children()
+    return machine.child("front").children()
 
 
 def test_each_route_of_each_process_follows_the_models_as_they_come_and_go(machines: Machines) -> None:

@@ -9,7 +9,6 @@ from dataclasses import dataclass
 
 import httpx
 import msgspec
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -24,7 +23,7 @@ from relay.transport.frames import FrameReader, header
 from relay.transport.tcp import split_address
 from relay.transport.tls import Credentials
 from tests.agent import links
-from tests.agent.machines import import_keys, revoke_key, status_for
+from tests.agent.machines import import_keys, list_each_other, revoke_key, status_for
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, metric, reference, request
 from tests.gateway.stock_clients import KINDS, harmed, stock_load
 from tools.machines import Machine, Machines
@@ -43,17 +42,14 @@ class Cluster:
     front: Machine
     admin_key: str
 
-    def core(self, gateway: Machine) -> psutil.Process:
-        return psutil.Process(gateway.nodes()[f"{gateway.name}-gateway"].pid)
-
     def fronts(self, gateway: Machine) -> dict[str, int]:
         nodes = probes.listed_nodes(gateway.url)
         return {node["name"]: node["pid"] for node in nodes if node["role"] == "front"}
 
     def is_whole(self) -> bool:
-        gateways = self.near, self.far
-        return all(
-            len(self.fronts(each)) == len(each.nodes()) == 3 and each.is_serving() for each in gateways
+        gateways = [self.near, self.far]
+        return list_each_other(gateways, [self.far]) and all(
+            len(self.fronts(each)) == 3 and each.is_serving() for each in gateways
         )
 
     def reply_to(self, message: object, caller: Credentials | None = None) -> object:
@@ -96,7 +92,7 @@ def fronted(running: Cluster) -> Cluster:
     "fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM], ids=lambda each: each.name
 )
 def test_no_stock_client_notices_the_loss_of_a_core(fronted, fault):
-    core = fronted.core(fronted.near)
+    core = fronted.near.child("gateway")
     with connect(fronted.front.url, fronted.admin_key) as http:
         carried = metric(http, "relay:carried_streams_total")
         with stock_load(fronted.front.url, len(KINDS), TOKENS, KEY) as calls:
@@ -112,9 +108,13 @@ def test_no_stock_client_notices_the_loss_of_a_core(fronted, fault):
         assert sum(len(each["logprobs"]["tokens"]) for each in long.choices) == 200
         assert metric(http, "relay:carried_streams_total") > carried
 
+    fronted.machines.wait_until(fronted.is_whole)
+    if fault == signal.SIGSTOP:
+        core.kill()  # Its lease may yet lapse, which no view shows. The next test gets a new life.
+
 
 def test_nor_the_restart_of_every_core(fronted):
-    cores = [fronted.core(each) for each in (fronted.near, fronted.far)]
+    cores = [each.child("gateway") for each in (fronted.near, fronted.far)]
     with stock_load(fronted.far.url, len(KINDS), TOKENS, KEY) as calls:
         fronted.machines.wait_until(lambda: any(call.text for call in calls))
 
@@ -131,7 +131,7 @@ def test_its_processes_share_a_port_and_their_counts_and_one_that_dies_is_replac
             assert http.post("/v1/completions", json=request(max_tokens=1)).status_code == 200
             return metric(http, "vllm:request_success_total")
 
-    first, _ = psutil.Process(fronted.fronts(fronted.far)[f"{fronted.front.name}-front"]).children()
+    first, _ = fronted.front.child("front").children()
     counts = [served() for _ in range(10)]
     first.kill()
     fronted.machines.wait_until(lambda: not first.is_running())

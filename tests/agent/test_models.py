@@ -10,7 +10,6 @@ from functools import partial
 from pathlib import Path
 
 import httpx
-import psutil
 import pytest
 
 from relay.control.joining.replica import GIVE_UP_S
@@ -140,7 +139,7 @@ def test_a_reboot_does_not_depend_on_the_files_of_a_model_that_was_replaced(
 ) -> None:
     first = machines.serve(str(old := write_random_checkpoint(tmp_path / "old")))
     machines.wait_until(first.is_serving)
-    worker = psutil.Process(first.nodes()[first.name].pid)
+    worker = first.child("worker")
     with ThreadPoolExecutor() as threads:
         replacing = threads.submit(change, first, "replace", "old", SIBLING, "--yes")
         machines.wait_until(lambda: first.folder.roster.catalog.retiring)

@@ -267,7 +267,7 @@ def write_record(http: httpx.Client, record: keys.Registration, **claims: object
 
 def test_a_gateway_decodes_nothing_large_from_a_spare(pair: Cluster) -> None:
     spare, record = pair.spare("talker")
-    pid = pair.first.nodes()[f"{pair.first.name}-gateway"].pid
+    pid = pair.first.child("gateway").pid
     before, frame = peak_bytes(pid), heavy("RingStatus")
 
     with socket.create_server(("127.0.0.1", 0)) as server, client(spare.folder.worker) as http:

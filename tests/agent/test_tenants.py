@@ -17,7 +17,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from relay.control.joining.keyring import digest_of, id_of
-from tests.agent.machines import is_whole, power_off, status_for
+from tests.agent.machines import is_whole, list_each_other, power_off, status_for
 from tools.machines import Machine, Machines
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("tenants")]
@@ -74,11 +74,10 @@ class Cluster:
         return json.loads(self.gateways[2].operate("explain", request_id, "--json").stdout)
 
     def core(self, gateway: int) -> psutil.Process:
-        machine = self.gateways[gateway]
-        return psutil.Process(machine.nodes()[f"{machine.name}-gateway"].pid)
+        return self.gateways[gateway].child("gateway")
 
     def is_whole(self) -> bool:
-        return is_whole(self.gateways) and all(len(each.nodes()) == 4 for each in self.gateways)
+        return is_whole(self.gateways) and list_each_other(self.gateways, self.gateways[:1])
 
 
 @pytest.fixture(scope="module")
@@ -145,6 +144,8 @@ def test_streams_that_are_carried_to_another_core_count_once_and_pass_any_limit(
     assert [billed.usage(fault.name, gateway) for gateway in range(3)] == [told(stream.usage)] * 3
     record = billed.explain(fault.name)
     assert (record["outcome"], record["output_tokens"]) == ("complete", 600) and record["recoveries"] >= 2
+    if fault == signal.SIGSTOP:
+        core.kill()  # Its lease may yet lapse, which no view shows. The next test gets a new life.
 
 
 def test_a_resumed_stream_counts_once_and_a_forged_resume_in_full(billed):
