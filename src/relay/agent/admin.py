@@ -1,18 +1,18 @@
-"""What an operator does from a gateway's machine: make tokens, revoke them, and remove machines."""
+"""What an operator does from a gateway's machine: make tokens, revoke them, and have a change confirmed."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
-from functools import reduce
+from functools import partial, reduce
 
 from relay.agent import gossip
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED
 from relay.control.joining.client import TIMEOUT_S, NoAnswerError, Registrars
-from relay.control.joining.keyring import Keyring, Offer
+from relay.control.joining.keyring import SHARDS_A_MESSAGE, Keyring, Offer
 from relay.control.joining.messages import Gossip
-from relay.control.joining.roster import Roster, machine_of, rumour_of
+from relay.control.joining.roster import Roster, rumour_of
 from relay.control.joining.token import Token, make_token, pin_of
 from relay.errors import UserError
 from relay.options import TOKEN_HOURS
@@ -45,30 +45,24 @@ def revoke(folder: StateFolder, token: Token) -> None:
     record(folder, rumour_of(token.gateways).merge(Roster(revoked=frozenset({token.permission.id.hex()}))))
 
 
-def remove(folder: StateFolder, node: str) -> None:
-    name, roster = machine_of(node), folder.roster
-    if name not in (everyone := {*roster.machines, *roster.gateways, *roster.fronts}):
-        known = ", ".join(sorted(everyone - roster.removed))
-        raise UserError(f"no machine is called {node}; there are {known}")
-    if name == _own_name(folder):
-        raise UserError(f"{name} is this machine; run this on another gateway's")
-    record(folder, Roster(removed=frozenset({name})))
-
-
 def _own_name(folder: StateFolder) -> str | None:
     return identity.name if (identity := folder.identity) else None
 
 
-def record(folder: StateFolder, change: Roster, keys: Keyring | None = None) -> None:
+def record(
+    folder: StateFolder, change: Roster, keys: Keyring | None = None, held: Keyring | None = None
+) -> None:
     """Returns once most of the gateways have it on disk. The rest hear it from them. Raises UserError.
 
+    A change of `keys`, even an empty one, counts only together with those that were `held` as it was decided.
     This disk may be an old copy, so which gateways there are is for those that answer to say.
     """
     roster = folder.roster.merge(change)
     message = Gossip(change, keys=Offer(shards=keys.shards if keys else {}))
+    whole = (held or Keyring()).merge(keys.shards) if keys else Keyring()
     for _ in range(MAX_ROUNDS):
         told = roster.current_gateways
-        replies, failures = _tell(folder, roster, message)
+        replies, failures = _tell(folder, roster, message, whole)
         roster = reduce(Roster.merge, (reply.roster for reply in replies), roster)
         if not replies or (_has_listened(replies) and told == roster.current_gateways):
             break
@@ -78,7 +72,7 @@ def record(folder: StateFolder, change: Roster, keys: Keyring | None = None) -> 
             f"no gateway answers ({'; '.join(failures)}), so nothing has changed; start one, and try again"
         )
     saved, gateways = _holders(replies, roster), roster.current_gateways
-    if 2 * len(saved) <= len(gateways):
+    if not roster.are_most(saved):
         if not all(reply.standing.name for reply in replies):
             failures.append(gossip.OTHER_VERSION.format("another gateway"))
         failures += [f"{reply.standing.name} cannot save it" for reply in replies if not reply.is_saved]
@@ -105,18 +99,32 @@ def _holders(replies: Sequence[Gossip], roster: Roster) -> set[str]:
 def _is_settled(replies: Sequence[Gossip], roster: Roster) -> bool:
     """Whether most gateways have it on disk, and are sure which gateways there are."""
     roster = reduce(Roster.merge, (reply.roster for reply in replies), roster)
-    sure = _holders([reply for reply in replies if reply.standing.is_sure], roster)
-    return 2 * len(sure) > len(roster.current_gateways)
+    return roster.are_most(_holders([reply for reply in replies if reply.standing.is_sure], roster))
 
 
-def _tell(folder: StateFolder, roster: Roster, message: Gossip) -> tuple[list[Gossip], list[str]]:
+def _until_it_has(keys: Keyring, ask: Callable[[Gossip], Gossip], message: Gossip) -> Gossip:
+    """One gateway's last reply. That speaks for all the keys in its memory, but only if it was sent some."""
+    reply = ask(message)
+    lacking = [name for name, ours in keys.hashes.items() if reply.keys.hashes.get(name) != ours]
+    names = lacking if lacking or message.keys.shards else list(keys.shards)[:1]
+    for start in range(0, len(names), SHARDS_A_MESSAGE):
+        shards = {name: keys.shards[name] for name in names[start : start + SHARDS_A_MESSAGE]}
+        reply = ask(Gossip(message.roster, keys=Offer(shards=shards)))
+    return reply
+
+
+def _tell(
+    folder: StateFolder, roster: Roster, message: Gossip, keys: Keyring
+) -> tuple[list[Gossip], list[str]]:
     """The replies, and why there are no more. A silent gateway holds up nothing that is settled."""
-    timeout_s = TIMEOUT_S + len(message.keys.shards) * SAVING_A_SHARD_S
+    timeout_s = (
+        TIMEOUT_S + max(len(message.keys.shards), min(len(keys.shards), SHARDS_A_MESSAGE)) * SAVING_A_SHARD_S
+    )
 
     def tell(address: str) -> Gossip | str:
         try:
             with closing(Registrars(folder.gateway, timeout_s)) as registrars:  # It may outlive the rest.
-                return registrars.ask(address, "gossip", Gossip, message)
+                return _until_it_has(keys, partial(registrars.ask, address, "gossip", Gossip), message)
         except NoAnswerError as error:
             return str(error)
 

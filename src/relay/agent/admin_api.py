@@ -2,7 +2,7 @@
 
 They are on the registrar, for gateways' certificates. A command with --state-dir calls them there, and a
 gateway forwards to them what an admin key sends it. A route that changes anything answers only once
-`admin.record` has confirmed it. Every refusal is the API's own error object.
+`Commands` has confirmed it. Every refusal is the API's own error object.
 """
 
 import asyncio
@@ -16,9 +16,11 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from relay.agent import admin, draining, gossip
+from relay.agent import removal
 from relay.agent.accounts import Accountant, Books, RecordsQuery, UsageQuery
+from relay.agent.commands import Commands
 from relay.agent.config import Config
+from relay.agent.draining import Drains
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.models import Models
@@ -29,21 +31,21 @@ from relay.control.changes.config import SetConfig
 from relay.control.joining import key_commands
 from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
-from relay.control.joining.roster import Roster
+from relay.control.joining.roster import Roster, machine_of
 from relay.control.joining.tenants import SetTenant
 from relay.errors import UserError
 from relay.gateway.accounts.limiter import Call
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import MAX_ADMIN_BYTES
+from relay.transport.tls import Holder
 
-SYNC_LOOK_S = 0.05
 ONLY_ITS_FILE = "This gateway takes only the keys in {}. For this one to work there too, add it to that file."
 
 Body = TypeVar("Body")
 Route = Callable[[web.Request], Awaitable[object]]  # It returns what is to be sent as JSON.
 
 
-class _Drain(msgspec.Struct, forbid_unknown_fields=True):
+class _Node(msgspec.Struct, forbid_unknown_fields=True):
     node: str
 
 
@@ -57,13 +59,14 @@ class AdminApi:
         steward: Steward,
         accountant: Accountant,
     ) -> None:
-        self._etcd, self._accountant = etcd, accountant
-        self._models = Models(gossiper, steward, self._record)
-        self._config = Config(gossiper, self._models, steward.files, self._record)
-        self._folder, self._gossiper, self._own_file = folder, gossiper, own_file
+        self._accountant, self._commands = accountant, Commands(folder, gossiper, etcd)
+        self._drains = Drains(self._commands, gossiper, etcd)
+        self._models = Models(gossiper, steward, self._commands)
+        self._config = Config(gossiper, self._models, steward.files, self._commands)
+        self._gossiper, self._own_file = gossiper, own_file
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
-    def routes(self, check_caller: Callable[[web.Request], object]) -> list[web.RouteDef]:
+    def routes(self, check_caller: Callable[[web.Request], Holder]) -> list[web.RouteDef]:
         table: list[tuple[str, str, Route]] = [
             ("GET", "keys", self._list_keys),
             ("POST", "keys", self._create_key),
@@ -90,6 +93,7 @@ class AdminApi:
                 web.route(verb, f"/admin/{path}", _handler(route, check_caller))
                 for verb, path, route in table
             ),
+            web.post("/remove", _handler(partial(self._remove, check_caller), check_caller)),
             web.post("/contexts", _handler(self._contexts, check_caller)),
             web.post("/books", _handler(self._books, check_caller)),
             web.post("/records", _handler(self._records, check_caller)),
@@ -101,7 +105,7 @@ class AdminApi:
         if new := await request.json():
             await self._confirm_context(int(new))
         else:
-            await self._sync()
+            await self._commands.sync()
             if 2 * len(self._gossiper.silent) > len(self._gossiper.roster.current_gateways):
                 raise ApiError(503, "catching_up", "most of the gateways do not answer")
         return self._gossiper.roster.fitted_contexts
@@ -109,52 +113,61 @@ class AdminApi:
     async def _confirm_context(self, context: int) -> None:
         """Once for the cluster, so that a gateway which outlives the others can go on using it."""
         if context not in self._gossiper.roster.confirmed_contexts:
-            await self._record(Roster(fitted_contexts=frozenset({context})))
+            await self._commands.confirm(Roster(fitted_contexts=frozenset({context})))
             with suppress(OSError):  # It holds, and is saved later.
                 self._gossiper.merge(Roster(confirmed_contexts=frozenset({context})))
             await self._gossiper.spread()
 
     async def _list_models(self, _: web.Request) -> object:
-        await self._sync()
+        await self._commands.sync()
         return self._models.every_pool()
 
     async def _change(
         self, change: Callable[[Body], Awaitable[object]], kind: type[Body], request: web.Request
     ) -> object:
         body = await _body(request, kind)
-        await self._sync()
+        await self._commands.read()
         return await change(body)
 
     async def _drain(self, request: web.Request) -> object:
-        body = await _body(request, _Drain)
-        await draining.drain(self._etcd, lambda: self._gossiper.roster.catalog.live, body.node)
+        body = await _body(request, _Node)
+        await self._drains.finish(body.node, await self._drains.begin(body.node))
         await self._accountant.hand_over()
         return body
 
+    async def _remove(self, caller_of: Callable[[web.Request], Holder], request: web.Request) -> object:
+        """Not under `/admin`, since it takes a gateway's certificate, and no key."""
+        body = await _body(request, _Node)
+        await removal.remove(self._commands, self._gossiper, body.node, machine_of(caller_of(request).name))
+        return body
+
     async def _list_config(self, _: web.Request) -> object:
-        await self._sync()
+        await self._commands.sync()
         return self._config.every_setting()
 
     async def _list_keys(self, _: web.Request) -> object:
-        await self._sync()
+        await self._commands.sync()
         return await asyncio.to_thread(key_commands.every_key, self._keys)
 
     async def _create_key(self, request: web.Request) -> object:
         body, key = await _body(request, CreateKey), new_key()
-        await self._sync()
+        await self._commands.read()
         change = key_commands.create(self._keys, body, digest_of(key), _now_ms())
-        await self._record(Roster(demands_keys=True), change, "the key is withheld, so make another later: ")
+        try:
+            await self._commands.confirm(Roster(demands_keys=True), change)
+        except ApiError as error:
+            raise ApiError(503, error.code, f"the key is withheld, so make another later: {error}") from None
         warning = ONLY_ITS_FILE.format(self._own_file) if self._own_file and not body.admin else None
         return CreatedKey(key, id_of(digest_of(key)), body.tenant, body.admin, warning)
 
     async def _import_keys(self, request: web.Request) -> object:
         body = await _body(request, ImportKeys)
         async with self._importing:
-            await self._sync()
+            await self._commands.read()
             change, counts = await asyncio.to_thread(
                 key_commands.import_keys, self._keys, body.keys, _now_ms()
             )
-            await self._record(Roster(demands_keys=bool(change.shards)), change)
+            await self._commands.confirm(Roster(demands_keys=bool(change.shards)), change)
         return counts
 
     async def _revoke_keys(self, request: web.Request) -> object:
@@ -165,37 +178,45 @@ class AdminApi:
 
     async def _revoke(self, body: RevokeKeys) -> list[KeyInfo]:
         """A key that this gateway can name is revoked at once, however far behind the gateway is."""
-        digests = None
-        if body.tenant is None and body.not_in is None and self._gossiper.demands_keys:
+        is_selection, lack, digests = body.tenant is not None or body.not_in is not None, None, None
+        if not is_selection and self._gossiper.demands_keys:
             digests = await asyncio.to_thread(_select_if_known, self._keys, body)
         if digests is None:
-            await self._sync()
-            digests = await asyncio.to_thread(key_commands.select, self._keys, body)
+            lack = await self._commands.try_to_read(surely=is_selection)
+            digests = await asyncio.to_thread(
+                _select_if_known if lack else key_commands.select, self._keys, body
+            )
+        if digests is None or (lack and (body.dry_run or not digests)):
+            raise ApiError(503, "not_confirmed", f"nothing has changed: {lack}")
         if not self._gossiper.demands_keys:
             raise UserError(
                 "this cluster has never had a key, so it lets anyone in and there is none to revoke"
             )
         keys = self._keys
-        if not body.dry_run:
-            await self._record(Roster(), change := await asyncio.to_thread(Keyring.of, revoked=digests))
+        if not (body.dry_run and digests):
+            change = await asyncio.to_thread(Keyring.of, revoked=digests)
+            await self._commands.confirm(keys=change)
             keys = await asyncio.to_thread(keys.merge, change.shards)
+        if lack:
+            why = f"those that this gateway knows of are revoked, but there may be more: {lack}"
+            raise ApiError(503, "not_confirmed", why)
         return await asyncio.to_thread(key_commands.describe, keys, digests)
 
     async def _list_tenants(self, _: web.Request) -> object:
-        await self._sync()
+        await self._commands.sync()
         return await asyncio.to_thread(key_commands.every_tenant, self._keys)
 
     async def _set_tenants(self, request: web.Request) -> object:
         body = await _body(request, list[SetTenant])
-        await self._sync()
+        await self._commands.read()
         change = await asyncio.to_thread(key_commands.set_tenants, self._keys, body, time.time())
-        await self._record(Roster(), change)
+        await self._commands.confirm(keys=change)
         keys = await asyncio.to_thread(self._keys.merge, change.shards)
         return [keys.tenant(each.name) for each in body]
 
     async def _usage(self, request: web.Request) -> object:
         query = _query(request, UsageQuery)
-        await self._sync()
+        await self._commands.sync()
         return await self._accountant.usage(query)
 
     async def _requests(self, request: web.Request) -> object:
@@ -214,21 +235,6 @@ class AdminApi:
     @property
     def _keys(self) -> Keyring:
         return self._gossiper.keys
-
-    async def _sync(self) -> None:
-        """Returns once this gateway knows all that those within its reach do."""
-        deadline_s = time.monotonic() + admin.MAX_ROUNDS * gossip.EVERY_S
-        while problem := self._gossiper.problem:
-            if time.monotonic() > deadline_s:
-                raise ApiError(503, "catching_up", f"nothing has changed: {problem}")
-            await asyncio.sleep(SYNC_LOOK_S)
-        await self._gossiper.spread()
-
-    async def _record(self, change: Roster, keys: Keyring | None = None, if_not: str = "") -> None:
-        try:
-            await asyncio.to_thread(admin.record, self._folder, change, keys)
-        except UserError as error:
-            raise ApiError(503, "not_confirmed", f"{if_not}{error}") from None
 
 
 def _handler(

@@ -2,13 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import asdict
 from typing import Any
 
 from msgspec import structs
 
 from relay.agent import following
+from relay.agent.commands import Commands
 from relay.agent.gossip import Gossiper
 from relay.agent.model_files import ModelFiles
 from relay.agent.models import Models
@@ -37,9 +38,9 @@ class Config:
         gossiper: Gossiper,
         models: Models,
         files: ModelFiles,
-        record: Callable[[Roster], Awaitable[None]],
+        commands: Commands,
     ) -> None:
-        self._gossiper, self._models, self._files, self._record = gossiper, models, files, record
+        self._gossiper, self._models, self._files, self._commands = gossiper, models, files, commands
 
     @property
     def _catalog(self) -> Catalog:
@@ -63,7 +64,7 @@ class Config:
             pool = await self._models.change_options(model, values, allow_downtime=asked.allow_downtime)
         if live:
             change = self._catalog.settings.choose(live, int(time.time() * 1000))
-            await self._record(Roster(catalog=Catalog(settings=change)))
+            await self._commands.confirm(Roster(catalog=Catalog(settings=change)))
             await asyncio.sleep(TAKING_UP_S)
         outcome = await self._models.outcome(pool, wait=asked.wait) if pool else None
         return ConfigChange(_shown(live) + _shown(values, model), outcome)

@@ -2,12 +2,18 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Container, Iterator
+from contextlib import contextmanager
 
+from msgspec.structs import replace
+
+from relay.agent.commands import Commands
+from relay.agent.etcd_connection import EtcdConnection, pool_prefix, with_edition
 from relay.agent.etcd_in_use import EtcdInUse
+from relay.agent.gossip import Gossiper
 from relay.control import keys
-from relay.control.etcd.bodies import EtcdError
-from relay.control.joining.roster import FRONT_SUFFIX
+from relay.control.etcd.bodies import EtcdError, Json, Snapshot, put
+from relay.control.joining.roster import FRONT_SUFFIX, machine_of
 from relay.control.plan import Member, View
 from relay.gateway.errors import ApiError
 
@@ -16,25 +22,63 @@ LOOK_EVERY_S = 0.25
 REQUEST_LEASE_S = 30  # A node goes on draining once it has seen the request, so that need not last.
 
 
-async def drain(etcd: EtcdInUse, pools: Callable[[], Collection[str]], name: str) -> None:
-    """Returns once the node holds no stage and no stream, in any of the live `pools`. Raises ApiError."""
-    try:
-        views = {pool: await etcd.opened.connection.view(pool) for pool in pools()}
-        its_views = {pool: view for pool, view in views.items() if name in view.members} or {"": View()}
-        members = {pool: drainable(view, name) for pool, view in its_views.items()}
-        deadline_s = time.monotonic() + LIMIT_S
-        for pool, member in members.items():
-            asked_until_s = 0.0
-            while pool in pools() and not is_drained(await etcd.opened.connection.view(pool), member):
-                if (now_s := time.monotonic()) > deadline_s:
+class Drains:
+    """Every method raises ApiError."""
+
+    def __init__(self, commands: Commands, gossiper: Gossiper, etcd: EtcdInUse) -> None:
+        self._commands, self._gossiper, self._etcd = commands, gossiper, etcd
+
+    async def begin(self, name: str) -> dict[str, Member]:
+        """Asks the node to drain, if the cluster can do without it. Returns it, by its pools."""
+        async with self._commands.exclusively() as turn:
+            with _explained(name):
+                roster = self._gossiper.roster
+                views = {
+                    pool: foreseen(await turn.etcd.snapshot(pool), roster.removed)
+                    for pool in roster.catalog.live
+                }
+                its_views = {pool: view for pool, view in views.items() if name in view.members}
+                members = {pool: drainable(view, name) for pool, view in (its_views or {"": View()}).items()}
+                await turn.write(*await _requests(turn.etcd, members))
+        return members
+
+    async def finish(self, name: str, members: dict[str, Member]) -> None:
+        """Returns once the node holds no stage and no stream."""
+        began_s = asked_s = time.monotonic()
+        with _explained(name):
+            while members := {
+                pool: each for pool, each in members.items() if await self._is_busy(pool, each)
+            }:
+                if (now_s := time.monotonic()) > began_s + LIMIT_S:
                     why = f"{name} is still draining after {LIMIT_S:g} s; `relay status` shows what it holds"
                     raise ApiError(503, "not_confirmed", why)
-                if now_s > asked_until_s:
-                    await _ask(etcd, pool, member)
-                    asked_until_s = now_s + REQUEST_LEASE_S / 2
+                if now_s > asked_s + REQUEST_LEASE_S / 2:
+                    etcd, asked_s = self._etcd.opened.connection, now_s
+                    await etcd.ask("kv/txn", success=await _requests(etcd, members))
                 await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _is_busy(self, pool: str, member: Member) -> bool:
+        is_live = pool in self._gossiper.roster.catalog.live
+        return is_live and not is_drained(await self._etcd.opened.connection.view(pool), member)
+
+
+@contextmanager
+def _explained(name: str) -> Iterator[None]:
+    try:
+        yield
     except EtcdError as error:
         raise ApiError(503, "not_confirmed", f"{error}, so {name} may not have drained; try again") from None
+
+
+def foreseen(snapshot: Snapshot, removed: Container[str]) -> View:
+    """Nodes that have been asked to drain, or removed, count as draining before they have heard of it."""
+    view = keys.view_of(snapshot)
+    leaving = {
+        name: replace(member, draining=True)
+        for name, member in view.members.items()
+        if keys.drain_key(member.peer) in snapshot.entries or machine_of(name) in removed
+    }
+    return replace(view, members=view.members | leaving)
 
 
 def drainable(view: View, name: str) -> Member:
@@ -61,6 +105,9 @@ def is_drained(view: View, member: Member) -> bool:
     return now is not None and now.draining and not now.has_streams and not view.generation_of(member.peer)
 
 
-async def _ask(etcd: EtcdInUse, pool: str, member: Member) -> None:
-    lease = await etcd.opened.connection.ask("lease/grant", TTL=REQUEST_LEASE_S)
-    await etcd.opened.connection.ask("kv/put", pool, key=keys.drain_key(member.peer), lease=lease["ID"])
+async def _requests(etcd: EtcdConnection, members: dict[str, Member]) -> list[Json]:
+    lease = (await etcd.ask("lease/grant", TTL=REQUEST_LEASE_S))["ID"]
+    return [
+        put(pool_prefix(with_edition(pool)) + keys.drain_key(member.peer), b"", lease)
+        for pool, member in members.items()
+    ]

@@ -16,7 +16,7 @@ import msgspec
 
 from relay.agent.etcd_batches import Batches
 from relay.agent.etcd_watches import SharedWatches
-from relay.control.etcd.bodies import EtcdError, Range, Renewal, parse, snapshot_of, under
+from relay.control.etcd.bodies import EtcdError, Range, Renewal, Snapshot, parse, snapshot_of, under
 from relay.control.etcd.endpoint import whole_lines
 from relay.control.keys import MEMBERS, PLANS, ROOT, view_of
 from relay.control.plan import View
@@ -144,8 +144,12 @@ class EtcdConnection:
 
     async def view(self, pool: str) -> View:
         """Raises EtcdError."""
+        return view_of(await self.snapshot(pool))
+
+    async def snapshot(self, pool: str) -> Snapshot:
+        """Raises EtcdError."""
         reply = await self.call("kv/range", msgspec.json.encode(under(ROOT)), with_edition(pool))
-        return view_of(snapshot_of(parse(reply.decode(), Range)))
+        return snapshot_of(parse(reply.decode(), Range))
 
     async def has_quorum(self) -> bool:
         """A read is linearizable, so it succeeds only with a majority of the voters."""

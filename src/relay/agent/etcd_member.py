@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -23,6 +24,13 @@ from relay.control.stopwatch import Stopwatch
 from relay.disk import remove_digests
 
 TICK_S = 0.25
+
+
+def check_room(folder: Path) -> None:
+    """Raises OSError if nothing can be written there."""
+    folder.mkdir(mode=0o700, exist_ok=True)
+    with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
+        file.write(b"room")
 
 
 class EtcdMember:
@@ -131,6 +139,7 @@ class EtcdMember:
             self._gossiper.roster.gateways[gateway].address,
             EtcdRejoin(self._name, self._peer_url),
         )
+        check_room(self._folder.etcd)  # etcd has a place for one learner, which another gateway may need.
         try:
             peers = await asyncio.to_thread(self._registrars.ask, address, "readmit", list[str], request)
         except NoAnswerError:

@@ -237,13 +237,10 @@ class GatewayServices:
             yield EtcdMember(folder, self.gossiper, self._registrars, connection, self.etcd, *urls)
 
     def _on_roster(self, before: Roster, roster: Roster) -> None:
+        """Files come last. If they cannot be written, this is called again once the roster is saved."""
         if self._announced and self._is_outranked(roster, self._announced):
             self._claim()
             roster = self.gossiper.roster
-        others = (each for each in roster.addresses_for(self._name) if each in self.gossiper.others)
-        addresses = [self._own_address(), *others]
-        for credentials in self._machine.nodes_credentials:
-            note_gateways(credentials, addresses)
         self._tell_of(sorted(roster.machines.keys() - before.machines.keys()), "joined")
         self._tell_of(sorted(roster.removed - before.removed), "been removed")
         if len(roster.current_gateways) == 2 != len(before.current_gateways):
@@ -252,6 +249,10 @@ class GatewayServices:
         if roster.removed != before.removed and is_alone and not self.gossiper.is_level:
             # This disk is an old copy, so the only copy of etcd's still has those machines in their rings.
             self.gossiper.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time())))
+        others = (each for each in roster.addresses_for(self._name) if each in self.gossiper.others)
+        addresses = [self._own_address(), *others]
+        for credentials in self._machine.nodes_credentials:
+            note_gateways(credentials, addresses)
 
     def _tell_of(self, machines: list[str], fate: str) -> None:
         """Printing holds up the registrar, and one exchange may bring the whole of a large roster."""

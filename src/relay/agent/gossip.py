@@ -19,7 +19,7 @@ from relay.agent.etcd_seats import SEATS
 from relay.agent.key_store import KeyStore
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import CatchUp
+from relay.control.joining.catching_up import CatchUp, Standing
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.keyring import MAX_ROUND_TRIPS, Keyring
 from relay.control.joining.messages import EtcdState, Gossip
@@ -64,6 +64,7 @@ class Gossiper:
         self._model_files = model_files
         self._folder, self._registrars, self._on_change = folder, registrars, on_change
         self._heard: dict[str, Heard] = {}  # By address.
+        self._synced: dict[str, tuple[float, Standing]] = {}  # Likewise. We have all that it had by then.
         self._spreading, self._spread_s = asyncio.Lock(), -math.inf  # When the last whole round began.
 
     def gossip_for(self, theirs: Gossip | None) -> Gossip:
@@ -140,12 +141,16 @@ class Gossiper:
 
     def merge(self, roster: Roster) -> None:
         """It is on disk by the time this returns. If that raises OSError, it holds all the same."""
-        if (merged := self.roster.merge(roster)) != self.roster:
+        before, saved = self.roster, self._saved
+        if (merged := before.merge(roster)) != before:
             self.roster, self._digest = merged, merged.digest()
-        if self.roster is not (before := self._saved):
-            self._folder.save_roster(self.roster)
-            self._saved = self.roster
-            self._on_change(before, self.roster)
+        try:
+            if self.roster is not saved:
+                self._folder.save_roster(self.roster)
+                self._saved = self.roster
+        finally:
+            if self.roster is not before or self._saved is not saved:  # It may have files to write too.
+                self._on_change(before, self.roster)
 
     def record(self, change: Roster) -> None:
         """For a change that begins here. If it cannot be saved, this raises OSError and it is not made."""
@@ -197,10 +202,29 @@ class Gossiper:
 
     async def catch_up(self) -> bool:
         """Whether we are level, and also know of every removal and revocation that is confirmed by now."""
+        fresh = await self._sync_now()
+        return self._catching_up.may_admit(self.roster, fresh)
+
+    async def hear_most(self) -> bool:
+        """Whether we have all that most gateways had at the time of the call."""
+        fresh = await self._sync_now()
+        return self.roster.are_most({self.name, *(each.name for each in fresh)})
+
+    async def _sync_now(self) -> list[Standing]:
         began_s = time.monotonic()
         await self.spread()
-        fresh = [heard.gossip.standing for heard in self._heard.values() if heard.at_s >= began_s]
-        return self._catching_up.may_admit(self.roster, fresh)
+        return [standing for asked_s, standing in self._synced.values() if asked_s >= began_s]
+
+    async def answers(self, name: str) -> bool:
+        """Whether that machine is a gateway which runs. One that has only just stopped may take seconds."""
+        began_s = time.monotonic()
+        while name != self.name and (gateway := self.roster.reachable_gateways.get(name)):
+            await self._exchange(gateway.address)
+            if gateway.address not in self.answering:
+                return False
+            if self._heard[gateway.address].at_s >= began_s:
+                return True
+        return name == self.name
 
     async def run(self) -> None:
         """For ever, or until another gateway refuses us. One that is dead holds up none of the rest."""
@@ -258,8 +282,12 @@ class Gossiper:
         with suppress(NoAnswerError, OSError):
             for _ in range(MAX_ROUND_TRIPS):
                 ours = self.gossip_for(self._heard[address].gossip if address in self._heard else None)
+                asked_s = time.monotonic()
                 theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
                 await self._take(theirs, is_whole=True)
+                is_latest = address not in self._synced or self._synced[address][0] < asked_s
+                if is_latest and self.keys.covers(theirs.keys):
+                    self._synced[address] = asked_s, theirs.standing
                 until_s = (now_s := time.monotonic()) + self._pause_s(theirs) + TIMEOUT_S
                 self._heard[address] = Heard(theirs, now_s, until_s, random.uniform(0.7, 1))
                 if not theirs.standing.name or theirs.keys.hashes == self.keys.hashes:

@@ -6,11 +6,12 @@ Nothing here carries a change out. Once it is recorded, every gateway's `Steward
 import asyncio
 import dataclasses
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 from pathlib import PurePosixPath
 
 from msgspec.structs import replace
 
+from relay.agent.commands import Commands
 from relay.agent.gossip import Gossiper
 from relay.agent.new_spec import check_options, spec_for
 from relay.agent.steward import Steward, planning_of
@@ -34,11 +35,13 @@ RESTART_S, FETCHED_BYTES_PER_S = 15, 10**8  # For the estimate of downtime. See 
 
 
 class Models:
-    def __init__(
-        self, gossiper: Gossiper, steward: Steward, record: Callable[[Roster], Awaitable[None]]
-    ) -> None:
-        self._gossiper, self._steward, self._files, self._record = gossiper, steward, steward.files, record
-        self._deciding = asyncio.Lock()  # Or two changes could both count on one free machine.
+    def __init__(self, gossiper: Gossiper, steward: Steward, commands: Commands) -> None:
+        self._gossiper, self._steward, self._files, self._commands = (
+            gossiper,
+            steward,
+            steward.files,
+            commands,
+        )
 
     @property
     def _catalog(self) -> Catalog:
@@ -52,12 +55,12 @@ class Models:
         names = tuple(dict.fromkeys(listed(asked.name)))
         if not (names and asked.name.isprintable()):
             raise UserError("--name must be printable text, with commas between several names")
-        if not self._catalog.current:  # Two gateways each removed one of the last two, at once.
+        if not self._catalog.current:  # Gateways of Relay 0.5 could each remove one of the last two.
             raise UserError("every model has been removed; start `relay serve` again, with the one to serve")
         base = self._replica_of(next(iter(self._catalog.current.values())))
         replica, notes = await asyncio.to_thread(spec_for, asked, names, base, is_added=True)
-        async with self._deciding:
-            id = self._pending(replica) or await self._add(replica, names)
+        async with self._commands.exclusively():
+            id = await self._repeated(replica) or await self._add(replica, names)
         return replace(await self.outcome(id, wait=asked.wait), notes=notes)
 
     async def _add(self, replica: Replica, names: tuple[str, ...]) -> str:
@@ -78,7 +81,7 @@ class Models:
         replica, notes = await asyncio.to_thread(
             spec_for, asked, old.names, self._replica_of(old), is_added=False
         )
-        async with self._deciding:
+        async with self._commands.exclusively():
             id = await self._replace(asked.name, old, replica, allow_downtime=asked.allow_downtime)
         return replace(await self.outcome(id, wait=asked.wait), notes=notes)
 
@@ -89,7 +92,7 @@ class Models:
         rest = replica.spec.options | {key: value for key, value in options.items() if key not in OF_LAYOUT}
         spec = replace(replica.spec, stamp=self._next_stamp(), options=rest, layout=layout)
         await asyncio.to_thread(check_options, replica := replace(replica, spec=spec.identified()))
-        async with self._deciding:
+        async with self._commands.exclusively():
             if self._starting_in(old.lineage) and not self._pending(replica):  # This would cancel it.
                 why = f"a change of {name} is under way; wait for it, or run `relay model cancel`"
                 raise ApiError(409, "conflict", f"nothing has changed: {why}")
@@ -102,7 +105,7 @@ class Models:
         if sure and pools[sure[-1]].spec == spec:
             await self._abandon(self._starting_in(old.lineage))
             return sure[-1]
-        if id := self._pending(replica):
+        if id := await self._repeated(replica):
             return id
         if ((now := self._named(name)).lineage, now.spec) != (old.lineage, old.spec):
             why = f"another command changed {name} meanwhile; give this one again"
@@ -111,18 +114,18 @@ class Models:
         return await self._begin(pool, replica)
 
     async def remove(self, asked: NameModel) -> PoolInfo:
-        async with self._deciding:
+        async with self._commands.exclusively():
             catalog, lineage = self._catalog, self._named(asked.name).lineage
             if all(pool.lineage == lineage for pool in catalog.current.values()):
                 raise ApiError(
                     409, "last_model", f"{asked.name} is the only model; replace it, or add another first"
                 )
             ids = [id for id, pool in catalog.live.items() if pool.lineage == lineage]
-            await self._record(Roster(catalog=catalog.advance(ids, Phase.REMOVED)))
+            await self._commands.confirm(Roster(catalog=catalog.advance(ids, Phase.REMOVED)))
         return await self._settled(ids[0], wait=asked.wait)
 
     async def cancel(self, asked: NameModel) -> PoolInfo:
-        async with self._deciding:
+        async with self._commands.exclusively():
             lineages = (pool.lineage for pool in self._catalog.live.values() if asked.name in pool.names)
             if not (ids := [id for lineage in lineages for id in self._starting_in(lineage)]):
                 raise ApiError(
@@ -138,10 +141,15 @@ class Models:
         return [id for id, pool in self._catalog.unconfirmed.items() if pool.lineage == lineage]
 
     async def _abandon(self, ids: list[str]) -> None:
-        await self._record(Roster(catalog=self._catalog.advance(ids, Phase.CANCELLED)))
+        await self._commands.confirm(Roster(catalog=self._catalog.advance(ids, Phase.CANCELLED)))
+
+    async def _repeated(self, replica: Replica) -> str | None:
+        """So a command that was cut off, or not confirmed, may simply be given again."""
+        if id := self._pending(replica):
+            await self._commands.confirm()
+        return id
 
     def _pending(self, replica: Replica) -> str | None:
-        """So a command that was cut off may simply be given again."""
         return next(
             (id for id, pool in self._catalog.unconfirmed.items() if pool.spec == replica.spec.id), None
         )
@@ -180,7 +188,7 @@ class Models:
             raise ApiError(409, DOWNTIME, _about_downtime(replica))
         pool = replace(pool, may_interrupt=found.loss is Loss.SERVICE)
         self._files.announce(replica)
-        await asyncio.shield(self._record(Roster(catalog=Catalog({pool.id: pool}))))
+        await asyncio.shield(self._commands.confirm(Roster(catalog=Catalog({pool.id: pool}))))
         return pool.id
 
     async def _staffing(self, pool: Pool, replica: Replica) -> Staffing:

@@ -63,6 +63,22 @@ class Cluster:
         return _send(method, registrars, path, content, {}, folder.gateway.registrar_context())
 
 
+def remove_machine(state_dir: Path | None, node: str) -> None:
+    """Returns only once that is confirmed. Otherwise it raises UserError."""
+    from relay.agent.state_folder import gateways_folder
+    from relay.control.joining.roster import Roster, machine_of
+
+    folder, name = gateways_folder(state_dir), machine_of(node)
+    if folder.identity and name == folder.identity.name:
+        raise UserError(f"{name} is this machine; run this on another gateway's")
+    others = folder.registrars(folder.roster.merge(Roster(removed=frozenset({name}))))
+    urls, body = [f"https://{address}" for address in others], msgspec.json.encode({"node": node})
+    if not (
+        response := _send("POST", urls, "/remove", body, {}, folder.gateway.registrar_context())
+    ).is_success:
+        raise _refusal_in(response)
+
+
 def _admin_header() -> dict[str, str]:
     key = os.environ.get("RELAY_API_KEY", "").strip()
     if not (key and key.isascii() and key.isprintable()):

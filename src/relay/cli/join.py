@@ -138,10 +138,11 @@ def remove(
     node: Annotated[str, Argument(help="As `relay status` lists it.")], state_dir: GatewaysFolder = None
 ) -> None:
     """Shut a machine out of the cluster for good. A spare takes its stage."""
-    from relay.agent import admin
-    from relay.agent.state_folder import gateways_folder
+    from relay.cli.admin import remove_machine
 
-    admin.remove(gateways_folder(state_dir), node)
+    if not node.isprintable():
+        raise UserError("a machine's name is printable text")
+    remove_machine(state_dir, node)
     typer.echo(
         f"{node} is shut out. If it still has a good token, end that with `relay token --revoke TOKEN`."
     )

@@ -91,7 +91,7 @@ async def run_planner(
 
     No ring waits for the nodes that are `gone`: by default, those that an operator has removed.
     """
-    gone, view, dissents = gone or membership.host.removed, None, False
+    gone, view, dissents, refusal = gone or membership.host.removed, None, False, ""
     while True:
         membership.changed.clear()
         if view is not membership.view:
@@ -99,8 +99,12 @@ async def run_planner(
         seen, view, now_s = membership.snapshot, membership.view, membership.host.now_s()
         plans = None if dissents else candidacy.proposal(view, _holder(membership, seen), now_s, gone())
         if plans is not None:
-            with suppress(EtcdError):
+            try:
                 await commit(membership, seen, plans)
+                refusal = ""
+            except EtcdError as error:
+                if refusal != (refusal := str(error)):
+                    log.warning("etcd did not take the plans; trying again", reason=refusal)
         with suppress(TimeoutError):
             async with asyncio.timeout(TICK_S):
                 await membership.changed.wait()

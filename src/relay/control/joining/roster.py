@@ -8,10 +8,11 @@ The API keys are kept and shared beside it, as a `Keyring`.
 
 import hashlib
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from itertools import chain
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from relay.control.joining.catalog import Catalog
 from relay.control.joining.merging import canonical, greatest
@@ -78,6 +79,16 @@ class Roster(Struct, frozen=True, omit_defaults=True):
         return next((name for name, known in everyone if known == key_digest), None)
 
     @property
+    def commanded(self) -> "Roster":
+        """Less the gateways' own records: one that hears of a gateway from a command is behind again."""
+        return replace(self, gateways={}, successors={})
+
+    @property
+    def everyone(self) -> set[str]:
+        """The removed too."""
+        return {*self.machines, *self.gateways, *self.fronts}
+
+    @property
     def workers(self) -> set[str]:
         """The machines that run one."""
         without = {name for name, each in self.gateways.items() if not each.has_worker}
@@ -88,6 +99,11 @@ class Roster(Struct, frozen=True, omit_defaults=True):
         """Those that are awaited and counted. Not those removed, nor one that a newcomer has succeeded."""
         names = sorted(self.gateways.keys() - self.removed)
         return {name: self.gateways[name] for name in names if not self._is_succeeded(name)}
+
+    def are_most(self, names: Iterable[str]) -> bool:
+        """Whether these include most of the gateways."""
+        gateways = self.current_gateways.keys()
+        return 2 * len(gateways & names) > len(gateways)
 
     def _is_succeeded(self, name: str) -> bool:
         """If it was only down, its next record undoes this."""

@@ -1,0 +1,25 @@
+"""`relay remove`, as a registrar does it.
+
+A gateway that runs could be removing this one, so that takes the lock. No other machine's removal needs etcd,
+which may have lost its quorum with the very gateways that are to be removed.
+"""
+
+from contextlib import nullcontext
+
+from relay.agent.commands import Commands
+from relay.agent.gossip import Gossiper
+from relay.control.joining.roster import Roster, machine_of
+from relay.errors import UserError
+
+
+async def remove(commands: Commands, gossiper: Gossiper, node: str, caller: str) -> None:
+    """`caller` is the machine on which the command was given. Raises ApiError or UserError."""
+    if (name := machine_of(node)) not in gossiper.roster.everyone:
+        await commands.sync()
+    if name not in (roster := gossiper.roster).everyone:
+        known = ", ".join(sorted(roster.everyone - roster.removed))
+        raise UserError(f"no machine is called {node}; there are {known}")
+    async with commands.exclusively() if await gossiper.answers(name) else nullcontext():
+        if caller in gossiper.roster.removed:
+            raise UserError(f"nothing has changed: {caller} has just been removed")
+        await commands.confirm(Roster(removed=frozenset({name})))
