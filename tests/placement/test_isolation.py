@@ -29,3 +29,16 @@ def test_a_stream_whose_tokens_stay_on_trial_is_guilty_only_if_the_ring_works_wi
             placements.withdraw_all(record)
 
     assert bool(guilty) == is_harmful
+
+
+@pytest.mark.parametrize(("later_s", "is_suspect"), [(60, True), (3600, False)])
+def test_a_case_that_led_to_no_conviction_expires(later_s, is_suspect):
+    isolation, job = Isolation(), Job("tenant", (1, 2), 500, Sampling(1))
+    first, again = Record(job, [], 0, 0), Record(job, [], later_s, later_s)
+    for generation in (1, 2):
+        isolation.on_failure(0, generation, [first], generation, generation)
+    isolation.on_close(first)
+
+    isolation.reopen(again, later_s)
+
+    assert isolation.is_suspect(again) == is_suspect

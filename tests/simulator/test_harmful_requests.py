@@ -384,3 +384,57 @@ def test_two_harmful_jobs_in_ten_minutes_bar_their_tenant_for_ten_minutes(betwee
 
     assert (bool(soon.tokens), later.tokens) == (not is_barred, sim.unsplit(harmless))
     assert sim.gateways["gateway-0"].placement_counts.tenants_barred == is_barred
+
+
+def run_to(sim: Simulation, streams: list, tokens: int) -> None:
+    sim.run_until(lambda: all(len(each.tokens) >= tokens or each.failures for each in streams), limit_s=120)
+
+
+def fail_and_recover(sim: Simulation, streams: list) -> None:
+    crash_and_restart(sim, sim.stage(1))
+    sim.run_until(lambda: not sim.is_whole)
+    sim.run_for(0.3)
+    run_to(sim, streams, max(len(each.tokens) for each in streams) + 1)
+
+
+def test_requests_that_are_sent_again_after_two_failures_run_side_by_side():
+    sim = Simulation(stages=2, spares=2)
+    jobs = [Job("", (1, number), 150, Sampling(7), speculate=False) for number in range(6)]
+    run_to(sim, first := [sim.submit_job(job, retries=False) for job in jobs], 110)
+    fail_and_recover(sim, first)
+    crash_and_restart(sim, sim.stage(1))
+    for each in first:
+        each.cancel()
+    sim.run_for(20)
+
+    again = [sim.submit_job(job, retries=False) for job in jobs]
+    sim.run_until(lambda: any(len(each.tokens) >= 20 for each in again))
+
+    assert all(each.tokens for each in again)
+
+
+def test_a_request_whose_tries_meet_failures_at_different_tokens_is_not_harmful():
+    sim, job = Simulation(stages=2, spares=2), Job("", (1, 2), 300, Sampling(7), speculate=False)
+    for tokens in (125, 100, 75, 50, 25):
+        run_to(sim, [sent := sim.submit_job(job, retries=False)], tokens)
+        fail_and_recover(sim, [sent])
+        sent.cancel()
+        sim.run_for(10)
+
+    assert not refusals(sim, "")
+
+
+def test_an_outage_does_not_lengthen_the_time_that_a_suspect_is_kept_away():
+    sim = Simulation(stages=2, spares=0)
+    lone = sim.submit_job(Job("", (1, 2), 60, Sampling(7), speculate=False), retries=False)
+    run_to(sim, [lone], 10)
+    for _ in range(2):
+        fail_and_recover(sim, [lone])
+    sim.crash(name := sim.stage(1))
+    sim.run_for(25)
+    had = len(lone.tokens)
+
+    sim.restart(name)
+    sim.run_for(15)
+
+    assert len(lone.tokens) > had and not lone.failures

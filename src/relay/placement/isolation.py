@@ -8,8 +8,9 @@ A long prompt can meet failure after failure by bad luck. So the only suspect at
 *accused*, and for a while none is placed. If the ring fails even so, all are cleared. The accused is guilty
 only if the ring works without it, and fails soon after it is back.
 
-A case outlives its request, so cancelling a job and sending it again changes nothing. For a tenant that
-varies its jobs, see `offenders`.
+A case is about one place in a job's output, and outlives its request. A job that is sent again is a suspect
+as it nears that place, and a failure anywhere else is no evidence. For a tenant that varies its jobs, see
+`offenders`.
 """
 
 import math
@@ -19,7 +20,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from relay.placement.offenders import Offenders
+from relay.placement.offenders import MEMORY_S, Offenders
 from relay.placement.record import Record
 
 SUSPECT_AFTER = 2  # Failures.
@@ -34,6 +35,7 @@ PASSING_TOKENS = 2
 SOON = 2.0  # A failure is the same again if it comes within this many times as long as the last took...
 AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as long without the accused.
 MIN_EXPOSURE_S = 0.5
+FAILING_S = 1.5  # A ring has failed this soon after its last answer. The outage that follows is no exposure.
 MAX_CLOSED_CASES, MAX_ANSWERED = 4096, 256
 BARRED_S, BARRED_GROWTH = 20.0, 10  # The first time, and how many times longer for each time after.
 UNREAD_TOKENS = 32  # A trial with no reader runs this far. Drafts reach the fatal token before the output.
@@ -56,6 +58,13 @@ class _Case:
     is_accused: bool = False
     barred_until_s: float = 0  # If found guilty. It may have been unlucky, so it is then tried again.
 
+    def lies_ahead_of(self, record: Record) -> bool:
+        return len(record.tokens) <= self.tokens - CLEARING_TOKENS
+
+    def has_expired(self, now_s: float) -> bool:
+        was_convicted = self.next_bar_s > BARRED_S
+        return not was_convicted and now_s - self.failed_s >= MEMORY_S
+
     @property
     def group_size(self) -> int:
         groups = FIRST_GROUPS if self.failures == SUSPECT_AFTER else LATER_GROUPS
@@ -77,7 +86,9 @@ class Isolation:
 
     def is_suspect(self, record: Record) -> bool:
         """A suspect must not be placed on two rings at once."""
-        return self._failures(record) >= SUSPECT_AFTER
+        if self._failures(record) < SUSPECT_AFTER:
+            return False
+        return (case := self._cases[record]).is_accused or not case.lies_ahead_of(record)
 
     def turn(self, record: Record) -> int:
         """Among lost streams, the lowest goes first.
@@ -145,13 +156,16 @@ class Isolation:
             if accusal.generation != generation and worked_s > accusal.failed_s:
                 self._cases = {record: case for record, case in self._cases.items() if case.ring != ring}
         present = [r for r in present if r not in self._cases or self._cases[r].generation != generation]
+        for record in present:
+            if record in self._cases and self._cases[record].lies_ahead_of(record):
+                del self._cases[record]
         met = self._regroup(ring, present)
         suspects = [record for record in present if self._failures(record)]
         suspects = [record for record in suspects if not self._is_passing(record)] or suspects
         for record in present:
             before = self._cases[record] if (failures := self._failures(record)) else None
             bar_s = before.next_bar_s if before else BARRED_S
-            exposure_s = max(now_s - _exposed_since_s(record), MIN_EXPOSURE_S)
+            exposure_s = max(min(now_s, worked_s + FAILING_S) - _exposed_since_s(record), MIN_EXPOSURE_S)
             tokens, rivals = len(record.tokens), met[failures + 1]
             case = _Case(failures + 1, now_s, ring, generation, tokens, exposure_s, rivals, bar_s)
             if not before and self.offenders.has_harmed(record.job.tenant, now_s):
@@ -223,7 +237,9 @@ class Isolation:
         elif self._closed and (case := self._closed.get(digest := _digest(record))):
             if now_s < case.barred_until_s:
                 return
-            self._open(record, self._closed.pop(digest))
+            del self._closed[digest]
+            if not case.has_expired(now_s):
+                self._open(record, case)
 
     def _open(self, record: Record, case: _Case) -> None:
         self._cases[record] = case
