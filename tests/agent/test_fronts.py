@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from relay.agent import enrolment
 from relay.backend.interface import Sampling
 from relay.gateway.channel import FROM_CORE
-from relay.gateway.protocol.messages import PART_BYTES, Accepted, Ask, Hello, Standing, Start
+from relay.gateway.protocol.messages import PART_BYTES, Ask, Hello, Standing, Start
 from relay.grammar.spec import Grammar
 from relay.ring.messages import Job
 from relay.testbed.cluster import probes
@@ -197,8 +197,8 @@ def test_a_job_is_its_keys_tenants_whatever_the_front_says(fronted):
         alice.post("/v1/completions", json=request(prompt=prompt, max_tokens=2)).raise_for_status()
     as_alice, as_another = (replace(JOB, tenant=tenant, prompt=prompt) for tenant in ("alice", "another"))
 
-    assert fronted.reply_to(Start(1, (fronted.admin_key,), as_alice, ())) == Accepted(1, cached_tokens=0)
-    assert fronted.reply_to(Start(1, (KEY,), as_another, ())) == Accepted(1, cached_tokens=96)
+    assert fronted.reply_to(Start(1, (fronted.admin_key,), as_alice, ())).cached_tokens == 0
+    assert fronted.reply_to(Start(1, (KEY,), as_another, ())).cached_tokens == 96
     assert fronted.reply_to(Start(1, (KEY,), JOB, ()), fronted.far.folder.worker) is None
 
 

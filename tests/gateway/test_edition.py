@@ -14,7 +14,7 @@ from tests.gateway.families import FOLDER, FORMATS
 from tools.random_model import write_random_checkpoint
 
 # Add a line for each version. Never change one that has been released.
-DIGESTS = {2: "9dcec219df8f14a8", 3: "3aa56529d6ca46af"}
+DIGESTS = {2: "9dcec219df8f14a8", 3: "3aa56529d6ca46af", 4: "3aa56529d6ca46af"}
 
 NUMBER = {"type": "number", "exclusiveMinimum": 0, "maximum": 0.5}
 SCHEMA = {"type": "object", "properties": {"path": {"type": "string"}, "rate": NUMBER}, "required": ["path"]}
@@ -50,5 +50,8 @@ def test_requests_become_the_jobs_that_they_did_when_this_version_was_named(tmp_
 
 def test_other_arithmetic_or_grammars_need_a_new_edition_too():
     assert worker_fingerprint(open_checkpoint()).endswith(
-        {3: "recognizer=1 llguidance=1.9.1 arithmetic=495847611aae15af"}[EDITION]
+        {
+            3: "recognizer=1 llguidance=1.9.1 arithmetic=495847611aae15af",
+            4: "recognizer=1 llguidance=1.9.1 arithmetic=495847611aae15af",
+        }[EDITION]
     )

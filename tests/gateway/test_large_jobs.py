@@ -76,10 +76,14 @@ def test_a_tenants_grammars_count_against_its_share_of_a_core(tmp_path):
         Accounts("", tmp_path, None),
         "toy",
     )
+
+    def admitted(start: Start):
+        return desk.admitted(front, start, desk.grant_for(front, start))
+
     with ExitStack() as held:
         for ticket in range(2**27 // MAX_GRAMMAR_BYTES):
-            held.enter_context(desk.admitted(front, Start(ticket, (), LARGE, ())))
+            held.enter_context(admitted(Start(ticket, (), LARGE, ())))
 
         with pytest.raises(StreamError, match=r"(?i)full"):
-            held.enter_context(desk.admitted(front, Start(0, (), LARGE, ())))
-        assert held.enter_context(desk.admitted(front, Start(0, (), SMALL, ()))).job == SMALL
+            held.enter_context(admitted(Start(0, (), LARGE, ())))
+        assert held.enter_context(admitted(Start(0, (), SMALL, ()))).job == SMALL

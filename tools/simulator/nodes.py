@@ -1,6 +1,7 @@
 """The real worker, core and front (less its HTTP and keys), each in a process of virtual time."""
 
 import asyncio
+import itertools
 import math
 from collections.abc import Container, Mapping
 from contextlib import AbstractContextManager, AsyncExitStack, nullcontext
@@ -18,6 +19,7 @@ from relay.gateway.errors import not_serving
 from relay.gateway.fronts import Fronts
 from relay.gateway.protocol.bills import Line
 from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
+from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Report, Standing, Start
 from relay.gateway.rings import Rings
 from relay.gateway.switchboard import Switchboard
@@ -104,8 +106,8 @@ class Worker(real.Worker):
 
 
 class _Overheard(Placer):
-    def __init__(self, timing: Timing) -> None:
-        super().__init__(timing)
+    def __init__(self, timing: Timing, context: int) -> None:
+        super().__init__(timing, context)
         self.statuses: dict[int, RingStatus] = {}  # The last of every generation.
 
     def receive(
@@ -136,7 +138,7 @@ class OpenDesk:
     """Implements `Desk`, for a cluster with no keys."""
 
     def __init__(self, rings: Rings) -> None:
-        self._rings = rings
+        self._rings, self._grants = rings, itertools.count()
 
     def standing(self) -> Standing:
         return self._rings.standing
@@ -144,7 +146,11 @@ class OpenDesk:
     def tenant_of(self, front: Hello, keys: Keys, path: str) -> None:
         return None
 
-    def admitted(self, front: Hello, start: Start) -> AbstractContextManager[_Unmetered]:
+    def grant_for(self, front: Hello, start: Start) -> Grant:
+        seal = f"{self._rings.membership.member.peer}/{next(self._grants)}".encode()
+        return start.grant or Grant("", 0, b"", start.job.tenant).sealed(seal)
+
+    def admitted(self, front: Hello, start: Start, grant: Grant) -> AbstractContextManager[_Unmetered]:
         return nullcontext(_Unmetered(start.job))
 
     async def on_report(self, front: Hello, report: Report) -> None:
@@ -160,9 +166,9 @@ class OpenDesk:
 
 
 class Gateway(Rings):
-    def __init__(self, server: Etcd, me: Member, planning: Settings, vocabulary: int) -> None:
+    def __init__(self, server: Etcd, me: Member, planning: Settings, vocabulary: int, context: int) -> None:
         host = VirtualHost(server, Holder(me.peer.name, me.role), me.peer.site)
-        self.process, self.placer = host.process, _Overheard(planning.timing)
+        self.process, self.placer = host.process, _Overheard(planning.timing, context)
         super().__init__(host, me, self.placer, planning, vocabulary)
         self.fronts: Fronts | None = None
 

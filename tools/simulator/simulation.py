@@ -259,8 +259,10 @@ class Simulation:
             timing=Timing(self.suspect_after_s, self.stall_s, self.max_queue_s, self.min_stream_speed),
             capacity_pages=self.capacity_pages,
         )
-        me, vocabulary = self._member(name, site, "gateway"), self.checkpoint.config.vocabulary
-        self.gateways[name] = Gateway(self.etcds[cell_of(name)], me, settings, vocabulary)
+        me, config = self._member(name, site, "gateway"), self.checkpoint.config
+        self.gateways[name] = Gateway(
+            self.etcds[cell_of(name)], me, settings, config.vocabulary, config.context
+        )
         self.every_gateway.append(self.gateways[name])
         if self.front_count:
             self.gateways[name].take_fronts()

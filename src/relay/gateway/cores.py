@@ -203,12 +203,18 @@ class Cores:
         return any(cell.is_up(self._host.now_s()) for cell in self.front.table.serving(spec))
 
     async def open(
-        self, spec: Spec, job: Job, committed: Sequence[int], keys: Keys = (), item: Item | None = None
+        self,
+        spec: Spec,
+        job: Job,
+        committed: Sequence[int],
+        keys: Keys = (),
+        item: Item | None = None,
+        room_slots: int = 0,
     ) -> Stream:
         """Returns once a core has accepted it, to go on after `committed`. Raises StreamError or ApiError."""
         if self.refuses:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
-        held = HeldStream(keys, job, list(committed), item, since_s=self._host.now_s(), spec=spec)
+        held = HeldStream(keys, job, list(committed), item, room_slots, since_s=self._host.now_s(), spec=spec)
         stream = self._streams[held] = Stream(self, held)
         try:
             self._perform(self.front.open(held, held.since_s))
@@ -380,9 +386,14 @@ class Cells(NamedTuple):
         return self.cores.out_of_time
 
     async def start(
-        self, job: Job, committed: Sequence[int], keys: Keys = (), item: Item | None = None
+        self,
+        job: Job,
+        committed: Sequence[int],
+        keys: Keys = (),
+        item: Item | None = None,
+        room_slots: int = 0,
     ) -> Stream:
-        return await self.cores.open(self.spec, job, committed, keys, item)
+        return await self.cores.open(self.spec, job, committed, keys, item, room_slots)
 
     async def ask(self, ask: Ask) -> Answer:
         return await self.cores.ask(ask, self.spec)

@@ -1,10 +1,12 @@
 """What a core decides about each request of a front: whose it is, whether it may run, and any answer.
 
-A front is trusted with nothing. So this takes the tenant from the key, and holds every job to the limits that
-an honest front has already held it to.
+A front is trusted with nothing. So this takes the tenant from the key or from a core's grant, and holds every
+job to the limits that an honest front has already held it to.
 """
 
 import hashlib
+import secrets
+import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
@@ -21,6 +23,7 @@ from relay.gateway.api.process_pool import ProcessPool, TooCostly
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import Problem, StreamError
 from relay.gateway.keys import ApiKeys
+from relay.gateway.protocol.grants import Grant, digest_of_job
 from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Report, Standing, Start
 from relay.gateway.rings import Rings
 from relay.grammar import forms
@@ -36,6 +39,7 @@ TOKEN_BYTES = 32  # Of memory, for one in a decoded job. A bias takes three time
 JOBS_PATH = "/v1/completions"  # A key that opens this opens every route that makes a job.
 # The reason names machines, and there is no telling yet who is an operator.
 CATCHING_UP = Problem("this gateway is catching up with its cluster; its terminal says more")
+_OWN_SECRET = secrets.token_bytes(32)  # Seals the grants of a core that has no agent.
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,11 +85,22 @@ class RealDesk:
     async def answer(self, ask: Ask, tenant: str | None) -> Answer:
         return await self._answer(ask, tenant)
 
+    @property
+    def _secret(self) -> bytes:
+        return (self._keys.word and self._keys.word.access.salt) or _OWN_SECRET
+
+    def grant_for(self, front: Hello, start: Start) -> Grant:
+        asked, shown = (start.label.serial, start.choice, digest_of_job(start.job)), start.grant
+        if shown and shown.admits(*asked, time.time()) and shown.is_sealed(self._secret):
+            return shown
+        of_key, key = self.tenant_of(front, start.keys, JOBS_PATH), self._keys.id_among(start.keys)
+        tenant = start.job.tenant if of_key is None else of_key
+        return Grant(*asked, tenant, key, self._model_name, time.time()).sealed(self._secret)
+
     @contextmanager
-    def admitted(self, front: Hello, start: Start) -> Iterator[MeteredStream]:
-        job, tenant = start.job, self.tenant_of(front, start.keys, JOBS_PATH)
-        terms = self._keys.of_cluster.tenant(job.tenant if tenant is None else tenant)
-        job = replace(job, tenant=terms.name, weight=terms.weight)
+    def admitted(self, front: Hello, start: Start, grant: Grant) -> Iterator[MeteredStream]:
+        terms = self._keys.of_cluster.tenant(grant.tenant)
+        job = replace(start.job, tenant=terms.name, weight=terms.weight)
         if not is_valid(job, start.committed, self._limits):
             raise StreamError(Reason.INVALID_JOB)
         shares = FRONTS_SHARES * max(1, len(self._rings.view.plans))
@@ -93,7 +108,7 @@ class RealDesk:
         if has_most_choices or self._tokens.held(job.tenant) >= shares * MAX_OPEN_PROMPT_TOKENS:
             raise StreamError(Reason.FULL)
         tokens = len(start.committed) + _size_in_tokens(job)
-        caller = Caller(job.tenant, self._keys.id_among(start.keys), self._model_name, front.url)
+        caller = Caller(job.tenant, grant.key, grant.model, front.url)
         with (
             self._choices.holding(job.tenant, 1),
             self._tokens.holding(job.tenant, tokens),
@@ -102,13 +117,17 @@ class RealDesk:
             yield stream
 
     async def on_report(self, front: Hello, report: Report) -> None:
+        await self._accounts.on_report(report, self._caller_of(front, report))
+
+    def _caller_of(self, front: Hello, report: Report) -> Caller:
+        if (grant := report.grant) and grant.serial == report.label.serial and grant.is_sealed(self._secret):
+            return Caller(grant.tenant, grant.key, grant.model, front.url)
         try:
             of_key = self._keys.tenant_of(report.keys, JOBS_PATH, is_demanded=front.demands_keys)
             tenant = report.tenant if of_key is None else of_key
         except ApiError:
             tenant = None
-        caller = Caller(tenant, self._keys.id_among(report.keys), report.label.model, front.url)
-        await self._accounts.on_report(report, caller)
+        return Caller(tenant, self._keys.id_among(report.keys), report.label.model, front.url)
 
     async def check_grammar(self, job: Job) -> None:
         """A stage compiles a form in its own process. It runs Lark in a helper, so that needs no trial."""

@@ -23,6 +23,7 @@ from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES, StreamError
 from relay.gateway.protocol.bills import Line
 from relay.gateway.protocol.core_table import FrontTiming
+from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import (
     Accepted,
     Answer,
@@ -41,9 +42,10 @@ from relay.gateway.protocol.messages import (
     ToCore,
     Told,
     Update,
+    Waited,
 )
 from relay.gateway.rings import Reader, Rings
-from relay.placement.record import Record
+from relay.placement.record import Reason, Record, Terms
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Job, ProtocolError
 from relay.transport.connection import Connection
@@ -52,6 +54,7 @@ MAX_TICKETS = 2**17  # Open on one link. A front has fewer sockets, and rings ta
 MAX_UPLOADING_BYTES = 2 * MAX_ADMIN_BYTES  # On one link.
 MAX_PLAIN_BODY_BYTES = 64  # Outside /admin, the only body is a number.
 MAX_PLAIN_PATH_CHARS = 64
+WAITS_TOLD = 16  # How often in `--max-queue-s` a front hears how long each of its streams has been queued.
 
 log = structlog.get_logger()
 
@@ -76,7 +79,10 @@ class Desk(Protocol):
 
     def tenant_of(self, front: Hello, keys: Keys, path: str) -> str | None: ...
 
-    def admitted(self, front: Hello, start: Start) -> AbstractContextManager[Admitted]:
+    def grant_for(self, front: Hello, start: Start) -> Grant:
+        """The one that it shows, if that is good. Otherwise a new one, if its key is."""
+
+    def admitted(self, front: Hello, start: Start, grant: Grant) -> AbstractContextManager[Admitted]:
         """It counts against its tenant's share until the block ends."""
 
     async def check_grammar(self, job: Job) -> None: ...
@@ -99,11 +105,13 @@ class _Link:
     readers: dict[int, Reader] = field(default_factory=dict)
     admitted: dict[int, Admitted] = field(default_factory=dict)
     uploads: dict[int, bytearray] = field(default_factory=dict)
+    queued: dict[int, Record] = field(default_factory=dict)  # As far as the front knows.
 
     def end(self, ticket: int) -> None:
         self.readers.pop(ticket, None)
         self.admitted.pop(ticket, None)
         self.uploads.pop(ticket, None)
+        self.queued.pop(ticket, None)
         if stack := self.open.pop(ticket, None):
             stack.close()
 
@@ -112,6 +120,8 @@ class Fronts:
     def __init__(self, host: Host, rings: Rings) -> None:
         self._host, self._rings, self._timing = host, rings, FrontTiming()
         self._links: dict[Connection, _Link] = {}
+        self._granted: dict[Grant, tuple[_Link, int]] = {}  # Each open stream's link and ticket.
+        self._waits_told_s = 0.0
 
     @property
     def present(self) -> dict[str, Hello]:
@@ -149,7 +159,22 @@ class Fronts:
                     connection.abort()
                 else:
                     link.channel.send(replace(standing, hears_us=link.silence.seconds < self._timing.lag_s))
+            if now_s >= self._waits_told_s + self._rings.timing.queue_limit_s / WAITS_TOLD:
+                self._waits_told_s = now_s
+                for link in self._links.values():
+                    for ticket in list(link.queued):
+                        self._tell_wait(link, ticket)
             await asyncio.sleep(self._timing.standing_s)
+
+    def _tell_wait(self, link: _Link, ticket: int) -> None:
+        link.channel.send(Waited(ticket, self._queued_s(link, ticket)))
+
+    def _queued_s(self, link: _Link, ticket: int) -> float | None:
+        """For the front to be told."""
+        if ticket not in link.queued or (queued_s := self._rings.queued_s(link.queued[ticket])) is None:
+            link.queued.pop(ticket, None)
+            return None
+        return queued_s
 
     def greet(self, connection: Connection, hello: Hello) -> None:
         name, channel = connection.holder.name, Channel(connection, FROM_FRONT, self._loop)
@@ -195,19 +220,27 @@ class Fronts:
             link.open[request.ticket] = ExitStack()
             return self._spawn(link, request.ticket, self._record(link, request))
         if isinstance(request, Start):
-            stack = link.open[request.ticket] = ExitStack()
-            admitted = link.admitted[request.ticket] = stack.enter_context(
-                self._desk.admitted(link.hello, request)
-            )
-            return self._spawn(
-                link, request.ticket, self._start(link, replace(request, job=admitted.job, keys=()))
-            )
+            return self._admit(link, request)
         tenant = self._desk.tenant_of(link.hello, request.keys, request.path)
         if isinstance(request, Identify):
             link.channel.send(Identity(request.ticket, tenant))
         elif whole := _uploaded(link, request) if request.path.startswith(ADMIN_PREFIX) else _small(request):
             link.open[request.ticket] = ExitStack()
             self._spawn(link, request.ticket, self._answer(link, replace(whole, keys=()), tenant))
+
+    def _admit(self, link: _Link, start: Start) -> None:
+        grant = self._desk.grant_for(link.hello, start)
+        if earlier := self._granted.get(grant):  # A grant is for one stream, however often it is shown.
+            if earlier[1] > start.ticket:  # This came late, by a link that its front has given up.
+                raise StreamError(Reason.UNAVAILABLE)
+            self._refuse(*earlier, StreamError(Reason.UNAVAILABLE))
+        start = replace(start, keys=(), is_carried=grant == start.grant)
+        stack = link.open[start.ticket] = ExitStack()
+        self._granted[grant] = link, start.ticket
+        stack.callback(self._granted.pop, grant)
+        admitted = stack.enter_context(self._desk.admitted(link.hello, start, grant))
+        link.admitted[start.ticket] = admitted
+        self._spawn(link, start.ticket, self._start(link, replace(start, job=admitted.job), grant))
 
     def _spawn(self, link: _Link, ticket: int, work: Coroutine[None, None, None]) -> None:
         def on_done(task: asyncio.Task[None]) -> None:
@@ -217,19 +250,25 @@ class Fronts:
         (task := self._loop.create_task(work)).add_done_callback(on_done)
         link.open[ticket].callback(task.cancel)
 
-    async def _start(self, link: _Link, start: Start) -> None:
+    async def _start(self, link: _Link, start: Start, grant: Grant) -> None:
         await (admitted := link.admitted[start.ticket]).check_limits()
         await self._desk.check_grammar(start.job)
-        reader = await self._rings.start(start.job, start.committed, start.silent_s)
+        queued_s = start.queued_s if start.is_carried else start.queued_s or 0
+        terms = Terms(start.silent_s, start.room_slots, queued_s, start.was_queued, start.is_carried)
+        on_queued = partial(link.queued.__setitem__, start.ticket)
+        reader = await self._rings.start(start.job, start.committed, terms, on_queued)
         link.readers[start.ticket] = reader
         link.open[start.ticket].callback(reader.close)
         admitted.on_accepted(reader.record)
-        link.channel.send(Accepted(start.ticket, reader.cached_tokens))
+        room_slots, queued_s = int(reader.record.room_slots), self._queued_s(link, start.ticket)
+        link.channel.send(Accepted(start.ticket, reader.cached_tokens, grant, room_slots, queued_s))
         reader.on_news = partial(self._pass_on, link, start.ticket)
         reader.on_news()
 
     def _pass_on(self, link: _Link, ticket: int) -> None:
         reader = link.readers[ticket]
+        if ticket in link.queued and self._rings.queued_s(reader.record) is None:
+            self._tell_wait(link, ticket)
         try:
             while progress := reader.take():
                 tokens, logprobs, trace, prompt_logprobs, is_out_of_room = progress

@@ -39,7 +39,7 @@ class Progress(NamedTuple):
     logprobs: Sequence[Logprobs]  # One for each token, if the job asked.
     trace: Sequence[TraceEvent]
     prompt_logprobs: Sequence[Logprobs] = ()  # With the first token, if the job asked.
-    is_out_of_room: bool = False  # The output has filled the context that it was admitted to. Never first.
+    is_out_of_room: bool = False  # The output has filled the context that it was admitted to.
 
 
 class PlacementCounts(NamedTuple):

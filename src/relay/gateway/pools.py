@@ -147,5 +147,5 @@ class Pools:
         peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
         me = Member(peer, "gateway", os.getpid(), facts.fingerprint, is_unnamed=not order.names)
         host = self._host.in_pool(order.id, datagrams=not serving.tcp_only)
-        rings = Rings(host, me, Placer(timing), planning, facts.vocabulary, settings.emulated)
+        rings = Rings(host, me, Placer(timing, facts.context), planning, facts.vocabulary, settings.emulated)
         return OpenPool(order.id, facts, rings, Fronts(host, rings), RingMetrics(rings, facts.name), timing)

@@ -23,10 +23,10 @@ from relay.gateway.interface import DRAINING, PlacementCounts, Problem, Progress
 from relay.gateway.protocol.messages import Standing
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
-from relay.placement.record import Reason, Record
+from relay.placement.record import NEW, Reason, Record, Terms
 from relay.placement.router import Route
 from relay.placement.states import State
-from relay.placement.timing import HEARTBEAT_S, AwakeClock
+from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
 from relay.ring.checks import check_commits
 from relay.ring.messages import Cached, Commits, Job, LinkReport, ProtocolError, RingStatus
 
@@ -43,12 +43,12 @@ class Reader:
 
     @property
     def was_full(self) -> bool:
-        """If it is too large: whether it resumes an answer that lacks only its ending.
+        """If it is too large: whether its answer lacks only its ending, though no token has come here.
 
-        That had just filled the largest cache, or has filled it again with tokens on trial.
+        That had just filled its room, or has filled it with tokens on trial.
         """
         record = self._record
-        return self._resumed > 0 and (record.is_accepted or record.length == record.room_slots)
+        return record.outgrown_slots > 0 or (self._resumed > 0 and record.length == record.room_slots)
 
     @property
     def record(self) -> Record:
@@ -140,6 +140,10 @@ class Rings:
         return self._placer.ready and not (self.membership.member.draining or self._dissent)
 
     @property
+    def timing(self) -> Timing:
+        return self._placer.timing
+
+    @property
     def standing(self) -> Standing:
         return Standing(
             self.membership.member.fingerprint,
@@ -204,13 +208,25 @@ class Rings:
             placer.offenders.bars,
         )
 
-    async def start(self, job: Job, committed: Sequence[int], waited_s: float = 0) -> Reader:
+    def queued_s(self, record: Record) -> float | None:
+        return self._placer.queued_s(record)
+
+    async def start(
+        self,
+        job: Job,
+        committed: Sequence[int],
+        terms: Terms = NEW,
+        on_queued: Callable[[Record], None] | None = None,
+    ) -> Reader:
         """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
-        began_s = self._now_s() - waited_s
+        began_s = self._now_s() - terms.silent_s
         route = Route(job, await self._inquiries.held_tokens(job, is_resumed=bool(committed)))
         if self.membership.member.draining or self._dissent:
             raise StreamError(Reason.UNAVAILABLE, self.problem)
-        record, effects = self._placer.start(job, committed, now_s := self._now_s(), now_s - began_s, route)
+        terms = terms._replace(silent_s=(now_s := self._now_s()) - began_s)
+        record, effects = self._placer.start(job, committed, now_s, terms, route)
+        if on_queued:
+            on_queued(record)
         answered = asyncio.Event()
         reader = self._readers[record] = Reader(self, record, answered.set)
         try:

@@ -98,7 +98,7 @@ class Queues:
         passed = {*openings.held_tenants, *_unread_tenants(lane, openings.taking)}
         most_passed, choosy = len(passed) + MAX_PASSED_OVER, set[Record]()  # These wait for one ring.
         while len(passed) < most_passed and (record := queue.head(passed, choosy)):
-            if openings.open and all(record.length >= ring.slots for ring in openings.open):
+            if openings.open and all(record.filled_slots >= ring.slots for ring in openings.open):
                 queue.discard(record)
                 yield Turn(record, None)
             elif self._is_about_to_leave(record, now_s):
@@ -122,7 +122,7 @@ class Queues:
 
     def _may_take_another(self, record: Record, ring: Ring) -> bool:
         """Though not this one: its tenant has had its share, it is too large, or only resumed ones start."""
-        is_too_large = record.length >= ring.slots
+        is_too_large = record.filled_slots >= ring.slots
         return record.job.tenant in ring.streams or is_too_large or not self.speed_floor.lets_start(ring)
 
     def _choose(self, record: Record, ready: Sequence[Ring], openings: Openings, now_s: float) -> Ring:
@@ -130,7 +130,7 @@ class Queues:
         waited_s = now_s - record.arrived_s
         may_wait = record.route.held_tokens and waited_s < self._timing.late_s - self._timing.retry_s
         others = (ring for ring in openings.hopeful if may_wait and ring not in ready)
-        busy = [ring for ring in others if record.length < ring.slots and _keeps_streams(ring)]
+        busy = [ring for ring in others if record.filled_slots < ring.slots and _keeps_streams(ring)]
         number = record.route.choose(
             [ring.candidate() for ring in ready], [ring.candidate() for ring in busy], waited_s
         )
@@ -143,7 +143,7 @@ class Queues:
 
     def _ready_for(self, record: Record, openings: Openings, now_s: float) -> list[Ring]:
         free = (ring for ring in openings.taking if (ring, record.lane) not in openings.reserved)
-        able = (ring for ring in free if record.length < ring.slots)
+        able = (ring for ring in free if record.filled_slots < ring.slots)
         fast = (ring for ring in able if record.tokens or self.speed_floor.lets_start(ring))
         best = best_of(rings := [ring for ring in fast if _can_start(record, ring, now_s)])
         held = record.route.held_tokens

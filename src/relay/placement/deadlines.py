@@ -34,8 +34,8 @@ class Deadlines:
     def credit_wait(self, record: Record) -> None:
         """Bring its `advanced_s` up to date. Call before it is judged, and before it is placed."""
         for (taking_slots, loading_slots), at_s in self._seen_s.items():
-            has_a_ring = record.length < taking_slots
-            if (not record.placements) if has_a_ring else record.length < loading_slots:
+            has_a_ring = record.filled_slots < taking_slots
+            if (not record.placements) if has_a_ring else record.filled_slots < loading_slots:
                 record.advanced_s = max(record.advanced_s, at_s)
 
     def watch(self, record: Record, now_s: float) -> None:

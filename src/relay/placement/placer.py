@@ -5,6 +5,7 @@ Whatever goes wrong with a placement, the remedy is to place the request again, 
 What must always hold: an open record is queued for admission, or is lost, or is on a ring.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache
@@ -21,7 +22,7 @@ from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
 from relay.placement.pool_load import PoolLoad
 from relay.placement.queue_bound import QueueBound
-from relay.placement.record import Placement, Reason, Record
+from relay.placement.record import NEW, Placement, Reason, Record, Terms
 from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, refuge
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import Route
@@ -41,7 +42,8 @@ FINAL_OUTCOMES = {
 
 
 class Placer:
-    def __init__(self, timing: Timing) -> None:
+    def __init__(self, timing: Timing, context: float = math.inf) -> None:
+        self._context = context  # The model's.
         self.timing, self.monitor, self.placements = timing, Monitor(timing), Placements()
         self.admissions: Counter[Purpose] = Counter()
         self._rings, self._isolation = self.monitor.rings, Isolation()
@@ -68,19 +70,21 @@ class Placer:
         return PoolLoad.of(self._rings.values(), (each for each in records if not each.placements), now_s)
 
     def start(
-        self, job: Job, committed: Sequence[int], now_s: float, asked_s: float = 0, route: Route | None = None
+        self, job: Job, committed: Sequence[int], now_s: float, terms: Terms = NEW, route: Route | None = None
     ) -> tuple[Record, list[Effect]]:
-        """Its client has already waited `asked_s`, for an `inquiry` or at another core."""
         most_slots = max(self.monitor.cache_slots, default=0)
-        room_slots = self._most_slots_ever if committed else most_slots
+        # A resumed stream that does not say what it was admitted to may have begun under any earlier ring.
+        promised_slots = terms.room_slots or (self._most_slots_ever if committed else 0)
+        room_slots = min(max(promised_slots, most_slots), self._context)
         record = Record(job, list(committed), now_s, now_s, room_slots)
-        record.arrived_s, record.route = now_s - asked_s, route or record.route
-        if not (rings := self._hopeful_rings(record)):
+        record.arrived_s, record.route = now_s - terms.silent_s, route or record.route
+        if not (rings := self._hopeful_rings(record, even_loading=terms.is_accepted)):
             reason = Reason.TOO_LARGE if 0 < most_slots <= record.length else Reason.UNAVAILABLE
             return record, self.fail(record, reason)
         # No tenant may hold more records than are still free, so none can take them all.
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
-        if has_its_share or (self._bound.refuses(job.tenant) and not committed):
+        is_new = not (committed or terms.was_queued)
+        if has_its_share or (is_new and self._bound.refuses(job.tenant)):
             return record, self._turn_away(record, now_s)
         if self._isolation.is_barred(record, now_s):
             record.retry_s = self._isolation.offenders.barred_until_s(job.tenant)
@@ -89,22 +93,27 @@ class Placer:
             return record, self.fail(record, Reason.HARMFUL)
         self._isolation.reopen(record, now_s)
         self._open(record, now_s)
+        effects = self._accept(record) if terms.is_accepted else []
         if self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
-            return record, []
-        return record, self._enqueue(record, lane_for(record, rings[0]), now_s)
+            return record, effects
+        return record, effects + self._enqueue(record, lane_for(record, rings[0]), terms.queued_s, now_s)
+
+    def queued_s(self, record: Record) -> float | None:
+        """As in `Terms`."""
+        return self._bound.waited_s(record) if record in self._bound else None
 
     def _open(self, record: Record, now_s: float) -> None:
         self._records.setdefault(record.job.tenant, {})[record] = None
         self._count += 1
         self._deadlines.watch(record, now_s)
 
-    def _enqueue(self, record: Record, lane: Lane, now_s: float) -> list[Effect]:
+    def _enqueue(self, record: Record, lane: Lane, queued_s: float | None, now_s: float) -> list[Effect]:
         """Only a request that might be first has a pass through the queues before the next tick."""
         record.queue, may_be_first = lane, not self.admission.has_waiting(record.job.tenant, lane)
         self.admission.add(record, record.arrived_s)
-        if not record.tokens:
-            self._bound.add(record, now_s)
+        if not record.tokens and queued_s is not None:
+            self._bound.add(record, now_s, queued_s)
         return self._start_queued(now_s) if may_be_first else []
 
     def _accept(self, record: Record) -> list[Effect]:
@@ -122,9 +131,10 @@ class Placer:
         is_last_resort = not self.ready
         return [ring for ring in self._rings.values() if ring.takes("start", even_draining=is_last_resort)]
 
-    def _hopeful_rings(self, record: Record) -> list[Ring]:
-        alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
-        return [ring for ring in alive if record.length < ring.slots]
+    def _hopeful_rings(self, record: Record, *, even_loading: bool = False) -> list[Ring]:
+        alive = [ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING]
+        alive += filter(self.monitor.is_loading, self._rings.values()) if even_loading else ()
+        return [ring for ring in alive if record.filled_slots < ring.slots]
 
     def cancel(self, record: Record, now_s: float, *, is_answered: bool = False) -> list[Effect]:
         """Its client has finished with it, or has given up."""
@@ -160,7 +170,7 @@ class Placer:
         return _most_slots(self._rings.values())
 
     def _fits_nowhere(self, record: Record) -> bool:
-        return 0 < self._most_slots <= record.length
+        return 0 < self._most_slots <= record.filled_slots
 
     def _open_records(self) -> list[Record]:
         return [record for own in self._records.values() for record in own]
@@ -181,7 +191,7 @@ class Placer:
             self.monitor.begin_generation(plan, now_s)
             if (slots := self._most_slots) > most_slots:
                 for record in self._open_records():
-                    record.room_slots = max(record.room_slots, slots)
+                    record.room_slots = max(record.room_slots, min(slots, self._context))
         return effects + self._resume_lost(now_s)
 
     def on_earlier_cache(self, slots: int) -> None:
@@ -293,9 +303,12 @@ class Placer:
         return effects + self._on_abort(record, ring, FINAL_OUTCOMES.get(answer.outcome), now_s)
 
     def _on_abort(self, record: Record, ring: Ring, reason: Reason | None, now_s: float) -> list[Effect]:
+        if reason is Reason.TOO_LARGE:
+            record.outgrown_slots = max(record.outgrown_slots, ring.slots)
+            if ring.slots < record.room_slots:  # It is lost, and waits for a larger ring.
+                return []
         if reason:
-            could_go_on = reason is Reason.TOO_LARGE and ring.slots < record.room_slots
-            return self.fail(record, Reason.CACHE_TOO_SMALL if could_go_on else reason)
+            return self.fail(record, reason)
         # It met a NaN. Reruns back off, so that a broken worker can be replaced first.
         if record.spoilings == MAX_RERUNS:
             return self.fail(record, Reason.NON_FINITE)
@@ -358,7 +371,8 @@ class Placer:
         """It waits for a larger ring, for its trial, or for its own prompt."""
         rings = self._rings.values()
         lacks_a_ring = (
-            record in self.placements.lost and record.length >= _most_slots(r for r in rings if r.is_open) > 0
+            record in self.placements.lost
+            and record.filled_slots >= _most_slots(r for r in rings if r.is_open) > 0
         )
         return lacks_a_ring or self._isolation.is_suspect(record) or is_being_prefilled(record, rings)
 
@@ -431,8 +445,10 @@ class Placer:
                 self._crowded.add(record.job.tenant)
             elif (record.last, record.lane) in blocked:
                 continue
-            elif not (rings := best_of(ring for ring in able if record.length < ring.slots)):
-                effects += self.fail(record, Reason.TOO_LARGE) if record.length >= record.room_slots else []
+            elif not (rings := best_of(ring for ring in able if record.filled_slots < ring.slots)):
+                effects += (
+                    self.fail(record, Reason.TOO_LARGE) if record.filled_slots >= record.room_slots else []
+                )
             elif not (found := refuge(record, rings, self._rings.get(record.last.number))):
                 blocked.add((record.last, record.lane))
                 own = [ring for ring in rings if ring.number in (record.last.number, record.last.plan.twin)]

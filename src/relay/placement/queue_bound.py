@@ -15,7 +15,7 @@ from typing import get_args
 
 from relay.placement.record import Record
 from relay.placement.ring import Lane, Ring
-from relay.placement.timing import Timing
+from relay.placement.timing import HEARTBEAT_S, Timing
 
 
 @dataclass(slots=True)
@@ -25,8 +25,20 @@ class _Waits:
     clock_s: float = 0
     fresh: OrderedDict[Record, float] = field(default_factory=OrderedDict)
     late: OrderedDict[Record, float] = field(default_factory=OrderedDict)
+    is_in_order: bool = True  # One that has waited at another core is older than those before it.
+
+    def put_in_order(self) -> None:
+        for among in () if self.is_in_order else (self.fresh, self.late):
+            for record in sorted(among, key=among.__getitem__):
+                among.move_to_end(record)
+        self.is_in_order = True
+
+    def add(self, record: Record, came_s: float, among: OrderedDict[Record, float]) -> None:
+        self.is_in_order &= came_s >= next(reversed(among.values()), came_s) - HEARTBEAT_S
+        among[record] = came_s
 
     def over(self, limit_s: float, among: OrderedDict[Record, float]) -> Iterator[Record]:
+        self.put_in_order()
         return takewhile(lambda record: self.clock_s - among[record] >= limit_s, among)
 
 
@@ -48,11 +60,11 @@ class QueueBound:
         waits = self._lanes[record.queue]
         return max(waits.clock_s - waits.fresh.get(record, waits.late.get(record, waits.clock_s)), 0)
 
-    def add(self, record: Record, now_s: float) -> None:
+    def add(self, record: Record, now_s: float, waited_s: float = 0) -> None:
         """One that is here already begins its wait again."""
         self.discard(record)
         waits = self._lanes[record.queue]
-        waits.fresh[record] = waits.clock_s + self._elapsed_s(now_s)
+        waits.add(record, waits.clock_s + self._elapsed_s(now_s) - waited_s, waits.fresh)
 
     def discard(self, record: Record) -> None:
         waits, tenant = self._lanes[record.queue], record.job.tenant
@@ -79,7 +91,7 @@ class QueueBound:
 
     def mark_late(self, record: Record) -> None:
         waits = self._lanes[record.queue]
-        waits.late[record] = waits.fresh.pop(record)
+        waits.add(record, waits.fresh.pop(record), waits.late)
         self._late[record.job.tenant] += 1
 
     def expired(self) -> list[Record]:

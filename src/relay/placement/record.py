@@ -7,6 +7,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
+from typing import NamedTuple
 
 from relay.backend.interface import Logprobs
 from relay.placement.ring import Lane, Ring
@@ -30,6 +31,19 @@ class Reason(StrEnum):
     HARMFUL = "harmful"  # A ring failed again and again at one of its tokens, and worked without it.
     STALLED = "stalled"  # No ring took the stream up again before its deadline.
     SHUTDOWN = "shutdown"  # The gateway's time to drain ran out.
+
+
+class Terms(NamedTuple):
+    """What a stream brings to a core, from its front and from any core that has had it."""
+
+    silent_s: float = 0  # How long its client has been waiting for it to begin.
+    room_slots: int = 0  # The context that it was admitted to, if that is known.
+    queued_s: float | None = 0  # Its time behind others. None once `--max-queue-s` no longer applies to it.
+    was_queued: bool = False  # At another core, so it is no new request.
+    is_accepted: bool = False
+
+
+NEW = Terms()
 
 
 @dataclass(slots=True, eq=False)
@@ -62,9 +76,10 @@ class Record:
     tokens: list[int]  # Committed.
     arrived_s: float
     advanced_s: float  # When it last gained a token, or was known to be waiting its turn.
-    # The largest KV cache that a ring has had in its life. Only on filling that is an answer finished, so no
-    # failover shortens one. A resumed stream may have begun at any time, so for it every earlier ring counts.
+    # The longest context that it has been offered. Only on filling that is an answer finished, so no failover
+    # shortens one.
     room_slots: float = math.inf
+    outgrown_slots: int = 0  # Those of the largest ring on which its tokens on trial have run out of room.
     # These three are kept until the reader takes them.
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
@@ -112,6 +127,11 @@ class Record:
     @property
     def length(self) -> int:
         return len(self.job.prompt) + len(self.tokens)
+
+    @property
+    def filled_slots(self) -> int:
+        """It can go on only in a KV cache that has more."""
+        return max(self.length, self.outgrown_slots)
 
     @property
     def is_complete(self) -> bool:

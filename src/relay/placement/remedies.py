@@ -104,7 +104,7 @@ def _may_be_hedged(record: Record) -> bool:
 
 def _movable(records: Iterable[Record], target: Ring, now_s: float) -> Iterator[Record]:
     for record in records:
-        if len(record.placements) == 1 and record.retry_s <= now_s and record.length < target.slots:
+        if len(record.placements) == 1 and record.retry_s <= now_s and record.filled_slots < target.slots:
             yield record
 
 

@@ -65,7 +65,7 @@ class Receipt:
         self._bill.label = Label(*names, len(choices), request.prompt_tokens, reply.model_name)
 
     def item(self, choice: Choice) -> Item:
-        return Item(self._bill, partial(self._streamed, choice))
+        return Item(self._bill, partial(self._streamed, choice), choice.index)
 
     def on_admitted(self) -> None:
         self._queued_s = self._age_s

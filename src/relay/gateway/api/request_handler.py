@@ -203,6 +203,8 @@ class RequestHandler(Response):
         if not self._awaits_prefill(choice):
             return progress
         while not progress.tokens:
+            if progress.is_out_of_room:  # With its first token on trial.
+                raise StreamError(Reason.TOO_LARGE)
             writer.put(choice, Piece((), (), (), (), (), is_prompt=True))
             progress = await stream.read(KEEP_ALIVE_S)
         if choice.job.sampling.prompt_logprobs is None:

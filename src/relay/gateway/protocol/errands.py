@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from relay.backend.interface import Logprobs
 from relay.gateway.protocol.bills import Label, Line
 from relay.gateway.protocol.core_table import Core, CoreTable, Spec
+from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import (
+    Accepted,
     Answer,
     Ask,
     Ended,
@@ -33,6 +35,7 @@ class Bill:
     sends: int = 0  # Its `Start`s and `Report`s. A core that has had as many is alone in knowing of it.
     carried: int = 0
     core: Core | None = None  # Where a stream of it was last sent.
+    grant: Grant | None = None  # The first that a stream of it was given.
 
 
 @dataclass(slots=True)
@@ -41,6 +44,7 @@ class Item:
 
     bill: Bill
     line: Callable[[], Line | None]  # None while its client has had no token.
+    choice: int = 0
     told: Line | None = None
 
 
@@ -53,7 +57,7 @@ class _Errand:
     tried: tuple[CoreTable, ...] = ()  # The cells that it has left, or that refused it, since its last token.
     retry_s: float = 0
     losses: int = 0
-    is_carried: bool = False  # It has been taken back from a core.
+    was_placed: bool = False  # It has been taken back from a core.
     refusal: Ended | Refusal | None = None  # What it ends with, if its present wait runs out.
     failure: Ended | Refusal | None = None
 
@@ -64,6 +68,9 @@ class HeldStream(_Errand):
     job: Job
     tokens: list[int]  # Committed.
     item: Item | None = None
+    room_slots: int = 0  # This and the next are as in `Terms`.
+    queued_s: float | None = 0
+    grant: Grant | None = None
     is_accepted: bool = False  # By any core.
     is_running: bool = False  # Accepted by its present core.
     has_advanced: bool = False  # Beyond the tokens that it came with.
@@ -89,6 +96,16 @@ class HeldStream(_Errand):
     def is_complete(self) -> bool:
         return self.is_out_of_room or (self.has_advanced and len(self.tokens) >= self.job.max_tokens)
 
+    def on_accepted(self, accepted: Accepted) -> None:
+        if self.is_accepted:
+            self._on_carried()
+        self.cached_tokens = self.cached_tokens if self.has_advanced else accepted.cached_tokens
+        self.is_accepted, self.is_running, self.refusal = True, True, None
+        self.grant, self.queued_s = accepted.grant or self.grant, accepted.queued_s
+        self.room_slots = self.room_slots or accepted.room_slots
+        if self.item:
+            self.item.bill.grant = self.item.bill.grant or self.grant
+
     def extend(self, update: Update, now_s: float) -> None:
         if not self.has_advanced:
             self.cached_tokens, self.prompt_logprobs = update.cached_tokens, update.prompt_logprobs
@@ -102,13 +119,22 @@ class HeldStream(_Errand):
         job = self.job
         if self.has_advanced:  # The prompt's scores came with the first token.
             job = replace(job, sampling=replace(job.sampling, prompt_logprobs=None))
-        silent_s = 0 if self.is_accepted else now_s - self.arrived_s
-        start = Start(self.ticket, self.keys, job, tuple(self.tokens), Label(), self.is_carried, silent_s)
+        start = Start(
+            self.ticket,
+            self.keys,
+            job,
+            tuple(self.tokens),
+            silent_s=0 if self.has_advanced else now_s - self.arrived_s,
+            grant=self.grant,
+            room_slots=self.room_slots,
+            queued_s=self.queued_s,
+            was_queued=self.was_placed,
+        )
         if self.item is None:
             return start
         self.item.bill.sends += 1
         self.item.bill.core = self.core
-        return replace(start, label=self.item.bill.label)
+        return replace(start, label=self.item.bill.label, choice=self.item.choice)
 
     def take_told(self) -> Told | None:
         """What its client has been sent, if that is news."""
@@ -117,7 +143,7 @@ class HeldStream(_Errand):
         self.item.told = line
         return Told(self.ticket, line)
 
-    def on_carried(self) -> None:
+    def _on_carried(self) -> None:
         if self.spec:
             self.spec.on_carried()
         if self.item:
@@ -145,7 +171,7 @@ class Question(_Errand):
         self.parts.clear()
         if self.bill:
             self.bill.sends += 1
-            return replace(self.asked, ticket=self.ticket, sends=self.bill.sends)
+            return replace(self.asked, ticket=self.ticket, sends=self.bill.sends, grant=self.bill.grant)
         return replace(self.asked, ticket=self.ticket)
 
 

@@ -25,9 +25,11 @@ from relay.gateway.protocol.messages import (
     Recorded,
     Refusal,
     Standing,
+    Start,
     ToCore,
     ToFront,
     Update,
+    Waited,
 )
 from relay.placement.affinity import conversation_of
 from relay.placement.record import Reason
@@ -114,7 +116,7 @@ class Front:
                 continue
             elif not (isinstance(message, Update) and isinstance(errand, HeldStream)):
                 effects += self._on_reply(errand, message, now_s)
-            elif message.is_out_of_room and self._has_larger_cell(errand, core.cell):
+            elif message.is_out_of_room and self._is_cut_short(errand, core.cell):
                 effects += self._leave_cell(errand, core, now_s) or self.fail(errand, _OUTGROWN)
             else:
                 errand.extend(message, now_s)
@@ -127,8 +129,11 @@ class Front:
         if core.cell.spec.is_settled != was_settled:
             self.table.regroup()
 
+    def _is_cut_short(self, stream: HeldStream, cell: CoreTable) -> bool:
+        """An answer is finished only on filling its room and the largest cache, wherever it has run."""
+        return max(stream.length, cell.most_slots) < stream.room_slots or self._has_larger_cell(stream, cell)
+
     def _has_larger_cell(self, stream: HeldStream, cell: CoreTable) -> bool:
-        """An answer is finished only on filling the largest cache, wherever it happened to run."""
         return any(each.most_slots > cell.most_slots for each in self.table.serving(stream.spec))
 
     def _check(self, messages: Sequence[ToFront], placed: dict[int, Errand], vocabulary: int) -> None:
@@ -143,11 +148,11 @@ class Front:
 
     def _on_reply(self, errand: Errand, message: ToFront, now_s: float) -> list[Effect]:
         match errand, message:
-            case HeldStream() as stream, Accepted(cached_tokens=cached_tokens):
-                if stream.is_accepted:
-                    stream.on_carried()
-                stream.cached_tokens = stream.cached_tokens if stream.has_advanced else cached_tokens
-                stream.is_accepted, stream.is_running, stream.refusal = True, True, None
+            case HeldStream() as stream, Accepted() as accepted:
+                stream.on_accepted(accepted)
+            case HeldStream() as stream, Waited(queued_s=queued_s):
+                stream.queued_s = queued_s
+                return []
             case HeldStream() as stream, (Ended() | Refusal()) as refusal:
                 return self._on_refusal(stream, refusal, now_s)
             case Question() as question, Answer(has_more=True, body=part):
@@ -285,7 +290,7 @@ class Front:
 
     def _take_back(self, errand: Errand, now_s: float) -> None:
         self._withdraw(errand)
-        errand.is_carried = True
+        errand.was_placed = True
         if not (isinstance(errand, HeldStream) and errand.is_complete):
             errand.since_s = errand.since_s if errand.refusal else now_s
             self._waiting[errand] = None
@@ -317,7 +322,15 @@ class Front:
         if isinstance(errand, HeldStream) and errand.cell is not core.cell:
             errand.cell, errand.advanced_s = core.cell, now_s
             core.cell.unreported += 1
+        if isinstance(errand, HeldStream):
+            return [Send(core, self._start_for(errand, core, now_s))]
         return [Send(core, errand.message(now_s))]
+
+    def _start_for(self, stream: HeldStream, core: Core, now_s: float) -> Start:
+        start = stream.message(now_s)
+        if self._has_larger_cell(stream, core.cell):  # This one is to give it back as soon as it is full.
+            start = replace(start, room_slots=min(start.room_slots, core.cell.most_slots))
+        return start
 
     def _choose(self, errand: Errand, now_s: float) -> Core | None:
         if isinstance(errand, Question):

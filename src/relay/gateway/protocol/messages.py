@@ -1,7 +1,8 @@
 """The messages between a front and a core. A frame is a MessagePack list of them.
 
-A core trusts a front with nothing, so whatever is done for a client comes with that client's key. A ticket
-names one try of one stream or question, and is never used again, so a late message can only be ignored.
+A core trusts a front with nothing, so whatever is done for a client comes with that client's key, or with a
+core's `Grant`. A ticket names one try of one stream or question, and is never used again, so a late message
+can only be ignored. Between editions, only `Hello` and `Standing` pass.
 """
 
 from collections.abc import Sequence
@@ -13,6 +14,7 @@ from relay.backend.interface import Logprobs
 from relay.control.protocols import SPOKEN, Protocols
 from relay.fields import Count, Id, Seconds, Text, Tokens
 from relay.gateway.protocol.bills import Label, Line, Summary
+from relay.gateway.protocol.grants import Grant
 from relay.options import SITE_PATTERN
 from relay.placement.pool_load import PoolLoad
 from relay.placement.record import Reason
@@ -69,8 +71,13 @@ class Start(_Message, frozen=True, forbid_unknown_fields=True):
     job: Job  # Its tenant counts only where no key is demanded.
     committed: Tokens
     label: Label = Label()
-    is_carried: bool = False  # Another link has had it, so no tenant's limit may refuse it.
-    silent_s: Seconds = 0  # How long its client has been waiting for a 200.
+    is_carried: bool = False  # The core sets this itself, if the grant is good.
+    silent_s: Seconds = 0  # How long its client has been waiting for it to begin.
+    choice: Count = 0
+    grant: Grant | None = None
+    room_slots: Id = 0  # This and the rest are as in `Terms`.
+    queued_s: Seconds | None = 0
+    was_queued: bool = False
 
 
 class Told(_Message, frozen=True):
@@ -90,6 +97,9 @@ class Report(_Message, frozen=True):
     lines: Annotated[tuple[Line, ...], Meta(max_length=2**10)]
     summary: Summary | None = None
     sends: Count = 0  # As in `Bill`, counting this.
+    grant: Grant | None = (
+        None  # That of one of its streams. It says whose they are, whatever the keys now do.
+    )
 
 
 class Recorded(_Message, frozen=True):
@@ -106,6 +116,16 @@ class Close(_Message, frozen=True):
 class Accepted(_Message, frozen=True):
     ticket: Id
     cached_tokens: Count
+    grant: Grant | None = None
+    room_slots: Id = 0
+    queued_s: Seconds | None = 0
+
+
+class Waited(_Message, frozen=True):
+    """How long a stream has been behind others, now and then, for whichever core may have it next."""
+
+    ticket: Id
+    queued_s: Seconds | None
 
 
 class Update(_Message, frozen=True, forbid_unknown_fields=True):
@@ -174,4 +194,4 @@ class Refusal(_Message, frozen=True):
 
 
 ToCore = Hello | Start | Close | Identify | Ask | Told | Report
-ToFront = Standing | Accepted | Update | Ended | Identity | Answer | Recorded | Refusal
+ToFront = Standing | Accepted | Waited | Update | Ended | Identity | Answer | Recorded | Refusal

@@ -1,0 +1,65 @@
+"""A core takes another's sealed word that a stream was admitted, and never a front's alone."""
+
+import time
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from relay.backend.interface import Sampling
+from relay.gateway.desk import ModelLimits, RealDesk
+from relay.gateway.errors import ApiError
+from relay.gateway.keys import ApiKeys
+from relay.gateway.protocol.bills import Label
+from relay.gateway.protocol.grants import LIFE_S, Grant
+from relay.gateway.protocol.messages import Hello, Start
+from relay.options import ApiOptions
+from relay.ring.messages import Job
+
+FRONT = Hello("", "a", "http://a:1", 0, demands_keys=True)
+KEY = "sk-0123456789abcdef0123456789abcdef"
+START = Start(1, (KEY,), Job("anyone", (1, 2), 9, Sampling(1, prompt_logprobs=1)), (), Label("serial"))
+
+
+@pytest.fixture
+def desk_with(tmp_path):
+    def desk(keys: str) -> RealDesk:
+        (path := tmp_path / "keys").write_text(f"{keys}\n")
+        rings, api = SimpleNamespace(), ApiOptions(api_keys=path)
+        return RealDesk(rings, ApiKeys(api, 1), ModelLimits(100, 100), None, None, None, "toy")
+
+    return desk
+
+
+@pytest.fixture
+def grant(desk_with) -> Grant:
+    return desk_with(f"{KEY} acme").grant_for(FRONT, START)
+
+
+@pytest.mark.parametrize("keys", [f"{KEY} renamed", f"{KEY}0 acme"], ids=["renamed", "rotated"])
+def test_a_carried_stream_stays_its_tenants_whatever_becomes_of_its_key(desk_with, grant, keys):
+    scored = replace(START.job, sampling=Sampling(1))
+
+    found = desk_with(keys).grant_for(FRONT, replace(START, job=scored, committed=(5,), grant=grant))
+
+    assert found == grant and found.tenant == "acme"
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [{"job": replace(START.job, prompt=(3,))}, {"choice": 1}, {"label": Label("other")}],
+    ids=range(3),
+)
+def test_a_grant_admits_no_other_stream(desk_with, grant, changes):
+    with pytest.raises(ApiError, match="valid API key"):
+        desk_with(f"{KEY} acme").grant_for(FRONT, replace(START, keys=(), grant=grant, **changes))
+
+
+@pytest.mark.parametrize("changes", [{"tenant": "victim"}, {"at_s": 1e11}, {"seal": b""}], ids=range(3))
+def test_an_altered_grant_admits_nothing(desk_with, grant, changes):
+    with pytest.raises(ApiError, match="valid API key"):
+        desk_with(f"{KEY} acme").grant_for(FRONT, replace(START, keys=(), grant=replace(grant, **changes)))
+
+
+def test_a_grant_lapses(grant):
+    assert not grant.admits(grant.serial, grant.choice, grant.job, time.time() + LIFE_S)

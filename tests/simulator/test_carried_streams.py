@@ -1,0 +1,97 @@
+"""A stream that a front carries to another core keeps what it was admitted with: its room and its place."""
+
+import pytest
+from msgspec.structs import replace
+
+from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.placement.record import Reason
+from relay.ring.messages import Job
+from relay.testbed.profile import Profile
+from tools.simulator import Simulation
+from tools.simulator.client import Stream
+from tools.simulator.models import tiny_checkpoint
+
+pytestmark = pytest.mark.long
+
+CORE = "gateway-0"
+LARGE, SMALL = 600, 520  # Pages.
+CONTEXT = 2 * LARGE * PAGE_SLOTS
+
+
+def cluster(layer_row_us: float, **options) -> Simulation:
+    """Its spares are small."""
+    return Simulation(
+        pages_of=lambda name: LARGE if name in ("sydney-0", "melbourne-1") else SMALL,
+        checkpoint=tiny_checkpoint(context=CONTEXT),
+        profile=Profile(hops_ms=(5, 5, 5, 5), layer_row_us=layer_row_us),
+        stages=2,
+        gateway_count=2,
+        front_count=1,
+        poison=False,
+        **options,
+    )
+
+
+def job(prompt_tokens: int, max_tokens: int, text: int = 0) -> Job:
+    prompt = (1 + text % 60, 1 + text // 60, *(1 + number % 60 for number in range(prompt_tokens - 2)))
+    return Job("a", prompt, max_tokens, Sampling(text))
+
+
+def reasons(stream: Stream) -> list[Reason]:
+    return [reason for _, reason in stream.failures]
+
+
+def test_a_stream_with_no_token_yet_is_not_cut_short_at_a_core_that_knows_only_the_shrunken_cache():
+    sim = cluster(layer_row_us=500)
+    stream = sim.submit_job(job(SMALL * PAGE_SLOTS - 20, 100), retries=False)
+    sim.run_until(lambda: stream.accepted_s)
+    sim.crash(sim.stage(1))
+    sim.run_until(lambda: sim.plans[0].capacity_pages == SMALL)
+    assert not stream.tokens
+
+    sim.crash(CORE)
+    sim.finish(limit_s=200)
+
+    assert (len(stream.tokens), reasons(stream)) == (20, [Reason.CACHE_TOO_SMALL])
+
+
+def test_a_stream_that_began_after_the_cache_shrank_ends_with_length_though_its_core_is_lost():
+    sim = cluster(layer_row_us=10)
+    sim.crash(sim.stage(1))
+    sim.run_for(10)
+    stream = sim.submit_job(job(SMALL * PAGE_SLOTS - 60, 100), retries=False)
+    sim.run_until(lambda: stream.tokens)
+
+    sim.crash(CORE)
+    sim.finish(limit_s=100)
+
+    assert stream.is_out_of_room and not stream.failures
+    assert stream.tokens == sim.unsplit(replace(stream.job, max_tokens=60))
+
+
+def test_accepted_streams_are_not_refused_by_a_core_at_which_their_tenant_has_a_backlog():
+    sim = cluster(layer_row_us=3000, max_queue_s=120, stall_s=10)
+    other = sim.gateways["gateway-1"]
+    carried = [sim.submit_job(job(300, 2, text), retries=False) for text in range(25)]
+    for text in range(25, 50):
+        Stream(job(300, 2, text), sim.clock, lambda: other, sim.clock.now_s, retries=False)
+    sim.run_for(35)
+    assert all(each.accepted_s for each in carried) and sum(not each.tokens for each in carried) > 5
+
+    sim.crash(CORE)
+    sim.run_until(lambda: all(each.ended() for each in carried), limit_s=200)
+
+    assert [each.failures for each in carried if each.failures] == []
+
+
+def test_the_time_that_a_stream_was_queued_at_a_lost_core_counts_towards_the_bound():
+    sim = cluster(layer_row_us=3000, max_queue_s=40)
+    streams = [sim.submit_job(job(300, 2, text), retries=False) for text in range(80)]
+    sim.run_for(30)
+
+    sim.crash(CORE)
+    sim.finish(limit_s=200)
+
+    waits_s = [at_s - each.sent_s for each in streams for at_s, _ in each.failures]
+    assert {reason for each in streams for reason in reasons(each)} == {Reason.FULL}
+    assert 39 < min(waits_s) <= max(waits_s) < 45
