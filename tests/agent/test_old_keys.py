@@ -9,6 +9,7 @@ import shutil
 from functools import reduce
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from relay.agent.first_keys import gather_keys, make_first_keys, migrate
@@ -102,12 +103,12 @@ def test_a_backup_in_the_old_files_place_changes_nothing_and_the_commands_are_na
     version: str, tmp_path: Path
 ) -> None:
     folder = copied(version, "second", tmp_path)
-    folder.old_api_keys.write_text(f"{key_of('kept')} kept\n{key_of('returned')} returned\nleaked eve\n")
+    folder.old_api_keys.write_text(f"{key_of('kept')} kept\n{key_of('returned')} returned\nsk-leaked eve\n")
 
     said = migrated(folder)
 
     assert tenants(folder.keys) == IN_USE
-    assert f"({id_of(digest_of('leaked'))}); to add them: relay keys import" in said
+    assert f"({id_of(digest_of('sk-leaked'))}); to add them: relay keys import" in said
     assert f"({id_of(digest_of(key_of('late')))}), which still work" in said
 
 
@@ -152,6 +153,21 @@ def test_remarks_and_lines_that_were_switched_off_are_neither_keys_nor_tenants()
     for keys in StoredKeys(1, text).converted(), StoredKeys(records=records).converted():
         assert tenants(keys) == {"acme"}
         assert "former" not in repr(keys)
+
+
+@both_versions
+def test_words_that_were_taken_for_keys_are_named_and_dropped(version: str, tmp_path: Path) -> None:
+    lines = {"Production": "keys", "KEY": "TENANT", "acme-ltd": key_of("acme"), "1.": f"{key_of('bob')} bob"}
+    records = {digest_of(key): StoredKey(1, 1, tenant, key) for key, tenant in lines.items()}
+    text = "".join(f"{key} {tenant}\n" for key, tenant in lines.items())
+    stored = StoredKeys(1, text) if version == "0.3" else StoredKeys(records=records)
+    (folder := StateFolder(tmp_path)).roster_file.write_bytes(msgspec.json.encode({"api_keys": stored}))
+
+    said = migrated(folder)
+
+    assert tenants(folder.keys) == set() and "sk-" not in repr(folder.keys)
+    assert folder.roster.demands_keys
+    assert all(id_of(key) in said for key in records)
 
 
 def test_a_cluster_has_had_a_key_though_only_a_joiners_file_brought_it_back() -> None:

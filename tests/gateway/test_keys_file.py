@@ -1,5 +1,8 @@
 """A file of keys gives the keys that its writer meant, or names the line that does not."""
 
+import random
+import string
+import uuid
 from pathlib import Path
 
 import pytest
@@ -18,7 +21,8 @@ from relay.gateway.keys_file import read_keys
 from relay.options import ApiOptions
 from relay.transport.tls import Credentials
 
-BOTH = "first alice\nsecond bob\n"
+BOTH = "sk-first alice\nsk-second bob\n"
+GENERATED, UUID = "sk-91b0c4d7e2a6f353", "550e8400-e29b-41d4-a716-446655440000"
 
 
 class Gateway:
@@ -54,20 +58,20 @@ def word(credentials: Credentials) -> AgentsWord:
 @pytest.mark.parametrize(
     "content",
     [
-        b"first alice\r\nsecond bob\r\n",
-        b"first alice\rsecond bob",
-        b"\xef\xbb\xbffirst alice\nsecond bob",
-        b"# Ours.\n\n  first\talice  # laptop\n  # third carol\nsecond  bob #caf\xe9\n",
-        "first\u00a0alice\nsecond bob\nsecond bob\n".encode(),
+        b"sk-first alice\r\nsk-second bob\r\n",
+        b"sk-first alice\rsk-second bob",
+        b"\xef\xbb\xbfsk-first alice\nsk-second bob",
+        b"# Ours.\n\n  sk-first\talice  # laptop\n  # sk-third carol\nsk-second  bob #caf\xe9\n",
+        "sk-first\u00a0alice\nsk-second bob\nsk-second bob\n".encode(),
     ],
 )
 def test_a_file_as_people_save_it_gives_the_same_keys(content: bytes, tmp_path: Path) -> None:
     (tmp_path / "keys").write_bytes(content)
 
-    assert read_keys(tmp_path / "keys") == {"first": "alice", "second": "bob"}
+    assert read_keys(tmp_path / "keys") == {"sk-first": "alice", "sk-second": "bob"}
 
 
-@pytest.mark.parametrize("key", ["a", "/k+Q==", "-x_Y", "p@ss#w0rd!", "id:secret"])
+@pytest.mark.parametrize("key", ["a1", "/k+Q==", "-x_Y", "p@ss#w0rd!"])
 def test_a_key_alone_is_a_tenant_of_its_own(key: str, tmp_path: Path) -> None:
     assert Gateway(tmp_path, f"{key}\n").tenants(key, "") == [id_of(digest_of(key)), None]
 
@@ -85,7 +89,7 @@ def test_a_key_alone_is_a_tenant_of_its_own(key: str, tmp_path: Path) -> None:
             "hidden\0\0",
             "KEY TENANT",
         ),
-        *("first hidden", "Bearer hidden", "export TOKEN=hidden", "[hidden]", "<hidden>"),
+        *("sk-first hidden", "Bearer hidden", "export TOKEN=hidden", "[hidden]", "<hidden>"),
         *(f"{name} sk-hidden5d1c7e90ab34f268" for name in ("carol", "1.", "carol-and-daughters-ltd")),
     ],
 )
@@ -99,9 +103,9 @@ def test_a_line_that_is_not_plain_is_refused_by_its_number_and_not_quoted(line: 
 @pytest.mark.parametrize(
     "line",
     [
-        "third 550e8400-e29b-41d4-a716-446655440000",
-        "third customer-2024-001@example.com",
-        "third internationalisation",
+        "sk-third 550e8400-e29b-41d4-a716-446655440000",
+        "sk-third customer-2024-001@example.com",
+        "sk-third internationalisation",
         "550e8400-e29b-41d4-a716-446655440000 9f86d081884c7d65",
     ],
 )
@@ -111,8 +115,80 @@ def test_a_long_tenant_is_not_taken_for_a_key_in_the_wrong_place(line: str, tmp_
     assert Gateway(tmp_path, f"{line}\n").tenants(key) == [tenant]
 
 
-def test_the_terminal_is_told_once_of_a_title_that_became_a_key(tmp_path: Path) -> None:
-    gateway = Gateway(tmp_path, text := "Production keys\nsk-5d1c7e90ab34f268 acme\n")
+@pytest.mark.parametrize(
+    "line",
+    [
+        *(
+            "Production keys",
+            "PRODUCTION",
+            "**Staging**",
+            "2027 keys",
+            "2027-01-09",
+            "Q1 customers",
+            "acme-corp",
+        ),
+        *(
+            "token\ttenant",
+            "api_token customer_name",
+            "X-Api-Key Owner",
+            "ApiKey TenantName",
+            "cle_api client",
+        ),
+        *(
+            f"{name} {UUID}"
+            for name in ("globex", "globex-holdings-2027", "cus_9f86d081", "ann@globex.example")
+        ),
+        *("acme-corp sk-acme", "org_9f86d081884c7d65 sk-5d1c7e90ab34f268"),
+        *(f"{UUID}{rest}" for rest in (":acme", "|acme", "| acme", " |acme", ":Acme Ltd", " /*old*/")),
+    ],
+)
+def test_a_title_a_header_or_a_muddled_pair_is_never_a_key(line: str, tmp_path: Path) -> None:
+    text, gateway = f"{line}\n\n{GENERATED} acme\n", Gateway(tmp_path, BOTH)
+
+    assert "line 1 " in gateway.save(text)
+    assert gateway.tenants(line.split()[0], GENERATED) == [None, "acme"]
+    with pytest.raises(UserError, match="line 1 "):
+        read_keys(gateway.path)
+
+
+@pytest.mark.parametrize(("opening", "closing"), [("/*", "*/"), ("<!-- For now", "-->")])
+def test_keys_that_are_commented_out_together_are_refused(opening: str, closing: str, tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, BOTH)
+
+    assert "line 2 is inside" in gateway.save(f"{opening}\nsk-first alice\n{closing}\nsk-second bob\n")
+    assert gateway.tenants("sk-first", "sk-second") == [None, "bob"]
+
+
+def test_a_weak_key_that_is_in_use_outlives_a_generated_one_below_it(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, "open-sesame alice\n")
+
+    assert "line 1 may be a title" in gateway.save(f"open-sesame alice\n{GENERATED} bob\n")
+    assert gateway.tenants("open-sesame", GENERATED) == ["alice", "bob"]
+
+
+def test_no_generated_key_is_taken_for_a_word(tmp_path: Path) -> None:
+    draws = random.Random(1)
+    alphabets = string.hexdigits[:16], string.ascii_letters, string.ascii_letters + string.digits + "-_"
+    keys = ["".join(draws.choices(each, k=22)) for each in alphabets for _ in range(2000)]
+    keys += [str(uuid.UUID(int=draws.getrandbits(128))) for _ in range(2000)]
+    (tmp_path / "keys").write_text("".join(f"{key} acme\n" for key in keys))
+
+    assert list(read_keys(tmp_path / "keys")) == keys
+
+
+def test_a_word_that_was_stored_as_a_key_lets_nobody_in_and_is_named(word: AgentsWord) -> None:
+    stored = {"Production": "keys", "globex-ltd": UUID, "open-sesame": id_of(digest_of("open-sesame"))}
+    word.keys = Keyring.of({digest_of(key): Issue(1, tenant) for key, tenant in stored.items()})
+    keys = ApiKeys(ApiOptions(), 8000, word)
+
+    with capture_logs() as logged:
+        assert [bool(keys.holder([key])) for key in (*stored, "Production")] == [False, False, True, False]
+
+    assert [each["notice"].split()[-1] for each in logged] == [id_of(digest_of(key)) for key in stored][:2]
+
+
+def test_the_terminal_is_told_once_of_a_short_key(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, text := f"sk-dev dev\n{GENERATED} acme\n")
 
     with capture_logs() as logged:
         gateway.save(text)
@@ -122,7 +198,7 @@ def test_the_terminal_is_told_once_of_a_title_that_became_a_key(tmp_path: Path) 
 
 
 def test_a_lost_file_is_no_reason_to_revoke_its_keys(tmp_path: Path, word: AgentsWord) -> None:
-    word.keys = Keyring.of({digest_of("first"): Issue(1, "alice")})
+    word.keys = Keyring.of({digest_of("sk-first"): Issue(1, "alice")})
     gateway = Gateway(tmp_path, BOTH, word)
 
     said = gateway.save(None)
@@ -131,9 +207,9 @@ def test_a_lost_file_is_no_reason_to_revoke_its_keys(tmp_path: Path, word: Agent
     assert gateway.registry.get_sample_value("relay:keys_not_in_file") == 0
 
 
-@pytest.mark.parametrize("text", ["", "second bob\n"])
+@pytest.mark.parametrize("text", ["", "sk-second bob\n"])
 def test_a_file_that_lets_nobody_in_is_noticed(text: str, tmp_path: Path, word: AgentsWord) -> None:
-    word.keys = Keyring.of(revoked=[digest_of("second")])
+    word.keys = Keyring.of(revoked=[digest_of("sk-second")])
     gateway = Gateway(tmp_path, BOTH, word)
 
     assert gateway.save(BOTH) == ""
@@ -156,9 +232,9 @@ def test_a_file_without_keys_does_not_leave_the_gateway_open(tmp_path: Path) -> 
 def test_a_line_that_is_switched_off_is_refused_and_the_rest_go_on(tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, BOTH)
 
-    said = gateway.save("// first alice\nsecond bob\n")
+    said = gateway.save("// sk-first alice\nsk-second bob\n")
 
-    assert gateway.tenants("first", "//", "second") == [None, None, "bob"]
+    assert gateway.tenants("sk-first", "//", "sk-second") == [None, None, "bob"]
     assert "line 1 is not KEY or KEY TENANT" in said
 
 
@@ -166,59 +242,59 @@ def test_a_lost_file_lets_nobody_in_and_loses_nothing(tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, BOTH)
 
     assert "is missing" in gateway.save(None)
-    assert gateway.keys.are_demanded and gateway.tenants("first", "second") == [None, None]
+    assert gateway.keys.are_demanded and gateway.tenants("sk-first", "sk-second") == [None, None]
 
     assert gateway.save(BOTH) == ""
-    assert gateway.tenants("first", "second") == ["alice", "bob"]
+    assert gateway.tenants("sk-first", "sk-second") == ["alice", "bob"]
 
 
 def test_a_key_is_not_taken_under_half_of_its_tenants_name(tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, BOTH)
 
-    assert "line 3 has no line break" in gateway.save(BOTH + "third car")
-    assert gateway.tenants("third") == [None]
+    assert "line 3 has no line break" in gateway.save(BOTH + "sk-third car")
+    assert gateway.tenants("sk-third") == [None]
 
-    gateway.save(BOTH + "third carol\n")
-    assert gateway.save(BOTH + "third carol") == ""
-    assert gateway.tenants("third") == ["carol"]
+    gateway.save(BOTH + "sk-third carol\n")
+    assert gateway.save(BOTH + "sk-third carol") == ""
+    assert gateway.tenants("sk-third") == ["carol"]
 
 
 def test_a_secret_that_never_had_a_line_break_can_be_rotated(tmp_path: Path) -> None:
-    gateway = Gateway(tmp_path, "first alice")
+    gateway = Gateway(tmp_path, "sk-first alice")
 
-    gateway.save("second alice")
+    gateway.save("sk-second alice")
 
-    assert gateway.tenants("first", "second") == [None, "alice"]
+    assert gateway.tenants("sk-first", "sk-second") == [None, "alice"]
 
 
 def test_a_backup_that_is_copied_back_deletes_no_key(tmp_path: Path, word: AgentsWord) -> None:
-    word.keys = Keyring.of({digest_of("third"): Issue(1, "carol")})
-    gateway = Gateway(tmp_path, BOTH + "third carol\n", word)
+    word.keys = Keyring.of({digest_of("sk-third"): Issue(1, "carol")})
+    gateway = Gateway(tmp_path, BOTH + "sk-third carol\n", word)
 
     said = gateway.save(BOTH)
 
-    assert gateway.tenants("third") == [None]
-    assert said.endswith(f"relay keys revoke {id_of(digest_of('third'))}")
+    assert gateway.tenants("sk-third") == [None]
+    assert said.endswith(f"relay keys revoke {id_of(digest_of('sk-third'))}")
     assert gateway.registry.get_sample_value("relay:keys_not_in_file") == 1
-    assert gateway.save(BOTH + "third carol\n") == ""
-    assert gateway.tenants("third") == ["carol"]
+    assert gateway.save(BOTH + "sk-third carol\n") == ""
+    assert gateway.tenants("sk-third") == ["carol"]
 
 
 def test_a_tool_that_writes_the_whole_file_does_not_undo_a_revocation(
     tmp_path: Path, word: AgentsWord
 ) -> None:
     gateway = Gateway(tmp_path, BOTH, word)
-    word.keys = Keyring.of(revoked=[digest_of("second")])
+    word.keys = Keyring.of(revoked=[digest_of("sk-second")])
 
-    gateway.save(text := BOTH + "third carol\n")
+    gateway.save(text := BOTH + "sk-third carol\n")
 
-    assert gateway.tenants("first", "second", "third") == ["alice", None, "carol"]
+    assert gateway.tenants("sk-first", "sk-second", "sk-third") == ["alice", None, "carol"]
     assert gateway.path.read_text() == text
 
 
 def test_an_admin_key_commands_a_gateway_whose_file_lacks_it(tmp_path: Path, word: AgentsWord) -> None:
-    word.keys = Keyring.of({digest_of("root"): Issue(1, "ops", is_admin=True)})
+    word.keys = Keyring.of({digest_of("sk-root"): Issue(1, "ops", is_admin=True)})
     gateway = Gateway(tmp_path, BOTH, word)
 
-    assert gateway.tenants("root", path="/admin/keys") + gateway.tenants("root") == ["ops", None]
+    assert gateway.tenants("sk-root", path="/admin/keys") + gateway.tenants("sk-root") == ["ops", None]
     assert gateway.save(BOTH) == ""

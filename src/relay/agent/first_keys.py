@@ -34,7 +34,8 @@ def migrate(folder: StateFolder, own_file: Path | None, tell: Tell) -> None:
     had_a_file = any(not each.name.startswith("keys-taken-state") for each in records)
     if (listed := _listed_in(folder.old_api_keys, own_file)) is not None:
         _tell_of_edits(set_aside(folder.old_api_keys, tell), listed, keys, tell)
-    demands_keys = had_a_file or bool(listed) or keys.has_had_any
+    _tell_of_words(words := {key_id for each in stored for key_id in each.words()}, tell)
+    demands_keys = had_a_file or bool(listed or words) or keys.has_had_any
     folder.save_roster(folder.roster.merge(Roster(demands_keys=demands_keys)))
     for leftover in (*folder.path.glob("*.partial"), folder.path / ".api-keys-next", *records):
         leftover.unlink(missing_ok=True)
@@ -54,7 +55,10 @@ def gather_keys(state_dir: Path, folder: StateFolder, api: ApiOptions, tell: Tel
         tell(
             f"Relay does not read {path}; to add its keys: relay keys import {path} --state-dir {path.parent}"
         )
-    elif is_exposed(api) and not api.api_keys and (listed := _listed_in(path, None)):
+    elif is_exposed(api) and not api.api_keys:
+        _tell_of_words(StoredKeys(text=path.read_text(errors="replace")).words(), tell)
+        if not (listed := _listed_in(path, None)):
+            return
         now_ms = int(time.time() * 1000)
         issued = {key: Issue(now_ms, tenant or id_of(key)) for key, tenant in listed.items()}
         folder.save_keys(folder.keys.merge(Keyring.of(issued).shards))
@@ -97,6 +101,14 @@ def _stored_in(path: Path) -> StoredKeys | None:
 
 def _listed_in(path: Path, own_file: Path | None) -> dict[str, str] | None:
     return old_lines(path.read_text(errors="replace")) if is_stray(path, own_file) else None
+
+
+def _tell_of_words(ids: set[str], tell: Tell) -> None:
+    if ids:
+        tell(
+            f"Some keys were words that anyone could guess, and no longer work ({some_of(sorted(ids))}). "
+            "If a client uses one, give it another: relay keys create TENANT"
+        )
 
 
 def _tell_of_edits(path: Path, listed: dict[str, str], keys: Keyring, tell: Tell) -> None:

@@ -10,6 +10,7 @@ from typer import Argument, Option
 
 from relay.cli.admin import Cluster
 from relay.cli.groups import with_groups
+from relay.cli.piped_keys import Piped, read_piped
 from relay.cli.tables import AsJson, json_text, table
 from relay.control.joining.key_commands import (
     CreatedKey,
@@ -21,9 +22,8 @@ from relay.control.joining.key_commands import (
     RevokeKeys,
     some_of,
 )
-from relay.control.joining.keyring import ID_DIGITS, digest_of, id_of
 from relay.errors import UserError
-from relay.gateway.keys_file import Line, about_short_keys, parse_line, read_lines
+from relay.gateway.keys_file import about_short_keys, read_lines
 
 keys = typer.Typer(no_args_is_help=True, help="Make, list, revoke and import the cluster's API keys.")
 
@@ -73,10 +73,13 @@ def revoke(
         raise UserError("say which keys, by one of: their ids, `-`, --tenant NAME or --not-in FILE")
     if not all(each.isprintable() for each in (*(ids or ()), tenant or "")):
         raise UserError("an id or a tenant is printable text")
-    piped_ids, digests = _read_input(cluster) if "-" in (ids or ()) else ([], [])
+    piped = Piped([], [], [])
+    if "-" in (ids or ()):
+        text = sys.stdin.buffer.read().decode("utf-8-sig", errors="replace")
+        piped = read_piped(text, lambda: cluster.call("GET", "keys", list[KeyInfo]))
     request = RevokeKeys(
-        ids=[*piped_ids, *(each for each in ids or () if each != "-")],
-        sha256=digests,
+        ids=[*piped.ids, *(each for each in ids or () if each != "-")],
+        sha256=piped.digests,
         tenant=tenant,
         not_in=[line.digest for line in read_lines(not_in).values()] if not_in else None,
         dry_run=not (ids or yes),
@@ -85,6 +88,11 @@ def revoke(
     typer.echo(_table(found))
     if request.dry_run and found:
         raise UserError("nothing has changed; to revoke those keys for good, add --yes")
+    if piped.doubts:
+        raise UserError(
+            f"the cluster has no key with that id ({some_of(piped.doubts)}); a key that is only in a file "
+            "still works until you pipe in the key itself. Every key that was given is revoked"
+        )
     if unknown := [each.id for each in found if each.tenant is None]:
         typer.echo(f"Not among the cluster's keys, but now refused in any file: {some_of(unknown)}", err=True)
 
@@ -101,27 +109,6 @@ def import_keys(
     typer.echo(f"Keys added: {counts.added:,}. Known already: {counts.known:,}.")
     if warning := about_short_keys(lines.items()):
         typer.echo(f"{warning} `relay keys create` makes safe keys.", err=True)
-
-
-def _read_input(cluster: Cluster) -> tuple[list[str], list[str]]:
-    """The ids, and the digests of the keys, that begin its lines.
-
-    A word that is neither would be revoked as a key, while the key that was meant lived on. So it must be
-    one that a file could list, unless the cluster has it: older versions took any word.
-    """
-    lines = sys.stdin.buffer.read().decode("utf-8-sig", errors="replace").splitlines()
-    given = {number: line for number, line in enumerate(lines, 1) if parse_line(line) != Line()}
-    if not given:
-        raise UserError("standard input held no key")
-    words = {number: line.split()[0] for number, line in given.items()}
-    flawed = [number for number, line in given.items() if parse_line(line).flaw]
-    is_in_doubt = flawed or any(len(word) == ID_DIGITS for word in words.values())
-    known = {each.id for each in cluster.call("GET", "keys", list[KeyInfo])} if is_in_doubt else set()
-    if unclear := [f"line {n}" for n in flawed if not known & {words[n], id_of(digest_of(words[n]))}]:
-        raise UserError(f"nothing was revoked: each line must be one key or id alone ({some_of(unclear)})")
-    return sorted(known & {*words.values()}), [
-        digest_of(word) for word in words.values() if word not in known
-    ]
 
 
 def _table(found: Sequence[KeyInfo]) -> str:

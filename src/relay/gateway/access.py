@@ -4,6 +4,7 @@ It comes from the agent's memory, by way of the registrar, and so does not depen
 """
 
 import asyncio
+import itertools
 import time
 from collections.abc import Callable, Set
 
@@ -22,7 +23,7 @@ from relay.transport.tls import Credentials
 RETRY_S = 0.1
 TIMEOUT_S = 10.0
 SILENT_S = 1.5 * ACCESS_HELD_S  # An agent that works has answered by then.
-OTHERS_ASKED = 2  # While it is silent. They are at different sites, if there are any.
+ASK_ANOTHER_S = 0.2  # While it is silent.
 CONTEXTS_TIMEOUT_S = 30.0
 
 
@@ -46,8 +47,7 @@ class AgentsWord:
     async def follow(self, on_longest_context: Callable[[int], None]) -> None:
         """For ever."""
         async with self.http, asyncio.TaskGroup() as tasks:
-            for rank in range(1, 1 + OTHERS_ASKED):
-                tasks.create_task(self._follow_other(rank))
+            tasks.create_task(self._follow_others())
             while True:
                 if access := await self._ask("", self.access):
                     self._heard_s = time.monotonic()
@@ -57,21 +57,28 @@ class AgentsWord:
                     if access.problem is None:
                         self.has_opened.set()
 
-    async def _follow_other(self, rank: int) -> None:
+    async def _follow_others(self) -> None:
         """A gateway serves on while its agent hangs, so it must still hear of revocations.
 
-        Keys only grow, so any agent's will do. Only its own can say whether it is behind.
+        Keys only grow, so any agent's will do: it asks each in turn, and waits for none. Only its own can say
+        whether it is behind.
         """
         await self.has_opened.wait()
-        held = None
-        while True:
-            registrars = self._credentials.gateways()[rank:]  # Its own is the first.
-            if registrars and time.monotonic() > self._heard_s + SILENT_S:
-                held = await self._ask(f"https://{registrars[0]}", held or self.access)
-                self._others_demand_keys |= held is not None and held.demands_keys
-            else:
-                held = None
-                await asyncio.sleep(RETRY_S)
+        held, calls = dict[str, Access](), dict[str, asyncio.Task[None]]()
+
+        async def ask(address: str) -> None:
+            if access := await self._ask(f"https://{address}", held.get(address, self.access)):
+                held[address] = access
+                self._others_demand_keys |= access.demands_keys
+
+        async with asyncio.TaskGroup() as tasks:
+            for turn in itertools.count():
+                await asyncio.sleep(ASK_ANOTHER_S)
+                others = self._credentials.gateways()[1:]  # Its own is the first.
+                if not others or time.monotonic() < self._heard_s + SILENT_S:
+                    held.clear()
+                elif (address := others[turn % len(others)]) not in calls or calls[address].done():
+                    calls[address] = tasks.create_task(ask(address))
 
     async def _ask(self, origin: str, held: Access) -> Access | None:
         """Merges the keys that come. Returns what to ask that registrar with next, if it answered."""

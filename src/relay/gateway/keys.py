@@ -12,6 +12,9 @@ from collections.abc import Iterable
 from contextlib import suppress
 from urllib.parse import urlsplit
 
+import structlog
+
+from relay.control.joining.key_shapes import why_no_key
 from relay.control.joining.keyring import OPERATOR, Issue, Keyring, digest_of, id_of
 from relay.disk import state_home, write_whole
 from relay.gateway.access import AgentsWord
@@ -25,6 +28,12 @@ OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
 NOBODY = ""  # The tenant of whoever asks for /health with no valid key.
 SECRET_VARIABLE = "_RELAY_OPERATOR_SECRET"
 _CHOOSING_SECRET = threading.Lock()  # The agents of `relay up` are threads.
+GUESSABLE = (
+    "A client was refused the key {0}, which is a word that anyone could guess. "
+    "If it is yours, give it one from `relay keys create TENANT`. Then: relay keys revoke {0}"
+)
+
+log = structlog.get_logger()
 
 
 class ApiKeys:
@@ -35,6 +44,7 @@ class ApiKeys:
         self.file, self.word, self.api = KeysFile(api.api_keys) if api.api_keys else None, word, api
         self._is_always_demanded = self.file is not None or is_exposed(api)
         self._own = digest_of(own_key(port))
+        self._guessable = set[str]()  # The ids of those that the terminal has named.
 
     @property
     def are_demanded(self) -> bool:
@@ -70,7 +80,17 @@ class ApiKeys:
         return holder.tenant if holder else None
 
     def holder(self, keys: Iterable[str], path: str = "") -> Issue | None:
-        return next(filter(None, (self._look_up(digest_of(key), path) for key in keys)), None)
+        return next(filter(None, (self._holder_of(key, path) for key in keys)), None)
+
+    def _holder_of(self, key: str, path: str) -> Issue | None:
+        """Only digests are stored, so a title that an older version took shows only when it is used."""
+        issue, key_id = self._look_up(digest := digest_of(key), path), id_of(digest)
+        if not (issue and why_no_key(key, "" if issue.tenant == key_id else issue.tenant)):
+            return issue
+        if key_id not in self._guessable:
+            self._guessable.add(key_id)
+            log.warning("keys", notice=GUESSABLE.format(key_id))
+        return None
 
     def id_among(self, keys: Iterable[str]) -> str | None:
         """That of the first which is, or was, a key. Anything else may be a secret of the client's."""

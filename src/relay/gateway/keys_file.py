@@ -7,26 +7,32 @@ It is named by its number and never quoted, since it may hold one.
 import asyncio
 import hashlib
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import Struct
 
 from relay.control.joining.key_commands import some_of
+from relay.control.joining.key_shapes import (
+    GUESSABLE_BELOW_CHARS,
+    is_generated,
+    is_readable,
+    may_be_a_name,
+    why_no_key,
+)
 from relay.control.joining.keyring import MAX_KEYS, digest_of, id_of, is_tenant
 from relay.errors import UserError
 
 LOOK_EVERY_S = 0.2
-GUESSABLE_BELOW_CHARS = 16
 SETTLE_S = 0.1  # For a writer that empties the file before it fills it.
 
 _REMARK = re.compile(r"(?:^|\s)#.*")
 # What a header can carry, less what would make it a comment, a section, a placeholder, a cell or a setting.
 _KEY = re.compile(r"""(?!//|/\*|<!--|\[.*]$|<.*>$)(?=.*[A-Za-z0-9])(?:(?![,;"'`=])[!-~])+(?<!:)=*""")
-_RANDOM = re.compile(r"(?=[A-Za-z]*[0-9])[A-Za-z0-9]{16}")  # Nearly every generated key has such a run.
-# A heading, a header or a script begins with these, which anyone could guess.
-_NO_KEYS = ("key", "keys", "api", "apikey", "api_key", "api-key", "id", "bearer", "export", "set", "rem")
+_BLOCK_MARK = re.compile(r"(?:^|\s)(?P<opening>/\*|<!--)|\*/|-->")
+_DIVIDER = re.compile(r"[:|]")
+_MAY_BE_A_TITLE = "may be a title, since it is made of words and stands above a generated key"
 
 
 class Line(Struct, frozen=True, gc=False):
@@ -36,6 +42,8 @@ class Line(Struct, frozen=True, gc=False):
     digest: str = ""
     tenant: str = ""
     flaw: str | None = None
+    may_be_a_title: bool = False
+    opens_block: bool | None = None  # Of comment. False if it closes one.
 
 
 class Listing(NamedTuple):
@@ -47,36 +55,57 @@ class Listing(NamedTuple):
         return ((number, self.lines[number - 1]) for number in self.numbers.values())
 
 
-def _listing_of(lines: list[Line]) -> Listing:
+def _listing_of(lines: list[Line], taken: Container[str] = ()) -> Listing:
+    """A key that is `taken` already is no title, but a start could not know that, so it is still named."""
     numbers, flaws = dict[str, int](), []
-    for number, line in enumerate(lines, 1):
-        if line.flaw:
-            flaws.append(f"line {number} {line.flaw}")
-        elif line.key and lines[(first := numbers.setdefault(line.digest, number)) - 1].tenant != line.tenant:
+    for number, (line, flaw) in enumerate(zip(lines, _flaws_in_place(lines), strict=True), 1):
+        if flaw:
+            flaws.append(f"line {number} {flaw}")
+        gives_key = line.key and (not flaw or (flaw == _MAY_BE_A_TITLE and line.digest in taken))
+        if gives_key and lines[(first := numbers.setdefault(line.digest, number)) - 1].tenant != line.tenant:
             flaws.append(f"line {number} has the key of line {first}, with another tenant")
     return Listing(lines, numbers, flaws)
 
 
+def _flaws_in_place(lines: list[Line]) -> Iterator[str | None]:
+    """Each line's own, or one that it has by where it stands."""
+    generated = (at for at in reversed(range(len(lines))) if is_generated(lines[at].key))
+    last_generated, is_in_block = next(generated, 0), False
+    for at, line in enumerate(lines):
+        if line.key and is_in_block:
+            yield "is inside a /* or <!-- comment"
+        elif line.may_be_a_title and at < last_generated:
+            yield _MAY_BE_A_TITLE
+        else:
+            yield line.flaw
+        is_in_block = is_in_block if line.opens_block is None else line.opens_block
+
+
+def words_of(text: str) -> list[str]:
+    return _REMARK.sub("", text).split()
+
+
 def parse_line(text: str) -> Line:
-    if not (words := _REMARK.sub("", text).split()):
+    if not (words := words_of(text)):
         return Line()
-    if flaw := _flaw_in(words):
-        return Line(flaw=flaw)
+    if flaw := _flaw_in(*words):
+        marks = [bool(mark["opening"]) for mark in _BLOCK_MARK.finditer(" ".join(words))]
+        return Line(flaw=flaw, opens_block=marks[-1] if marks else None)
     digest = digest_of(words[0])
-    return Line(words[0], digest, words[1] if words[1:] else id_of(digest))
+    tenant = words[1] if words[1:] else id_of(digest)
+    return Line(words[0], digest, tenant, may_be_a_title=may_be_a_name(words[0]))
 
 
-def _flaw_in(words: list[str]) -> str | None:
-    if any("\ufffd" in word or "\0" in word for word in words):
+def _flaw_in(key: str, tenant: str = "", *rest: str) -> str | None:
+    if any("\ufffd" in word or "\0" in word for word in (key, tenant, *rest)):
         return "is not UTF-8 text"
-    if words[0].lower() in _NO_KEYS:
-        return "begins with a word that is no key"
-    if len(words) > 2 or not _KEY.fullmatch(words[0]) or not all(map(is_tenant, words[1:])):
+    is_odd_tenant = tenant and (not is_tenant(tenant) or _BLOCK_MARK.search(tenant) or _DIVIDER.match(tenant))
+    if rest or is_odd_tenant or not _KEY.fullmatch(key):
         return "is not KEY or KEY TENANT"
-    is_a_name = len(words[0]) < GUESSABLE_BELOW_CHARS or not any(map(str.isdigit, words[0]))
-    if words[1:] and is_a_name and _RANDOM.search(words[1]):
-        return "seems to have its key second"
-    return None
+    first, *others = _DIVIDER.split(key)
+    if others and (not tenant or (is_readable(others[-1]) and is_generated(first))):
+        return "seems to have : or | in place of the space before its tenant"
+    return why_no_key(key, tenant)
 
 
 def read_lines(path: Path) -> dict[int, Line]:
@@ -99,9 +128,8 @@ def read_lines(path: Path) -> dict[int, Line]:
 
 
 def about_short_keys(lines: Iterable[tuple[int, Line]]) -> str:
-    """A word such as a title is a valid key, which only its writer can tell from a weak one."""
     short = [f"line {number}" for number, line in lines if len(line.key) < GUESSABLE_BELOW_CHARS]
-    return f"Some keys are short enough to guess ({some_of(short)}). Put # before a title." if short else ""
+    return f"Some keys are short enough to guess ({some_of(short)})." if short else ""
 
 
 def read_keys(path: Path) -> dict[str, str]:
@@ -138,7 +166,8 @@ class KeysFile:
             return
         texts = (text or "").split("\n")
         lines = [self._parsed.get(each) or parse_line(each) for each in texts]
-        listing, last, self._parsed = _listing_of(lines), lines[-1], dict(zip(texts, lines, strict=True))
+        listing, last = _listing_of(lines, self.tenants), lines[-1]
+        self._parsed = dict(zip(texts, lines, strict=True))
         tenants, flaws = {line.digest: line.tenant for _, line in listing.items()}, listing.flaws
         is_new = (
             listing.numbers.get(last.digest) == len(lines) and self.tenants.get(last.digest) != last.tenant
@@ -149,7 +178,11 @@ class KeysFile:
         if text is None:
             self.problem = f"{self.path} is missing or cannot be read, so this gateway takes none of its keys"
         else:
-            self.problem = f"Some lines of {self.path} give no key: {some_of(flaws)}" if flaws else ""
+            self.problem = (
+                f"Some lines of {self.path} give no key, or would stop a start: {some_of(flaws)}"
+                if flaws
+                else ""
+            )
         self.digest = hashlib.sha256(repr(sorted(tenants.items())).encode()).digest()
         self._text, self.tenants, self.warning = text, tenants, about_short_keys(listing.items())
 

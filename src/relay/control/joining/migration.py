@@ -5,6 +5,7 @@ from collections import defaultdict
 
 from msgspec import Struct
 
+from relay.control.joining.key_shapes import why_no_key
 from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard, digest_of, id_of
 from relay.control.joining.old_keys import OldKey, OldKeys, OldText
 
@@ -33,6 +34,14 @@ class StoredKeys(Struct, frozen=True):
         }
         return Keyring({name: Shard(old=old[name]) for name in sorted(old)})
 
+    def words(self) -> set[str]:
+        """The ids of those in use that anyone could guess, which are not converted."""
+        records = [
+            (each.secret, _without_remark(each.tenant)) for each in self.records.values() if each.secret
+        ]
+        lines = [line for line in _pairs(self.text) if digest_of(line[0]) not in self.records]
+        return {id_of(digest_of(key)) for key, tenant in records + lines if not _is_key(key, tenant)}
+
     def _text_by_shard(self) -> dict[str, frozenset[OldText]]:
         """Every shard gets a part, even if it is empty, since a later text deletes the keys that it lacks."""
         if not self.stamp:
@@ -48,7 +57,7 @@ class StoredKeys(Struct, frozen=True):
     def _records_by_shard(self) -> defaultdict[str, dict[str, OldKey]]:
         parts = defaultdict[str, dict[str, OldKey]](dict)
         for key, each in self.records.items():
-            is_shared = _is_key(each.secret)
+            is_shared = _is_key(each.secret, _without_remark(each.tenant))
             tenant = _without_remark(each.tenant) if is_shared else ""
             parts[key[:SHARD_DIGITS]][key] = OldKey(each.generation, each.revision, tenant, is_shared)
         return parts
@@ -67,15 +76,17 @@ class OldFile(Struct, frozen=True):
 
 def old_lines(text: str) -> dict[str, str]:
     """Tenants by digest, as those versions read a file of keys."""
-    lines = (line.split(maxsplit=1) for line in text.replace("\ufeff", "").splitlines())
-    return {
-        digest_of(key): _without_remark("".join(rest)) for key, *rest in filter(None, lines) if _is_key(key)
-    }
+    return {digest_of(key): tenant for key, tenant in _pairs(text) if _is_key(key, tenant)}
 
 
-def _is_key(word: str) -> bool:
-    """They took the `//` of a line that was switched off for a key, and the real key for its tenant."""
-    return any(map(str.isalnum, word)) and not word.startswith("#")
+def _pairs(text: str) -> list[tuple[str, str]]:
+    lines = filter(None, (line.split(maxsplit=1) for line in text.replace("\ufeff", "").splitlines()))
+    return [(key, _without_remark("".join(rest))) for key, *rest in lines if not key.startswith("#")]
+
+
+def _is_key(word: str, tenant: str) -> bool:
+    """They took the first word of any line for a key, even if the real one came after it."""
+    return not word.startswith("#") and why_no_key(word, tenant) is None
 
 
 def _without_remark(tenant: str) -> str:

@@ -1,0 +1,58 @@
+"""What `relay keys revoke -` reads.
+
+A word that is misread would be revoked as a key, while the key that was meant lived on. So each must be an id
+or a key of the cluster's, or else one that a file could list.
+"""
+
+import re
+from collections.abc import Callable, Iterable
+from functools import cache
+from typing import NamedTuple
+
+from relay.control.joining.key_commands import KeyInfo, some_of
+from relay.control.joining.key_shapes import is_plain_word
+from relay.control.joining.keyring import ID_DIGITS, digest_of, id_of
+from relay.errors import UserError
+from relay.gateway.keys_file import parse_line, words_of
+
+_LIKE_AN_ID = re.compile(rf"[0-9a-f]{{{ID_DIGITS // 2},{ID_DIGITS}}}", re.IGNORECASE)
+
+
+class Piped(NamedTuple):
+    ids: list[str]
+    digests: list[str]
+    doubts: list[str]  # The lines that are taken for keys, but may be the ids of keys in some gateway's file.
+
+
+def read_piped(text: str, every_key: Callable[[], Iterable[KeyInfo]]) -> Piped:
+    """Raises UserError. The cluster is asked only in doubt, since a gateway that is behind lists nothing."""
+    tenants = cache(lambda: {each.id: each.tenant for each in every_key()})
+    piped, unclear = Piped([], [], []), []
+    for number, words in enumerate(map(words_of, text.splitlines()), 1):
+        if not words:
+            continue
+        word, *rest = words
+        is_like_an_id, own_id = _LIKE_AN_ID.fullmatch(word), id_of(digest_of(word))
+        key_id = word.lower() if is_like_an_id and word.lower() in tenants() else own_id
+        if rest and not _is_tenant(rest, key_id, tenants()):
+            unclear.append(f"line {number}")
+        elif key_id != own_id:
+            piped.ids.append(key_id)
+        elif parse_line(" ".join(words)).flaw and key_id not in tenants():
+            unclear.append(f"line {number}")
+        else:
+            piped.digests.append(digest_of(word))
+            if is_like_an_id and not tenants().get(key_id):
+                piped.doubts.append(f"line {number}")
+    if unclear:
+        raise UserError(f"nothing was revoked: each line must be one key or id alone ({some_of(unclear)})")
+    if not (piped.ids or piped.digests):
+        raise UserError("standard input held no key")
+    return piped
+
+
+def _is_tenant(words: list[str], key_id: str, tenants: dict[str, str | None]) -> bool:
+    """Whether what follows a key is certainly no second one, as in a line from a file of keys."""
+    if len(words) > 1 or id_of(digest_of(words[0])) in tenants:
+        return False
+    return words[0] == tenants.get(key_id) or is_plain_word(words[0])

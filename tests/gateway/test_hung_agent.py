@@ -1,0 +1,50 @@
+"""A core whose agent hangs hears of a revocation from whichever other agent is in reach."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import httpx
+import msgspec
+import pytest
+
+from relay.agent.enrolment import note_gateways
+from relay.control.joining.keyring import Keyring, digest_of
+from relay.control.joining.messages import Access
+from relay.gateway.access import AgentsWord
+from relay.transport.http_client import AsyncClient
+from relay.transport.tls import Credentials
+
+pytestmark = pytest.mark.long
+
+AGENTS = "own", "down-1", "down-2", "hung-1", "cut-off", "hung-2", "knowing"
+REVOKED = Keyring.of(revoked=[digest_of("sk-leaked")])
+
+
+def test_it_is_enough_that_the_last_of_seven_agents_knows(credentials: Credentials, tmp_path: Path) -> None:
+    credentials = Credentials(shutil.copytree(credentials.directory, tmp_path / "tls"))
+    credentials.registrar_authority.write_bytes(credentials.authority.read_bytes())
+    note_gateways(credentials, AGENTS)
+    word = AgentsWord("own", credentials)
+
+    async def answer(request: httpx.Request) -> httpx.Response:
+        if (agent := request.url.host).startswith("down"):
+            raise httpx.ConnectError("refused")
+        if agent.startswith("hung") or (agent == "own" and word.has_opened.is_set()):
+            await asyncio.Event().wait()
+        keys = REVOKED if agent == "knowing" else Keyring()
+        return httpx.Response(200, content=msgspec.json.encode(Access(None, keys=keys.offer({}))))
+
+    async def follow() -> None:
+        word.http = AsyncClient(
+            base_url="https://own", transport=httpx.MockTransport(answer), trust_env=False
+        )
+        following = asyncio.create_task(word.follow(lambda _: None))
+        async with asyncio.timeout(120):
+            while word.keys != REVOKED:  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
+        following.cancel()
+
+    asyncio.run(follow())
+
+    assert word.keys == REVOKED
