@@ -1,4 +1,5 @@
 # Warning signs for the promises in docs/promises.md. Every gateway reports every ring, hence each `max`.
+# Each pool numbers its rings from 0.
 groups:
   - name: Output is exactly the unsplit model's
     rules:
@@ -8,7 +9,7 @@ groups:
         annotations:
           summary: Two rings gave different tokens for one stream, so a machine is broken. The gateway's log names the rings.
       - alert: RelayStageGivesNaN
-        expr: max by (ring, stage) (delta(relay:stage_non_finite_steps[15m])) > 0
+        expr: max by (pool, ring, stage) (delta(relay:stage_non_finite_steps[15m])) > 0
         labels: {severity: warning}
         annotations:
           summary: Stage {{ $labels.stage }} of ring {{ $labels.ring }} computed a NaN. Suspect its memory.
@@ -22,19 +23,21 @@ groups:
         annotations:
           summary: The gateway at {{ $labels.instance }} does not answer.
       - alert: RelayNoRing
-        expr: up{job="relay"} == 1 unless on (instance) relay:ring_up == 1
+        expr: >
+          (max by (instance, model_name) (relay:pool_named) == 1 unless on (instance, model_name) relay:ring_up == 1)
+          or on (instance) (up{job="relay"} == 1 unless on (instance) relay:ring_up == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has no ring, and its streams will soon end as stalled. `relay status` says why."
+          summary: "{{ $labels.instance }} has no ring{{ with $labels.model_name }} for {{ . }}{{ end }}, and its streams will soon end as stalled. `relay status` says why."
       - alert: RelayRingDown
-        expr: max by (ring) (relay:ring_up) == 0
+        expr: max by (pool, ring) (relay:ring_up) == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: Ring {{ $labels.ring }} has not been mended. It may need a spare.
       - alert: RelayStageHasNoCopy
-        expr: max by (ring, stage) (relay:stage_recompute_seconds) > 3
+        expr: max by (pool, ring, stage) (relay:stage_recompute_seconds) > 3
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -42,7 +45,7 @@ groups:
             Losing stage {{ $labels.stage }} of ring {{ $labels.ring }} would stall streams for about {{ $value | humanizeDuration }},
             since no partner has its pages. Join a spare in its city.
       - alert: RelayLostCityWouldStall
-        expr: max by (ring) (relay:city_recompute_seconds) > 60
+        expr: max by (pool, ring) (relay:city_recompute_seconds) > 60
         for: 15m
         labels: {severity: info}
         annotations:
@@ -50,7 +53,7 @@ groups:
             Losing one of ring {{ $labels.ring }}'s cities would stall streams for about {{ $value | humanizeDuration }}.
             More rings would each hold fewer rows.
       - alert: RelayRingKeepsChanging
-        expr: max by (ring) (changes(relay:ring_generation[15m])) > 4
+        expr: max by (pool, ring) (changes(relay:ring_generation[15m])) > 4
         labels: {severity: warning}
         annotations:
           summary: Ring {{ $labels.ring }} changes its machines again and again.
@@ -88,9 +91,9 @@ groups:
     rules:
       - alert: RelayDraftsAreWasted
         expr: >
-          max by (ring) (rate(vllm:spec_decode_num_accepted_tokens_total[5m]))
-          < 0.02 * max by (ring) (rate(vllm:spec_decode_num_draft_tokens_total[5m]))
-          and max by (ring) (relay:stage_busy_ratio) > 0.9
+          max by (pool, ring) (rate(vllm:spec_decode_num_accepted_tokens_total[5m]))
+          < 0.02 * max by (pool, ring) (rate(vllm:spec_decode_num_draft_tokens_total[5m]))
+          and max by (pool, ring) (relay:stage_busy_ratio) > 0.9
         for: 10m
         labels: {severity: warning}
         annotations:

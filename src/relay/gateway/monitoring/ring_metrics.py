@@ -163,6 +163,10 @@ class RingMetrics(Collector):
         for ring, state in self._cluster.states.items():
             up.add_metric([self._model_name, str(ring)], POLICIES[state].is_up)
         yield up
+        meaning = "Whether its model's new requests come to this pool. If not, it is starting or finishing."
+        named = GaugeMetricFamily("relay:pool_named", meaning, labels=["model_name"])
+        named.add_metric([self._model_name], self._cluster.is_named)
+        yield named
         queued = GaugeMetricFamily("relay:queued_requests", "Waiting here to begin.", labels=["model_name"])
         queued.add_metric([self._model_name], self._cluster.queued)
         yield queued

@@ -1,0 +1,70 @@
+"""The set-ups in deploy/, with the real nginx and HAProxy where those are installed."""
+
+import json
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import closing
+from http.client import HTTPConnection
+
+import httpx
+import pytest
+
+from experiments.fronts.proxies import command_for
+from relay.processes import LOOPBACK, Ports, ProcessGroup
+from relay.testbed.cluster.probes import is_healthy
+from tests.gateway.readings import Reading, connect, metric, reference, request
+from tools.machines import Machine, Machines
+
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("proxies")]
+
+Proxied = tuple[Machines, Machine, httpx.Client]
+
+
+@pytest.fixture(scope="module")
+def running(tmp_path_factory) -> Iterator[tuple[Machines, Machine]]:
+    with closing(Machines(tmp_path_factory.mktemp("proxies"))) as machines:
+        yield machines, machines.serve("toy", "--speculation=off", "--layer-step-ms=2")
+
+
+@pytest.fixture(params=["nginx.conf", "haproxy.cfg"])
+def proxied(request, tmp_path) -> Iterator[Proxied]:
+    if not shutil.which(program := request.param.partition(".")[0]):
+        pytest.skip(f"{program} is not installed")
+    machines, gateway = request.getfixturevalue("running")
+    with closing(Ports()) as ports, closing(ProcessGroup()) as proxy:
+        url = f"http://{LOOPBACK}:{(port := ports.reserve())}"
+        proxy.spawn(command_for(request.param, tmp_path, port, [gateway] * 2), tmp_path / "proxy.log")
+        machines.wait_until(lambda: is_healthy(url))
+        with connect(url) as http:
+            yield machines, gateway, http
+
+
+def test_a_stream_arrives_whole(proxied):
+    assert Reading(proxied[2], max_tokens=20).until().tokens == reference(20)
+
+
+def test_a_hang_up_ends_a_request_that_is_not_streamed(proxied):
+    machines, _, http = proxied
+    finished = metric(http, "vllm:request_success_total")
+    with closing(HTTPConnection(LOOPBACK, http.base_url.port)) as client:
+        body = json.dumps(request(max_tokens=4000))
+        client.request("POST", "/v1/completions", body, {"content-type": "application/json"})
+        machines.wait_until(lambda: metric(http, "vllm:num_requests_running"))
+
+    machines.wait_until(lambda: not metric(http, "vllm:num_requests_running"))
+
+    assert metric(http, "vllm:request_success_total") == finished
+
+
+def test_relays_own_answers_get_through_while_no_front_is_healthy(proxied):
+    machines, gateway, http = proxied
+    (worker := gateway.child("worker")).suspend()
+    try:
+        machines.wait_until(lambda: not gateway.is_serving())
+        time.sleep(5)  # HAProxy gives a front up after three checks, a second apart.
+        refusal, status = http.post("/v1/completions", json=request()), http.get("/status")
+    finally:
+        worker.kill()
+
+    assert (refusal.status_code, status.status_code) == (503, 200) and "retry-after" in refusal.headers
