@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 
-from relay.durable import replacing
+from relay.durable import make_folder, replacing, sync_folder
 from relay.errors import UserError
 
 LOOK_EVERY_S = 0.25
@@ -97,8 +97,8 @@ def inside(root: Path, name: str) -> Path:
 def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> None:
     """Write a private file, in a private folder if it has none yet."""
     if path.is_file() and path.read_bytes() == content:
-        return
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        return sync_folder(path.parent)  # The last write may have failed at this step.
+    make_folder(path.parent)
     with replacing(path, keep_existing=keep_existing) as file:
         file.write(content)
 
