@@ -57,6 +57,11 @@ def temporary_folder(suffix: str) -> Iterator[Path]:
         yield Path(folder)
 
 
+def _inheritance() -> dict[str, str]:
+    """etcd would obey variables that were meant for another, and exits if one repeats a flag."""
+    return {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+
+
 class GroupClosedError(Exception):
     """Too late to start a process: the group has been ended."""
 
@@ -83,7 +88,7 @@ class ProcessGroup:
                     stdin=subprocess.DEVNULL,
                     stdout=output,
                     stderr=subprocess.STDOUT,
-                    env={**os.environ, **(env or {})},
+                    env={**_inheritance(), **(env or {})},
                     process_group=self._watchman.pid,
                 )
             self._children = [*(other for other in self._children if other.returncode is None), child]

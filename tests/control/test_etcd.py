@@ -175,9 +175,22 @@ async def test_an_earlier_life_neither_overwrites_nor_deletes_a_later_one(etcd, 
     async with nodes(etcd, credentials) as start:
         earlier, later = await start("a1"), await start("a1")
         earlier.say(draining=True)
-        await earlier.membership.retired.wait()
+        await earlier.membership.displaced.wait()
         await earlier.membership.leave()
         assert await later.membership.members() == {"a1": later.membership.member}
+
+
+@pytest.mark.parametrize("has_noticed", [False, True])
+async def test_a_node_registers_again_once_a_copy_that_took_its_name_has_gone(etcd, credentials, has_noticed):
+    async with nodes(etcd, credentials) as start:
+        original, copy, gateway = await start("a1"), await start("a1"), await start("g")
+        if has_noticed:
+            original.say(loading=True)
+            await original.membership.displaced.wait()
+
+        await copy.membership.leave()
+
+        await gateway.sees(lambda view: view.members.get("a1") == original.membership.member)
 
 
 async def test_a_lapsed_lease_is_replaced(etcd, credentials):
@@ -301,3 +314,12 @@ async def test_of_many_endpoints_three_are_asked_and_dead_ones_make_way(etcd, cr
         await node.membership.join()
         assert set(await node.membership.members()) == {"a1"}
         await node.membership.leave()
+
+
+async def test_etcd_starts_whatever_variables_of_its_own_the_operator_has_set(
+    tmp_path, credentials, monkeypatch
+):
+    monkeypatch.setenv("ETCD_NAME", "another")
+    with running_etcd(tmp_path, credentials) as etcd:
+        async with nodes(etcd, credentials) as start:
+            assert set(await (await start("g")).membership.members()) == {"g"}

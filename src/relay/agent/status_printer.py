@@ -7,6 +7,7 @@ from relay.agent.child import Event
 from relay.terminal import Terminal
 
 STARTING = "Starting the worker; the first time, this compiles its kernels"
+REGISTERING = "Registering the worker with the cluster"
 FRONT_IS_STARTING = "the front is starting, and must reach the last of some gateway's four ports"
 
 
@@ -39,6 +40,8 @@ class StatusPrinter:
         match event:
             case {"event": "starting"}:
                 self._own_wait, self._place = (STARTING, 0, 0), ""
+            case {"event": "registering"}:
+                self._own_wait = REGISTERING, 0, 0
             case {"event": "joined"}:
                 self._own_wait = None
                 self._take_place(self._place or "ready, and a spare until it is given a stage")
@@ -84,7 +87,8 @@ class StatusPrinter:
     def _show(self) -> None:
         if self._is_aside:
             return
-        if self._own_wait:
+        # A worker cannot register while the gateways are not ready, so then theirs is the cause to show.
+        if self._own_wait and not (self.problem and self._own_wait[0] == REGISTERING):
             self._terminal.wait(*self._own_wait)
         else:
             self._terminal.wait(self.problem and f"Not serving: {self.problem}")

@@ -1,7 +1,7 @@
 """A node's place in etcd: one leased key that holds its `Member`, and its view of everyone else's.
 
-etcd hears from a node only to renew its lease, when its record changes, and once when it is assigned in
-a new generation. While etcd is down the last view stays.
+etcd hears from a node only to renew its lease, when its record changes, once when it is assigned in a new
+generation, and now and then to see that its record is still there. While etcd is down the last view stays.
 """
 
 import asyncio
@@ -29,6 +29,7 @@ JOIN_WAIT_S = 15.0  # For any sign of etcd, which may be starting too. Without o
 SLOW_JOIN_WAIT_S = 300.0  # For an etcd that is there, but is swamped or has no leader.
 MAX_JOIN_PAUSE_S = 5.0
 LEAVE_WAIT_S = 1.0
+LOOK_EVERY_S = 20.0  # A record goes with the lease of its last writer, which may be a copy of this node.
 OUTLIVE_S = 2 * LEASE_S  # A record that is still there after this long has a live owner.
 
 log = structlog.get_logger()
@@ -43,12 +44,13 @@ class Membership:
         self.view = View()
         self.snapshot = Snapshot(0, {})  # What `view` was read from.
         self.changed = asyncio.Event()  # Set by each new view, for the planner's loop to clear.
-        self.retired = asyncio.Event()  # We have left, or a later life has taken our name.
+        self.displaced = asyncio.Event()  # While a later life has our name.
         self.lease = 0
         self._on_view = on_view
         self._prefix = keys.ROOT if member.role == "gateway" else keys.PLANS
         self._key = keys.member_key(member.peer.name)
         self._joined = 0
+        self._has_left = False
         self._entry: Entry | None = None  # Our key, as last seen.
         self._version_seen = 0
         self._renewed_s = self.host.now_s()
@@ -56,6 +58,7 @@ class Membership:
 
     async def join(self, wait_s: float = JOIN_WAIT_S) -> None:
         """Register, and take a first view. Raises UserError."""
+        log.info("registering")
         began_s, backoff = self.host.now_s(), Backoff(RETRY_S, MAX_JOIN_PAUSE_S)
         while True:
             try:
@@ -78,6 +81,7 @@ class Membership:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._keep_lease())
             group.create_task(self._keep_record())
+            group.create_task(self._look_for_record())
             group.create_task(self.etcd.mirror(self._prefix, self.snapshot.revision, self._show))
 
     @property
@@ -100,7 +104,7 @@ class Membership:
 
     async def leave(self) -> None:
         """Give up the lease, and with it only what this life wrote. Failing that, it lapses."""
-        self.retired.set()
+        self._has_left = True
         with suppress(EtcdError, TimeoutError):
             async with asyncio.timeout(LEAVE_WAIT_S):
                 await self.etcd.revoke(self.lease)
@@ -142,9 +146,9 @@ class Membership:
 
     async def _keep_lease(self) -> None:
         backoff = Backoff(RETRY_S, RENEW_EVERY_S)
-        while not self.retired.is_set():
+        while not self._has_left:
             try:
-                if not await self.etcd.renew(self.lease) and not self.retired.is_set():
+                if not await self.etcd.renew(self.lease) and not self._has_left:
                     log.warning("lease lapsed; registering again")
                     self.lease = await self.etcd.grant(LEASE_S)
                     self._unwritten.set()
@@ -157,7 +161,7 @@ class Membership:
 
     async def _keep_record(self) -> None:
         backoff = Backoff(RETRY_S, RENEW_EVERY_S)
-        while not self.retired.is_set():
+        while not self._has_left:
             await self._unwritten.wait()
             self._unwritten.clear()
             try:
@@ -170,12 +174,20 @@ class Membership:
             else:
                 backoff.reset()
 
+    async def _look_for_record(self) -> None:
+        await asyncio.sleep(LOOK_EVERY_S)
+        while not self._has_left:
+            with suppress(EtcdError):
+                if self._key not in (await self.etcd.read(self._key)).entries:
+                    self._unwritten.set()
+            await asyncio.sleep(LOOK_EVERY_S)
+
     async def _write(self) -> None:
         """Compare-and-swap, so that a copy held up in a paused endpoint cannot undo a later record."""
         member = replace(self.member, version_seen=max(self.member.version_seen, self._version_seen))
         value, lease = keys.encode(Registration(member, self._joined)), self.lease
         waited_for = None
-        while not self.retired.is_set():
+        while not self._has_left:
             condition = last_changed_at(self._key, self._entry.mod_revision if self._entry else 0)
             writes, urgent = [put(self._key, value, lease)], bool(member.suspicions)
             can_wait = not (urgent or member.loading or member.draining)
@@ -185,12 +197,12 @@ class Membership:
             if self._entry is None:
                 continue
             if (self._entry.value, self._entry.lease) == (value, lease):
-                return
+                return self.displaced.clear()
             holder = keys.decode(self._entry.value, Registration)
             if holder and holder.member.peer != member.peer and holder.joined >= self._joined:
                 if holder.member.peer == waited_for:
                     log.error("a later process has taken this node's name", name=member.peer.name)
-                    return self.retired.set()
+                    return self.displaced.set()
                 # An old disk of an earlier etcd may hold a dead life of ours, with a higher revision.
                 waited_for, self._entry = holder.member.peer, None
                 await asyncio.sleep(OUTLIVE_S)
