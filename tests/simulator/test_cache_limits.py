@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.control.keys import drain_key
 from relay.placement.placer import MAX_RECORDS
 from relay.placement.record import Reason
 from relay.ring.messages import Job
@@ -209,3 +210,29 @@ def test_one_tenant_cannot_take_all_of_a_gateways_records():
     record, _ = placer.start(Job("alice", (1,), 1, Sampling(0)), (), sim.clock.now_s)
 
     assert record.failure is None
+
+
+def test_a_busy_ring_takes_its_larger_machine_back_for_a_stream_that_needs_it():
+    sim = cluster(SMALL_SPARES, stages=2)
+    sim.submit_job(Job("another", (1, 2), 2000, Sampling(0), speculate=False))
+    stream = sim.submit([1 + number % 60 for number in range(SMALL * PAGE_SLOTS + 60)], 100)
+    sim.run_until(lambda: stream.tokens)
+
+    (large := sim.node(sim.stage(1)).process).pause()
+    sim.run_until(lambda: sim.plans[0].capacity_pages == SMALL, limit_s=5)
+    large.resume()
+    sim.run_until(lambda: stream.ended() or stream.failures, limit_s=60)
+
+    assert_exact(sim, stream, 100)
+
+
+def test_a_drained_worker_that_can_stay_gives_way_to_a_smaller_spare_only_once_its_streams_have_ended():
+    sim = cluster(SMALL_SPARES, stages=2)
+    stream = sim.submit([1 + number % 60 for number in range(SMALL * PAGE_SLOTS + 60)], 300)
+    sim.run_until(lambda: stream.tokens)
+
+    sim.etcd.put(drain_key(sim.etcd.view.members[large := sim.stage(1)].peer), b"")
+    sim.run_until(lambda: stream.ended() or stream.failures, limit_s=120)
+
+    assert_exact(sim, stream, 300)
+    sim.run_until(lambda: sim.stage(1) != large, limit_s=10)

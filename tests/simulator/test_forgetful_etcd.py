@@ -119,3 +119,15 @@ def test_what_a_spare_claims_to_have_seen_numbers_no_plan(claim):
     assert sim.etcd.view.written_version < 100
     go_back(sim, EMPTY_DISK, restarting=["gateway-0", liar])
     assert_serves_and_mends(sim)
+
+
+def test_an_etcd_that_takes_no_writes_is_named_as_what_stops_a_repair():
+    sim = Simulation()
+    sim.etcd.is_full = True
+
+    sim.crash(sim.stage(1))
+    sim.run_for(20)
+
+    assert "database space exceeded" in sim.gateways["gateway-0"].problem.told(to_operator=True)
+    sim.etcd.is_full = False
+    sim.run_until(lambda: sim.gateways["gateway-0"].problem is None, limit_s=10)

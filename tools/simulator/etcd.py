@@ -40,6 +40,7 @@ class Etcd:
         self.network, self._clock = network, network.clock
         self.process = Process(network.clock, ETCD, sites[0])
         self.up = True
+        self.is_full = False
         self.view = View()
         self.requests = 0  # A real node sends each to every member of etcd.
         self.watches: dict[Callable[[Snapshot], None], bytes] = {}  # With their prefixes.
@@ -91,6 +92,8 @@ class Etcd:
         """Raises EtcdError."""
         if not self.up:
             raise EtcdError("etcd is down")
+        if self.is_full and path in ("kv/txn", "lease/grant"):
+            raise EtcdError("database space exceeded")
         match path:
             case "kv/range":
                 return self._range(request)

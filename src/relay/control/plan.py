@@ -64,6 +64,7 @@ class Member(Struct, frozen=True):
     is_partly_named: bool = False  # ...and whether it, or another front, does give it some.
     idle: Generations = ()  # If none does: the generations with no stream.
     protocols: Protocols = SPOKEN
+    lacks_room: bool = False  # This gateway has a stream that no ring's KV cache now holds.
 
     def __post_init__(self) -> None:
         if max(*astuple(self.layer_cost), self.rated_layer_s) > MAX_LAYER_S:

@@ -18,6 +18,11 @@ NO_ETCD = Problem(
 )
 
 
+def unwritable(refusal: str) -> Problem:
+    summary = "no ring can be mended while etcd takes no writes; check its quota, its alarms and its disks"
+    return Problem(summary, f"{summary}. It says: {refusal}")
+
+
 def outvoted(found: Sequence[str]) -> Problem:
     advice = "install the same version of Relay on every machine"
     summary = "this gateway differs from most of the others"

@@ -17,7 +17,7 @@ from relay.control.plan_checks import flaw
 from relay.control.planner.forming import why_no_new_ring
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
-from relay.gateway.diagnosis import NO_ETCD, diagnose, outvoted
+from relay.gateway.diagnosis import NO_ETCD, diagnose, outvoted, unwritable
 from relay.gateway.inquiries import Inquiries
 from relay.gateway.interface import DRAINING, PlacementCounts, Problem, Progress, StreamError
 from relay.gateway.protocol.messages import Standing
@@ -164,7 +164,10 @@ class Rings:
             return None
         if self._dissent:
             return outvoted(self._dissent)
-        return diagnose(self.view, self._planning) if self.membership.is_in_touch else NO_ETCD
+        if not self.membership.is_in_touch:
+            return NO_ETCD
+        refusal = self.membership.etcd.write_refusal
+        return unwritable(refusal) if refusal else diagnose(self.view, self._planning)
 
     @property
     def view(self) -> View:
@@ -269,13 +272,14 @@ class Rings:
             await asyncio.sleep(HEARTBEAT_S)
 
     def _publish_use(self) -> None:
-        """Only while a drain or a change of pools waits for it, so that serving costs etcd nothing."""
+        """Only while a drain, a change of pools or a stream waits for it, so serving costs etcd nothing."""
         is_unnamed = not (self.is_named and all(self.fronts_naming))
         takes_requests = self.is_named or any(self.fronts_naming)
         holds_up_drain = self.membership.member.draining and (bool(self._readers) or self.front_has_streams)
         holds_up_closing = is_unnamed and (bool(self._readers) or self.is_used_by_fronts)
         self.membership.publish(
             has_streams=holds_up_drain or holds_up_closing,
+            lacks_room=self._lacks_room(),
             is_unnamed=is_unnamed,
             is_ready=is_unnamed and self.ready,
             is_partly_named=is_unnamed and takes_requests,
@@ -283,6 +287,10 @@ class Rings:
             if takes_requests
             else tuple(sorted(self._placer.monitor.observe().idle)[:MAX_IDLE_RINGS]),
         )
+
+    def _lacks_room(self) -> bool:
+        longest = max((record.length for record in self._placer.placements.lost), default=0)
+        return longest > 0 and 0 < max(self.cache_slots, default=0) <= longest
 
     async def _ping(self) -> None:
         while True:

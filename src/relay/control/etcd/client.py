@@ -51,6 +51,8 @@ class Etcd:
         self._connect = connect
         self._known: dict[str, Endpoint] = {}
         self._repeats_repaid_s = -math.inf
+        # Why our last write failed, unless any has been made since. A full etcd still renews leases.
+        self.write_refusal: str | None = None
         self._turns = itertools.count()
         self._calls: set[asyncio.Task[Any]] = set()
 
@@ -85,7 +87,12 @@ class Etcd:
         read = {"request_range": {"key": key}}
         request = {"compare": conditions, "success": [*writes, read], "failure": [read]}
         call = "kv/txn", request, Transaction
-        reply = await (self._ask_in_turn(*call) if can_wait else self._ask(*call, urgent=urgent))
+        try:
+            reply = await (self._ask_in_turn(*call) if can_wait else self._ask(*call, urgent=urgent))
+        except EtcdError as error:
+            self.write_refusal = str(error)
+            raise
+        self.write_refusal = None
         found = reply.responses[-1].response_range
         return found.kvs[0] if found and found.kvs else None
 
@@ -106,7 +113,7 @@ class Etcd:
         def offer(snapshot: Snapshot) -> None:
             nonlocal revision
             if snapshot.revision > revision:
-                revision = snapshot.revision
+                revision, self.write_refusal = snapshot.revision, None
                 on_change(snapshot)
 
         async def follow(endpoint: Endpoint) -> None:

@@ -132,10 +132,14 @@ def _is_due(decision: Decision, plan: Plan, spec: StageSpec, heir: Member) -> bo
     backup, is_idle = seen.backups.get(spec.worker, Backup()), plan.generation in seen.idle
     has_its_streams_back = is_idle or liveness.age_s(plan) >= timing.confirm_s
     is_synced = backup.partner == heir.peer.incarnation and backup.is_synced and has_its_streams_back
-    if liveness.is_draining(spec.worker):
+    if (own := liveness.member(spec.worker)) and own.draining:
         is_down = seen.policy(plan).left_by == "recover"
+        if own.can_stay and _would_shorten_context(decision, heir, plan, spec):
+            return is_down or (is_idle and is_synced)
         return is_synced or is_down or liveness.draining_for_s(spec.worker) >= timing.drain_s
-    # Only an idle ring can use a larger worker's memory, since its other stages may have to load again.
+    if _is_room_wanted(decision) and _limits_context(decision, plan, spec):
+        return True
+    # Otherwise only an idle ring uses a larger worker's memory, as its other stages may have to load again.
     # And while false alarms go on at home, the next might undo a move that the ring's streams had paid for.
     is_way_home = spec.worker.site != spec.home == heir.peer.site
     gains_now = is_idle or (is_way_home and not liveness.hindsight.expects_false_alarms(spec.home))
@@ -213,6 +217,16 @@ def _limits_context(decision: Decision, plan: Plan, spec: StageSpec) -> bool:
     return _own_pages(decision, plan, spec) <= plan.capacity_pages < _whole_context_pages(decision)
 
 
+def _would_shorten_context(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
+    pages = affordable_pages(spare, spec.layers, decision.settings)
+    return pages < min(plan.capacity_pages, _whole_context_pages(decision))
+
+
+def _is_room_wanted(decision: Decision) -> bool:
+    """Whether a stream will fail unless some ring's KV cache grows."""
+    return any(gateway.lacks_room for gateway in decision.view.gateways)
+
+
 def _whole_context_pages(decision: Decision) -> int:
     return min(decision.settings.context_pages, decision.settings.capacity_pages)
 
@@ -233,7 +247,7 @@ def _is_worth_a_pause(decision: Decision, plan: Plan, larger: Plan) -> bool:
     """Requests queue for a cache that is far too small, so its ring might never be idle."""
     is_far_too_small = 2 * plan.capacity_pages <= min(larger.capacity_pages, _whole_context_pages(decision))
     has_waited = decision.liveness.age_s(plan) >= decision.settings.timing.drain_s
-    return is_far_too_small and has_waited
+    return _is_room_wanted(decision) or (is_far_too_small and has_waited)
 
 
 def is_settled(decision: Decision, spare: Member) -> bool:
