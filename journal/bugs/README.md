@@ -96,6 +96,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W200](w200-resume-joined-wrongly.md) | A resumed stream was billed twice, or as another model or stream | mended |  |
 | [W170](w170-resume-across-models.md) | A stream that was resumed by its tokens alone could go on with another model's | mended |  |
 | [W171](w171-another-model-answers.md) | A request for a model whose files a gateway lacked could be answered by another | mended |  |
+| [W337](w337-own-client-lost-a-function-call.md) | Relay's own client lost a `function_call` | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -172,6 +173,13 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H204](h204-endless-users.md) | Without keys, each new `user` took room on every gateway for ever | mended |  |
 | [H196](h196-awaiting-too-few-machines.md) | A change that could not work kept the service down while it awaited a machine | mended |  |
 | [H172](h172-names-collide-at-scale.md) | In a large cluster a joiner was refused, since its name was taken | mended |  |
+| [H304](h304-two-commands-at-once.md) | Two drains at once left no gateway, and two removals no model | mended |  |
+| [H320](h320-innocent-requests-are-blamed.md) | After a few failures in a row, innocent requests were blamed | mended |  |
+| [H323](h323-stage-stays-on-a-small-spare.md) | A stage went to, or stayed on, a spare that failed its streams | mended |  |
+| [H324](h324-a-copy-evicts-its-original.md) | A copy of a worker's disk put the original out of the cluster | mended |  |
+| [H326](h326-haproxy-keeps-abandoned-requests.md) | Behind `deploy/haproxy.cfg`, a hang-up freed nothing | mended |  |
+| [H327](h327-no-alert-for-one-model.md) | One of two models was down, and no alert fired | mended |  |
+| [H328](h328-etcd-was-not-named.md) | An `ETCD_*` variable stopped the cluster, and etcd's troubles were blamed on others | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -193,6 +201,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S16](s16-revocation-in-an-upgrade.md) | In an upgrade, a revocation was confirmed while the only serving gateway ignored it | mended |  |
 | [S30](s30-weights-reach-a-front.md) | Weights that no layer reads reached a front | mended |  |
 | [S31](s31-front-fills-a-core.md) | A front could fill a core's memory with questions | mended |  |
+| [S300](s300-second-revoke-confirmed-nothing.md) | On a full disk, a second `relay keys revoke --not-in` exited 0, and the key worked after a restart | mended |  |
+| [S301](s301-revoke-by-tenant-missed-a-key.md) | `relay keys revoke --tenant` exited 0, and missed a confirmed key | mended |  |
+| [S302](s302-piped-revocation-left-keys.md) | `relay keys revoke -` exited 0, and a key that it was given still worked | mended |  |
+| [S304](s304-hung-agent-among-seven.md) | Among seven gateways, one whose agent hung went on taking a revoked key | mended |  |
+| [S305](s305-a-title-became-a-key.md) | A title, a header row or a name before a UUID became a key | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -256,3 +269,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D15](d15-notices-about-keys.md) | A lost file of keys brought advice to revoke them all, and an empty one brought none | mended |  |
 | [D194](d194-command-lost-with-a-pool.md) | A command by `--url`, just after a change, said that the gateway was lost | mended |  |
 | [D195](d195-serving-before-it-served.md) | With no spare, a model was called serving before it was, and its command gave up | mended |  |
+| [D300](d300-a-test-trusted-a-stale-view.md) | A test of fronts failed now and then | mended |  |
