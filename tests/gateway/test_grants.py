@@ -26,7 +26,7 @@ def desk_with(tmp_path):
     def desk(keys: str) -> RealDesk:
         (path := tmp_path / "keys").write_text(f"{keys}\n")
         rings, api = SimpleNamespace(), ApiOptions(api_keys=path)
-        return RealDesk(rings, ApiKeys(api, 1), ModelLimits(100, 100), None, None, None, "toy")
+        return RealDesk(rings, ApiKeys(api, 1), ModelLimits(100, 100), None, None, None, None, "toy")
 
     return desk
 

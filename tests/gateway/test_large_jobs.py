@@ -7,6 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from relay.backend.interface import Sampling
+from relay.control.joining.tenants import Tenant
+from relay.gateway.accounts.limits import Limits
 from relay.gateway.accounts.tabs import Accounts
 from relay.gateway.channel import FROM_CORE, FROM_FRONT, MAX_WAITING_BYTES, Channel
 from relay.gateway.desk import ModelLimits, RealDesk
@@ -73,7 +75,8 @@ def test_a_tenants_grammars_count_against_its_share_of_a_core(tmp_path):
         ModelLimits(100, 100),
         None,
         None,
-        Accounts("", tmp_path, None),
+        Accounts("", tmp_path),
+        Limits(None, Tenant),
         "toy",
     )
 

@@ -2,21 +2,25 @@
 
 import asyncio
 from collections import Counter
+from contextlib import ExitStack
 from functools import reduce
-from itertools import permutations
+from itertools import count, permutations
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.control.joining.key_commands import set_tenants
 from relay.control.joining.keyring import Keyring
 from relay.control.joining.tenants import SetTenant, Tenant
 from relay.errors import UserError
-from relay.gateway.accounts.limiter import FORGET_S, Amount, Call, Limiter
-from relay.gateway.accounts.limits import Hold, Limits, over_limit
-from relay.gateway.accounts.tabs import Accounts, Caller
+from relay.gateway.accounts.limiter import FORGET_S, KEPT_S, Call, Limiter, Ruling, Use
+from relay.gateway.accounts.limits import Limits, over_limit
+from relay.gateway.errors import ApiError
+from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.messages import Start
+from relay.placement.record import Record
 from relay.ring.messages import Job
 
 
@@ -39,70 +43,199 @@ def test_a_bad_setting_is_refused(fields):
         set_tenants(Keyring(), [SetTenant(**{"name": "acme"} | fields)], 0)
 
 
+class Arbiter:
+    """A limiter, and the one tenant's settings."""
+
+    def __init__(self, **limits: int) -> None:
+        self.tenant, self._serials = Tenant("acme", **limits), count()
+        self.limiter, self.is_reachable = Limiter(self.look_up), True
+
+    def look_up(self, _name: str) -> Tenant:
+        return self.tenant
+
+    def new(self, prompt: int = 1, reserved: int = 0, choices: int = 1) -> Use:
+        return Use("acme", str(next(self._serials)), 0, prompt, None, reserved, None, choices)
+
+    def allows(self, claim: Use, at_s: float, core: str = "asking", held: tuple[Use, ...] = ()) -> bool:
+        return self.limiter.hear(Call(core, list(held), True, [claim]), at_s).denials == [None]
+
+    def tell(self, core: str, at_s: float, *uses: Use) -> None:
+        self.limiter.hear(Call(core, list(uses), True), at_s)
+
+    async def __call__(self, call: Call) -> Ruling:
+        if not self.is_reachable:
+            raise OSError
+        return self.limiter.hear(call, 0)
+
+
+def running(claim: Use, output: int) -> Use:
+    return replace(claim, output_tokens=output, paid_tokens=output)
+
+
+def ended(claim: Use, output: int) -> Use:
+    return replace(running(claim, output), reserved_tokens=None)
+
+
 def test_a_greedy_tenant_gets_its_tokens_a_minute_through_three_cores_and_little_more():
-    limiter, tenant, rng, by_second = (
-        Limiter(),
-        Tenant("acme", tokens_per_minute=60_000),
-        Random(0),
-        Counter(),
-    )
+    arbiter, rng, by_second = Arbiter(tokens_per_minute=60_000), Random(0), Counter()
     for tick in range(6000):
-        claim = Amount(tenant, 1, rng.randrange(2000))
-        if limiter.hear(Call(f"core {tick % 3}", [], [claim]), tick / 20) == [None]:
-            by_second[tick // 20] += claim.tokens
+        claim, core = arbiter.new(rng.randrange(2000)), f"core {tick % 3}"
+        if arbiter.allows(claim, tick / 20, core):
+            by_second[tick // 20] += claim.prompt_tokens
+            arbiter.tell(core, tick / 20, ended(claim, 0))
 
     minutes = [sum(by_second[start + second] for second in range(60)) for start in range(240)]
     assert min(minutes) > 0.95 * 60_000 and max(minutes) < 1.2 * 60_000
 
 
 def test_a_request_larger_than_the_limit_starts_and_its_retry_after_is_long_enough():
-    limiter, tenant = Limiter(), Tenant("acme", tokens_per_minute=600)
-    call = Call("core", [], [Amount(tenant, 1, 5005)])
-    assert limiter.hear(call, 0) == [None]
+    arbiter = Arbiter(tokens_per_minute=600)
+    large = arbiter.new(5005)
+    assert arbiter.allows(large, 0)
 
-    wait_s = over_limit(tenant, limiter.hear(call, 0)[0]).retry_after_s
-    assert limiter.hear(call, wait_s - 1) != [None] == limiter.hear(call, wait_s)
+    (denial,) = arbiter.limiter.hear(Call("asking", [ended(large, 0)], True, [arbiter.new()]), 0).denials
+
+    wait_s = over_limit(denial).retry_after_s
+    assert not arbiter.allows(arbiter.new(), wait_s - 1) and arbiter.allows(arbiter.new(), wait_s)
 
 
 def test_a_new_arbiter_learns_what_is_open_and_forgets_a_core_that_is_lost():
-    limiter, tenant = Limiter(), Tenant("acme", max_streams=2)
-    limiter.hear(Call("lost", [Amount(tenant, 2, 0)], []), 0)
-    call = Call("other", [], [Amount(tenant, 1, 0)])
+    arbiter = Arbiter(max_streams=2)
+    arbiter.tell("lost", 0, running(arbiter.new(), 1), running(arbiter.new(), 1))
 
-    assert limiter.hear(call, FORGET_S - 0.1) != [None] == limiter.hear(call, FORGET_S)
+    assert not arbiter.allows(arbiter.new(), FORGET_S - 0.1) and arbiter.allows(arbiter.new(), FORGET_S)
+
+
+@pytest.mark.parametrize(("before", "after", "is_allowed"), [(600, 60_000, True), (60_000, 600, False)])
+def test_a_changed_limit_holds_beside_an_older_stream(before, after, is_allowed):
+    arbiter = Arbiter(tokens_per_minute=before)
+    older = arbiter.new()
+    assert arbiter.allows(older, 0, "core")
+
+    arbiter.tenant = Tenant("acme", tokens_per_minute=after)
+    newer = arbiter.new(1000)
+    assert arbiter.allows(newer, 1)
+    arbiter.tell("asking", 1, ended(newer, 0))
+    arbiter.tell("core", 1.9, running(older, 5))
+
+    assert arbiter.allows(arbiter.new(), 2) == is_allowed
+
+
+def test_a_requests_choices_count_once_though_they_come_by_two_cores():
+    arbiter = Arbiter(max_streams=3, tokens_per_minute=600)
+    first = arbiter.new(140, reserved=5, choices=2)
+    choices = {"one": first, "other": replace(first, choice=1)}
+
+    assert all(arbiter.allows(choice, 0, core) for core, choice in choices.items())
+    for second in range(1, 6):
+        for core, choice in choices.items():
+            arbiter.tell(core, second, running(choice, 1))
+
+    assert not arbiter.allows(arbiter.new(), 5) and arbiter.allows(arbiter.new(), 5.1)
+
+
+@pytest.mark.parametrize("gap_s", [0.1, FORGET_S + 1, KEPT_S + 1])
+def test_a_carried_stream_counts_once_and_is_charged_once(gap_s):
+    arbiter = Arbiter(tokens_per_minute=600)
+    stream = arbiter.new(400, reserved=500)
+    assert arbiter.allows(stream, 0, "lost")
+    arbiter.tell("lost", 0, running(stream, 10))
+
+    arbiter.tell("next", gap_s, running(stream, 10))
+    arbiter.tell("next", gap_s, ended(stream, 100))
+
+    assert not arbiter.allows(arbiter.new(), 39) and arbiter.allows(arbiter.new(), 41)
+
+
+def test_a_stream_that_two_cores_have_takes_one_place():
+    arbiter = Arbiter(max_streams=2)
+    stream = arbiter.new()
+    assert arbiter.allows(stream, 0, "paused") and arbiter.allows(stream, 1, "next")
+
+    assert arbiter.allows(arbiter.new(), 1, "third") and not arbiter.allows(arbiter.new(), 1)
+
+
+def test_a_resume_is_not_refused_for_the_debt_of_its_own_check():
+    arbiter = Arbiter(max_streams=1, tokens_per_minute=600)
+    resume = arbiter.new(5000)
+    assert arbiter.allows(resume, 0, "core")
+    for second in range(60):
+        arbiter.tell("core", second, running(resume, second))
+    arbiter.tell("core", 60, ended(resume, 60))
+
+    assert not arbiter.allows(arbiter.new(), 61) and arbiter.allows(resume, 61)
+
+
+def test_a_stream_whose_end_was_told_to_another_arbiter_gives_up_its_place():
+    arbiter = Arbiter(max_streams=1)
+    assert arbiter.allows(arbiter.new(), 0, "core")
+
+    arbiter.tell("core", 0.5)
+
+    assert arbiter.allows(arbiter.new(), 0.5)
+
+
+async def starts(limits: Limits, held: ExitStack, prompt: int = 1) -> bool:
+    start = Start(1, (), Job("acme", (1,) * prompt, 9, Sampling(1)), (), Label())
+    hold = held.enter_context(limits.holding(start))
+    try:
+        await hold.check()
+    except ApiError:
+        return False
+    hold.record = Record(start.job, [], 0, 0)
+    return True
+
+
+def with_a_core(arbiter: Arbiter, story):
+    async def run():
+        limits = Limits(arbiter, arbiter.look_up)
+        calling = asyncio.create_task(limits.run())
+        with ExitStack() as held:
+            result = await story(limits, held)
+        calling.cancel()
+        return result
+
+    return asyncio.run(run())
 
 
 def test_a_core_that_cannot_reach_the_arbiter_holds_the_limit_alone():
-    async def unreachable(call: Call) -> list:
-        raise OSError
+    async def story(limits: Limits, held: ExitStack) -> list[bool]:
+        first, arbiter.is_reachable = await starts(limits, held), False
+        return [first, await starts(limits, held), await starts(limits, held)]
 
-    async def story() -> list:
-        limits, tenant = Limits(unreachable), Tenant("acme", max_streams=2)
-        running = asyncio.create_task(limits.run())
-        denials = [await limits.claim(Hold(tenant, lambda: (1, 0))) for _ in range(3)]
-        running.cancel()
-        return denials
-
-    assert list(map(bool, asyncio.run(story()))) == [False, False, True]
+    arbiter = Arbiter(max_streams=2)
+    assert with_a_core(arbiter, story) == [True, True, False]
 
 
-def test_the_arbiter_hears_of_a_hang_up_without_waiting_for_a_timer(tmp_path):
-    limiter, tenant = Limiter(), Tenant("acme", max_streams=1)
-
-    async def arbiter(call: Call) -> list:
-        return limiter.hear(call, 0)
-
-    async def story() -> list:
-        accounts, start = (
-            Accounts("", tmp_path / "accounts", arbiter),
-            Start(1, (), Job("acme", (1,), 9, Sampling(1)), ()),
-        )
-        running = asyncio.create_task(accounts.run())
-        with accounts.metering(start, Caller("acme", None, "toy", ""), tenant) as stream:
-            await stream.check_limits()
+def test_the_arbiter_hears_of_a_hang_up_without_waiting_for_a_timer():
+    async def story(limits: Limits, held: ExitStack) -> bool:
+        assert await starts(limits, held)
+        held.close()
         for _ in range(5):
             await asyncio.sleep(0)
-        running.cancel()
-        return await arbiter(Call("another core", [], [Amount(tenant, 1, 0)]))
+        return arbiter.allows(arbiter.new(), 0)
 
-    assert asyncio.run(story()) == [None]
+    arbiter = Arbiter(max_streams=1)
+    assert with_a_core(arbiter, story)
+
+
+def test_a_first_limit_counts_the_streams_that_are_open():
+    async def story(limits: Limits, held: ExitStack) -> list[bool]:
+        assert await starts(limits, held)
+        arbiter.tenant = Tenant("acme", max_streams=2)
+        return [await starts(limits, held), await starts(limits, held)]
+
+    arbiter = Arbiter()
+    assert with_a_core(arbiter, story) == [True, False]
+
+
+def test_a_debt_outlives_a_change_of_arbiter():
+    async def story(limits: Limits, held: ExitStack) -> bool:
+        assert await starts(limits, held, prompt=100_000)
+        held.close()
+        assert not await starts(limits, held)
+        arbiter.limiter = Limiter(arbiter.look_up)
+        return await starts(limits, held)
+
+    arbiter = Arbiter(tokens_per_minute=600)
+    assert not with_a_core(arbiter, story)

@@ -54,7 +54,7 @@ def other(tmp_path):
 def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_total_falls(seed, tmp_path):
     async def story() -> None:
         rng, folders = Random(seed), [tmp_path / name for name in "abc"]
-        copies, cores = list(map(Database, folders)), [Accounts("", folder, None) for folder in folders]
+        copies, cores = list(map(Database, folders)), [Accounts("", folder) for folder in folders]
         running = [asyncio.create_task(core.run()) for core in cores]
         sent, seen = Counts(), [Counts()] * 3
         for number in range(60):
@@ -68,7 +68,7 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
                     await cores[at].on_report(Report(0, (), "", label, *told, sends), ACME)
                 if rng.random() < 0.05:  # It crashes.
                     running[at].cancel()
-                    cores[at] = Accounts("", folders[at], None)
+                    cores[at] = Accounts("", folders[at])
                     running[at] = asyncio.create_task(cores[at].run())
                 copy_some(*rng.sample(copies, 2))
                 most, before, seen = (
@@ -174,7 +174,7 @@ def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_on
         return core.on_report(report, Caller(tenant, key, "toy", ""))
 
     async def story() -> None:
-        crowded, quiet = cores = [Accounts("", tmp_path / name, None) for name in ("one", "other")]
+        crowded, quiet = cores = [Accounts("", tmp_path / name) for name in ("one", "other")]
         running = [asyncio.create_task(core.run()) for core in cores]
         await asyncio.gather(*(tell(crowded, f"user {number}") for number in range(MAX_USERS_A_DAY + 50)))
         await asyncio.gather(tell(crowded, "acme", "key"), tell(crowded, "carried"), tell(quiet, "carried"))

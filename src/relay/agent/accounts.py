@@ -57,7 +57,7 @@ class RecordsQuery(Struct, frozen=True, forbid_unknown_fields=True):
 class Accountant:
     def __init__(self, folder: Path, gossiper: Gossiper, registrars: Registrars) -> None:
         self._folder, self._gossiper, self._registrars = folder, gossiper, registrars
-        self.limiter = Limiter()
+        self.limiter = Limiter(lambda name: gossiper.keys.tenant(name))
         self._repairs = 0
         self._copied: set[str] = set()  # The books that other gateways have sent, and so are not our core's.
 

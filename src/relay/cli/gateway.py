@@ -47,5 +47,5 @@ def gateway(
         AgentsWord(agent, credentials),
     )
     pools = Pools(host, GatewaySettings(name, site, advertise, emulated), OrdersFile(orders))
-    accounts = Accounts(name, accounts_dir, word.ask_arbiter)
+    accounts = Accounts(name, accounts_dir)
     uvloop.run(run_core(host, pools, ApiKeys(api, port, word), word, accounts, drain_s))

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from relay.control.joining.keyring import Keyring, Offer
 from relay.control.joining.messages import ACCESS_HELD_S, Access
-from relay.gateway.accounts.limiter import Call, Denial
+from relay.gateway.accounts.limiter import Call, Ruling
 from relay.gateway.errors import NOT_SERVING, ApiError
 from relay.placement.record import Reason
 from relay.transport.http_client import AsyncClient
@@ -99,12 +99,12 @@ class AgentsWord:
         problem = access.problem if hashes == theirs.hashes else access.problem or held.problem
         return replace(access, problem=problem, keys=Offer(hashes))
 
-    async def ask_arbiter(self, call: Call) -> list[Denial | None]:
+    async def ask_arbiter(self, call: Call) -> Ruling:
         """Raises OSError."""
         origin = self.access.arbiter and f"https://{self.access.arbiter}"
         try:
             reply = await self.http.post(f"{origin}/limits", content=msgspec.json.encode(call))
-            return msgspec.json.decode(reply.raise_for_status().content, type=list[Denial | None])
+            return msgspec.json.decode(reply.raise_for_status().content, type=Ruling)
         except httpx.HTTPError as error:
             raise OSError(error) from None
 

@@ -13,6 +13,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 
 from relay.control.host import RealHost
 from relay.gateway.access import AgentsWord
+from relay.gateway.accounts.limits import Limits
 from relay.gateway.accounts.tabs import Accounts
 from relay.gateway.core_routes import CoreRoutes
 from relay.gateway.desk import ModelLimits, RealDesk, open_form_checker
@@ -38,6 +39,7 @@ async def run_core(
     switchboard, registry, form_checker = Switchboard(host), CollectorRegistry(), open_form_checker()
     registry.register(PoolMetrics(pools))
     ProcessCollector(registry=registry)
+    tenants_limits = Limits(word.ask_arbiter, lambda name: keys.of_cluster.tenant(name))
     key_notices = KeyNotices(keys, registry)
     registry.register(accounts.book.gauge)
     meaning = "How late a timer ran in the core."
@@ -50,7 +52,9 @@ async def run_core(
     def desk_for(pool: OpenPool) -> RealDesk:
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)
         routes = CoreRoutes(pool.rings, word, limits.context, status, registry)
-        return RealDesk(pool.rings, keys, limits, form_checker, routes.answer, accounts, pool.facts.name)
+        return RealDesk(
+            pool.rings, keys, limits, form_checker, routes.answer, accounts, tenants_limits, pool.facts.name
+        )
 
     async with asyncio.TaskGroup() as group:
         chores = [
@@ -60,7 +64,7 @@ async def run_core(
         ]
         tasks = [group.create_task(chore) for chore in chores]
         await word.has_opened.wait()
-        chores = [watch_lag(lag.observe), key_notices.follow(), accounts.run()]
+        chores = [watch_lag(lag.observe), key_notices.follow(), accounts.run(), tenants_limits.run()]
         if keys.file:
             keys.file.look()  # It may have been edited while we waited for the cluster.
             chores.append(keys.file.follow())

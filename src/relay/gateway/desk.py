@@ -14,22 +14,24 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from relay.gateway.accounts.limits import Hold, Limits
 from relay.gateway.accounts.tabs import Accounts, Caller, MeteredStream
 from relay.gateway.api.admission import MAX_OPEN_CHOICES, MAX_OPEN_PROMPT_TOKENS
-from relay.gateway.api.bodies import MAX_BIASED_TOKENS, MAX_NAME_CHARS
+from relay.gateway.api.bodies import MAX_BIASED_TOKENS, MAX_CHOICES, MAX_NAME_CHARS
 from relay.gateway.api.fairness import Ledger, Turns
 from relay.gateway.api.parsing import MAX_PROMPT_LOGPROBS
 from relay.gateway.api.process_pool import ProcessPool, TooCostly
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import Problem, StreamError
 from relay.gateway.keys import ApiKeys
+from relay.gateway.protocol.bills import Line
 from relay.gateway.protocol.grants import Grant, digest_of_job
 from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Report, Standing, Start
 from relay.gateway.rings import Rings
 from relay.grammar import forms
 from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES
 from relay.grammar.spec import Grammar
-from relay.placement.record import Reason
+from relay.placement.record import Reason, Record
 from relay.ring.checks import check_submit
 from relay.ring.messages import Job, ProtocolError, Submit
 
@@ -48,6 +50,25 @@ class ModelLimits:
     vocabulary: int
 
 
+@dataclass(slots=True)
+class _Admitted:
+    """Implements `Admitted`."""
+
+    job: Job
+    hold: Hold
+    metered: MeteredStream
+
+    async def check_limits(self) -> None:
+        await self.hold.check()
+
+    def on_accepted(self, record: Record) -> None:
+        self.hold.record = record
+        self.metered.on_accepted(record)
+
+    def on_told(self, line: Line) -> None:
+        self.metered.on_told(line)
+
+
 def open_form_checker() -> ProcessPool:
     """It forks, so call this before the process has threads or much memory."""
     return ProcessPool(_flaw_in_form)
@@ -64,9 +85,10 @@ class RealDesk:
         form_checker: ProcessPool,
         answer: Callable[[Ask, str | None], Awaitable[Answer]],
         accounts: Accounts,
+        tenants_limits: Limits,
         model_name: str,
     ) -> None:
-        self._accounts, self._model_name = accounts, model_name
+        self._accounts, self._tenants_limits, self._model_name = accounts, tenants_limits, model_name
         self._rings, self._keys, self._limits, self._answer = rings, keys, limits, answer
         self._form_checker, self._form_turns = form_checker, Turns(1)
         self._sound_forms: OrderedDict[tuple[str, bytes], None] = OrderedDict()  # By tenant and digest.
@@ -98,10 +120,12 @@ class RealDesk:
         return Grant(*asked, tenant, key, self._model_name, time.time()).sealed(self._secret)
 
     @contextmanager
-    def admitted(self, front: Hello, start: Start, grant: Grant) -> Iterator[MeteredStream]:
+    def admitted(self, front: Hello, start: Start, grant: Grant) -> Iterator[_Admitted]:
         terms = self._keys.of_cluster.tenant(grant.tenant)
         job = replace(start.job, tenant=terms.name, weight=terms.weight)
-        if not is_valid(job, start.committed, self._limits):
+        if not (
+            start.choice < start.label.choices <= MAX_CHOICES and is_valid(job, start.committed, self._limits)
+        ):
             raise StreamError(Reason.INVALID_JOB)
         shares = FRONTS_SHARES * max(1, len(self._rings.view.plans))
         has_most_choices = self._choices.held(job.tenant) >= shares * MAX_OPEN_CHOICES
@@ -112,12 +136,15 @@ class RealDesk:
         with (
             self._choices.holding(job.tenant, 1),
             self._tokens.holding(job.tenant, tokens),
-            self._accounts.metering(replace(start, job=job), caller, terms) as stream,
+            self._accounts.metering(replace(start, job=job), caller, terms) as metered,
+            self._tenants_limits.holding(replace(start, job=job)) as hold,
         ):
-            yield stream
+            yield _Admitted(job, hold, metered)
 
     async def on_report(self, front: Hello, report: Report) -> None:
         await self._accounts.on_report(report, self._caller_of(front, report))
+        if not report.summary:  # So that its client may start another.
+            await self._tenants_limits.released(report.label.serial)
 
     def _caller_of(self, front: Hello, report: Report) -> Caller:
         if (grant := report.grant) and grant.serial == report.label.serial and grant.is_sealed(self._secret):

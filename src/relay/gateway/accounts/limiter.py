@@ -1,11 +1,15 @@
 """Decides, for all the cores that ask it, whether a tenant may start a request. No I/O.
 
-Each core says all that it has open whenever it calls, so a limiter that starts empty is soon right.
+What must always hold: a limit is looked up as it is applied, and a stream counts once, whichever cores have
+it. Cores name their streams and give whole counts, so a repeat does no harm. They say all that they have open
+twice a second, and remember tenants' debts, so a limiter that starts empty is soon right.
 """
 
 import math
-from collections import Counter
-from typing import Literal
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
@@ -13,21 +17,34 @@ from relay.control.joining.tenants import Tenant
 
 BURST_S = 10.0  # A tenant saves up this long's tokens at most, so no minute has over 7/6 of its limit.
 FORGET_S = 2.0  # A core that is silent so long has lost its streams, or its fronts have moved them.
+KEPT_S = 20.0  # A request with no stream is remembered this long, since one may be on its way to a core.
+SWEEP_EVERY_S = 1.0
+_AWAITED = ""  # In a core's place, for a choice that has yet to reach one.
 
 
-class Amount(Struct, frozen=True, array_like=True):
-    tenant: Tenant
-    streams: int
-    tokens: int
+class Use(Struct, frozen=True, array_like=True, gc=False):
+    """What one core knows of one stream."""
+
+    tenant: str
+    serial: str  # Of its request.
+    choice: int
+    prompt_tokens: int  # Of the whole request.
+    output_tokens: int | None  # None until a ring has accepted it.
+    reserved_tokens: int | None  # Its output counts as at least so many. None once it has ended.
+    paid_tokens: int | None = None  # Of its output, under this limiter or an earlier. None if it is new.
+    choices: int = 1
 
 
 class Call(Struct, frozen=True):
     core: str
-    held: list[Amount]  # The streams that are open, and the tokens since the last call. A refund is negative.
-    claims: list[Amount]  # Each gets a `Denial`, or None.
+    uses: list[Use]  # Those that have ended, or are new here...
+    is_whole: bool  # ...and with this, all that are open.
+    claims: list[Use] = []  # Each gets a `Denial`, or None.
+    balances: dict[str, float] | None = {}  # As an earlier limiter had them. None if they are left out.
 
 
 class Denial(Struct, frozen=True):
+    tenant: Tenant
     limit: Literal["requests", "tokens"]  # OpenAI's words. The first is that on streams.
     streams_left: int
     tokens_left: int
@@ -35,40 +52,185 @@ class Denial(Struct, frozen=True):
     full_s: float  # Until it has saved up all that it may.
 
 
+class Ruling(Struct, frozen=True):
+    denials: list[Denial | None] | None  # None if this core must first tell all its streams and balances.
+    balances: dict[str, float]  # Of the call's tenants, were all that is only reserved refunded.
+
+
+class _Balance(NamedTuple):
+    tokens: float
+    at_s: float
+    per_s: float
+
+
+@dataclass(slots=True, eq=False)
+class _Request:
+    tenant: str
+    serial: str
+    since_s: float
+    ended_s: float = 0  # When a core last let a stream of it go.
+    passes: int = 0  # Claims that its own debt may yet not refuse.
+    prompt_tokens: int = 0
+    outputs: dict[int, int] = field(default_factory=dict)  # By choice, once it is accepted.
+    reserved: dict[int, dict[str, int]] = field(default_factory=dict)  # By open choice and core.
+    # These three are as its tenant's sums have them.
+    streams: int = 0
+    charged: int = 0
+    refundable: int = 0
+
+    @property
+    def used(self) -> int:
+        return self.prompt_tokens + sum(self.outputs.values()) if self.outputs else 0
+
+    @property
+    def cost(self) -> int:
+        most = {
+            choice: max(self.outputs.get(choice, 0), *by.values()) for choice, by in self.reserved.items()
+        }
+        return self.prompt_tokens + sum((self.outputs | most).values()) if most else self.used
+
+    def release(self, choice: int, core: str) -> None:
+        if (by_core := self.reserved.get(choice, {})).pop(core, None) is not None and not by_core:
+            del self.reserved[choice]
+
+    def await_no_more(self) -> None:
+        for choice in list(self.reserved):
+            self.release(choice, _AWAITED)
+
+
 class Limiter:
-    def __init__(self) -> None:
-        self._streams: dict[str, tuple[float, Counter[str]]] = {}  # By core: when it called, and by tenant.
-        self._balances: dict[str, tuple[float, float]] = {}  # By tenant: its tokens, and when it had those.
+    def __init__(self, look_up: Callable[[str], Tenant]) -> None:
+        self._look_up = look_up
+        self._requests: dict[tuple[str, str], _Request] = {}  # By tenant and serial.
+        self._called_s: dict[str, float] = {}  # By core.
+        self._held: dict[str, set[tuple[_Request, int]]] = defaultdict(set)  # Each core's open choices.
+        self._recent: set[_Request] = set()  # Those that await a choice, or may be over.
+        self._streams, self._refundable = Counter[str](), Counter[str]()
+        self._balances: dict[str, _Balance] = {}  # Of the tenants that have less than they may save up.
+        self._swept_s = -math.inf
 
-    def hear(self, call: Call, now_s: float) -> list[Denial | None]:
-        self._streams = {core: each for core, each in self._streams.items() if each[0] > now_s - FORGET_S}
-        self._streams[call.core] = now_s, Counter()
-        for amount in call.held:
-            self._take(call.core, amount, now_s)
-        denials = []
-        for claim in call.claims:
-            denials.append(denial := self._judge(claim, now_s))
-            if not denial:
-                self._take(call.core, claim, now_s)
-        return denials
+    def hear(self, call: Call, now_s: float) -> Ruling:
+        self._sweep(now_s)
+        is_first, self._called_s[call.core] = call.core not in self._called_s, now_s
+        self.adopt(call.balances or {}, now_s)
+        before = self._held.pop(call.core, set()) if call.is_whole else set()
+        for request in {self._note(call.core, use, now_s) for use in call.uses}:
+            self._charge(request, now_s)
+        self._release(call.core, before - self._held[call.core], now_s)
+        if is_first and not (call.is_whole and call.balances is not None):
+            return Ruling(None, {})
+        denials = [self._judge(call.core, claim, now_s) for claim in call.claims]
+        names = {use.tenant for use in (*call.uses, *call.claims)} & self._balances.keys()
+        return Ruling(denials, {name: self._unreserved(name, now_s) for name in names})
 
-    def _take(self, core: str, amount: Amount, now_s: float) -> None:
-        self._streams[core][1][amount.tenant.name] += amount.streams
-        if amount.tenant.tokens_per_minute:
-            self._balances[amount.tenant.name] = self._balance(amount.tenant, now_s) - amount.tokens, now_s
+    def adopt(self, balances: Mapping[str, float], now_s: float) -> None:
+        """No refund can lift a tenant above what another limiter has said, so the lower of the two is right."""
+        for name, tokens in balances.items():
+            self._spend(name, max(self._unreserved(name, now_s) - tokens, 0), now_s)
 
-    def _balance(self, tenant: Tenant, now_s: float) -> float:
-        per_s = (tenant.tokens_per_minute or 0) / 60
-        tokens, at_s = self._balances.get(tenant.name, (math.inf, now_s))
-        return min(tokens + per_s * (now_s - at_s), per_s * BURST_S)
+    def balances(self, now_s: float) -> dict[str, float]:
+        self._sweep(now_s)
+        return {name: self._unreserved(name, now_s) for name in self._balances}
 
-    def _judge(self, claim: Amount, now_s: float) -> Denial | None:
+    def _note(self, core: str, use: Use, now_s: float) -> _Request:
+        if (request := self._requests.get(name := (use.tenant, use.serial))) is None:
+            request = self._requests[name] = _Request(*name, now_s)
+            request.charged = 0 if use.paid_tokens is None else use.prompt_tokens
+        outputs, choice = request.outputs, use.choice
+        if use.paid_tokens is not None and choice not in outputs and choice not in request.reserved:
+            outputs[choice] = use.paid_tokens
+            request.charged += use.paid_tokens
+        request.prompt_tokens = max(request.prompt_tokens, use.prompt_tokens)
+        if use.output_tokens is not None:
+            outputs[choice] = max(outputs.get(choice, 0), use.output_tokens)
+        request.release(choice, _AWAITED)
+        if use.reserved_tokens is None:
+            request.release(choice, core)
+            request.await_no_more()
+            self._held[core].discard((request, choice))
+            self._recent.add(request)
+            request.ended_s = now_s
+        else:
+            self._held[core].add((request, choice))
+            request.reserved.setdefault(choice, {})[core] = use.reserved_tokens
+        return request
+
+    def _release(self, core: str, choices: set[tuple[_Request, int]], now_s: float) -> None:
+        for request, choice in choices:
+            request.release(choice, core)
+            self._charge(request, now_s)
+            self._recent.add(request)
+            request.ended_s = now_s
+
+    def _charge(self, request: _Request, now_s: float) -> None:
+        name, cost, streams = request.tenant, request.cost, len(request.reserved)
+        if cost != request.charged:
+            self._spend(name, cost - request.charged, now_s)
+        self._streams[name] += streams - request.streams
+        self._refundable[name] += (refundable := cost - request.used) - request.refundable
+        request.streams, request.charged, request.refundable = streams, cost, refundable
+
+    def _judge(self, core: str, claim: Use, now_s: float) -> Denial | None:
+        """A request is judged once, for all its choices, by the first that comes."""
+        known = self._requests.get((claim.tenant, claim.serial))
+        is_counted = known is not None and claim.choice in known.reserved
+        if not is_counted and (denial := self._denial(claim, known, now_s)):
+            return denial
+        request = self._note(core, claim, now_s)
+        request.passes -= not is_counted
+        if known is None:
+            request.passes = 2 * claim.choices  # Each may lose its core, and a `resume` be checked first.
+            self._recent.add(request)
+            for choice in range(claim.choices):
+                request.reserved.setdefault(choice, {_AWAITED: claim.reserved_tokens or 0})
+        self._charge(request, now_s)
+        return None
+
+    def _denial(self, claim: Use, known: _Request | None, now_s: float) -> Denial | None:
         """A tenant with any tokens may run into debt, or a long prompt could never start."""
-        tenant = claim.tenant
-        streams_left = (tenant.max_streams or 0) - sum(own[tenant.name] for _, own in self._streams.values())
-        balance = self._balance(tenant, now_s)
-        debt_s = -60 * balance / tenant.tokens_per_minute if tenant.tokens_per_minute else -BURST_S
-        if debt_s < 0 and not (tenant.max_streams and claim.streams > streams_left):
+        tenant, wanted = self._look_up(claim.tenant), 1 if known else claim.choices
+        streams_left = (tenant.max_streams or 0) - self._streams[tenant.name]
+        tokens, _, per_s = self._balance(tenant.name, now_s)
+        has_passed = known is not None and known.passes > 0
+        debt_s = -tokens / per_s if per_s and not has_passed else -BURST_S
+        if debt_s < 0 and not (tenant.max_streams and wanted > streams_left):
             return None
-        left = max(streams_left, 0), max(int(balance), 0)
-        return Denial("requests" if debt_s < 0 else "tokens", *left, max(debt_s, 0), debt_s + BURST_S)
+        left = max(streams_left, 0), max(int(tokens), 0)
+        return Denial(tenant, "requests" if debt_s < 0 else "tokens", *left, max(debt_s, 0), debt_s + BURST_S)
+
+    def _balance(self, name: str, now_s: float) -> _Balance:
+        per_s = (self._look_up(name).tokens_per_minute or 0) / 60
+        last = self._balances.get(name, _Balance(math.inf, now_s, 0))
+        # It is not known when since then a limit was changed.
+        tokens = last.tokens + max(per_s, last.per_s) * (now_s - last.at_s)
+        return _Balance(min(tokens, per_s * BURST_S), now_s, per_s)
+
+    def _unreserved(self, name: str, now_s: float) -> float:
+        tokens, _, per_s = self._balance(name, now_s)
+        return min(tokens + self._refundable[name], per_s * BURST_S)
+
+    def _spend(self, name: str, spent: float, now_s: float) -> None:
+        tokens, _, per_s = self._balance(name, now_s)
+        if per_s and tokens - spent < per_s * BURST_S:
+            self._balances[name] = _Balance(tokens - spent, now_s, per_s)
+        else:
+            self._balances.pop(name, None)
+
+    def _sweep(self, now_s: float) -> None:
+        for core in [core for core, at_s in self._called_s.items() if at_s <= now_s - FORGET_S]:
+            del self._called_s[core]
+            self._release(core, self._held.pop(core), now_s)
+        if now_s < self._swept_s + SWEEP_EVERY_S:
+            return
+        self._swept_s = now_s
+        for request in [each for each in self._recent if now_s >= each.since_s + FORGET_S]:
+            if request.reserved:
+                request.await_no_more()
+                self._charge(request, now_s)
+            if request.reserved:
+                self._recent.remove(request)
+            elif now_s >= request.ended_s + KEPT_S:
+                self._recent.remove(self._requests.pop((request.tenant, request.serial)))
+        for tenant in list(self._balances):
+            self._spend(tenant, 0, now_s)
+        self._streams, self._refundable = +self._streams, +self._refundable

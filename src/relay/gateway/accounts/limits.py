@@ -8,101 +8,158 @@ import asyncio
 import math
 import secrets
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
+
+from msgspec.structs import replace
 
 from relay.control.joining.tenants import Tenant
-from relay.gateway.accounts.limiter import FORGET_S, Amount, Call, Denial, Limiter
+from relay.gateway.accounts.limiter import FORGET_S, Call, Denial, Limiter, Ruling, Use
 from relay.gateway.errors import ApiError, bad_field
+from relay.gateway.protocol.messages import Start
+from relay.placement.record import Record
 
-CALL_EVERY_S = 0.25
+# Of each choice's output, so many count against a limit from its start. What it does not use is refunded.
+RESERVED_TOKENS = 512
+CALL_EVERY_S = 0.5
 TIMEOUT_S = 1.0
 ALONE_S = 2.0  # After a call has failed. By then the agents have chosen another arbiter.
 assert CALL_EVERY_S + TIMEOUT_S < FORGET_S
 
-Arbiter = Callable[[Call], Awaitable[list[Denial | None]]]  # It raises OSError.
+Arbiter = Callable[[Call], Awaitable[Ruling]]  # It raises OSError.
 
 
-@dataclass(slots=True, eq=False)
 class Hold:
-    """One request's part of its tenant's limits."""
+    """One stream's part of its tenant's limits, whether or not that has any yet."""
 
-    tenant: Tenant
-    measure: Callable[[], tuple[int, int]]  # Its streams now, and all the tokens that it is to be charged.
-    charged: int = 0
-    last_call: asyncio.Event | None = None  # It is set once the arbiter knows that this has ended.
+    def __init__(self, start: Start) -> None:
+        job, label, committed = start.job, start.label, len(start.committed)
+        self.record: Record | None = None  # Once a ring has accepted it.
+        self.verdict: asyncio.Future[Denial | None] | None = None
+        self.is_open, self.is_told = True, False
+        self._carried = committed if start.is_carried else None
+        reserved = min(job.max_tokens, (0 if start.is_carried else committed) + RESERVED_TOKENS)
+        names = job.tenant, label.serial or secrets.token_hex(12), start.choice
+        self.claim = Use(
+            *names, max(label.prompt_tokens, len(job.prompt)), None, reserved, None, label.choices
+        )
+        self._paid: int | None = None
+
+    async def check(self) -> None:
+        """Raises ApiError."""
+        if self.verdict and (denial := await asyncio.shield(self.verdict)):
+            raise over_limit(denial, self.claim.choices)
+
+    def on_told(self, output_tokens: int | None = None) -> None:
+        self.is_told, self._paid = True, max(output_tokens or 0, self.claim.reserved_tokens or 0)
+
+    def take_use(self) -> Use:
+        """What it had before it came here, or before its tenant had a limit, is not charged now."""
+        output = len(self.record.tokens) if self.record else self._carried
+        paid = next(each for each in (self._paid, self._carried, output, 0) if each is not None)
+        self.on_told(output)
+        reserved = self.claim.reserved_tokens if self.is_open else None
+        return replace(self.claim, output_tokens=output, reserved_tokens=reserved, paid_tokens=paid)
 
 
 class Limits:
-    def __init__(self, arbiter: Arbiter) -> None:
-        self._arbiter, self._name = arbiter, secrets.token_hex(8)
-        self._own, self._alone_until_s = Limiter(), 0.0
-        self._holds: set[Hold] = set()
-        self._claims: list[tuple[Hold, asyncio.Future[Denial | None]]] = []
+    def __init__(self, arbiter: Arbiter, look_up: Callable[[str], Tenant]) -> None:
+        self._arbiter, self._look_up, self._name = arbiter, look_up, secrets.token_hex(8)
+        self._own, self._alone_until_s = Limiter(look_up), 0.0
+        self._open: set[Hold] = set()  # Those that may run.
+        self._claims: list[Hold] = []
+        self._news: list[Hold] = []
+        self._last_calls: dict[str, asyncio.Event] = {}  # By serial, the call that tells of a stream's end.
         self._has_news, self._next_call = asyncio.Event(), asyncio.Event()
+        self._whole_s = 0.0  # When the next whole call is due.
+        self._is_unknown = False  # To whichever limiter last answered.
 
-    def claim(self, hold: Hold) -> asyncio.Future[Denial | None]:
-        self._holds.discard(hold)
-        self._claims.append((hold, verdict := asyncio.get_running_loop().create_future()))
-        self._has_news.set()
-        return verdict
-
-    def count(self, hold: Hold) -> None:
-        """For one that another core has let start."""
-        self._holds.add(hold)
-        self._has_news.set()
-
-    def on_ended(self, hold: Hold) -> None:
-        """A client that has hung up may be asking another gateway already."""
-        if hold in self._holds:
-            hold.last_call = self._next_call
+    @contextmanager
+    def holding(self, start: Start) -> Iterator[Hold]:
+        hold, is_limited = Hold(start), self._look_up(start.job.tenant).is_limited
+        if is_limited and not start.is_carried:
+            hold.verdict = asyncio.get_running_loop().create_future()
+            self._claims.append(hold)
             self._has_news.set()
+        else:
+            self._open.add(hold)
+            if is_limited:
+                self._tell(hold)
+        try:
+            yield hold
+        finally:
+            hold.is_open = False
+            self._open.discard(hold)
+            if hold.is_told:  # A client that has hung up may be asking another gateway already.
+                self._tell(hold)
+                self._last_calls[hold.claim.serial] = self._next_call
+
+    def _tell(self, hold: Hold) -> None:
+        self._news.append(hold)
+        self._has_news.set()
+
+    async def released(self, serial: str) -> None:
+        """Returns once the arbiter knows which of this request's streams have ended."""
+        if call := self._last_calls.get(serial):
+            await call.wait()
 
     async def run(self) -> None:
         """For ever. One call is made at a time, so each counts all that the last one granted."""
         while True:
             with suppress(TimeoutError):
-                async with asyncio.timeout(CALL_EVERY_S if self._holds else None):
+                async with asyncio.timeout(CALL_EVERY_S):
                     await self._has_news.wait()
             self._has_news.clear()
-            claims, this_call = self._claims, self._next_call
-            self._claims, self._next_call = [], asyncio.Event()
-            call = Call(self._name, self._held(), [_uncharged(hold) for hold, _ in claims])
-            for (hold, verdict), asked, denial in zip(
-                claims, call.claims, await self._ask(call), strict=True
-            ):
-                verdict.set_result(denial)
-                if not denial:
-                    hold.charged += asked.tokens
-                    self._holds.add(hold)
+            this_call, self._next_call = self._next_call, asyncio.Event()
+            await self._call(time.monotonic())
             this_call.set()
+            self._last_calls = {
+                serial: call for serial, call in self._last_calls.items() if not call.is_set()
+            }
 
-    def _held(self) -> list[Amount]:
-        by_tenant: dict[Tenant, tuple[int, int]] = {}
-        for hold in list(self._holds):
-            new, (streams, tokens) = _uncharged(hold), by_tenant.get(hold.tenant, (0, 0))
-            by_tenant[hold.tenant] = streams + new.streams, tokens + new.tokens
-            hold.charged += new.tokens
-            if not new.streams:
-                self._holds.remove(hold)
-        return [Amount(tenant, *sums) for tenant, sums in by_tenant.items()]
+    async def _call(self, now_s: float) -> None:
+        claims, told = [hold for hold in self._claims if hold.is_open], set(self._news)
+        self._claims, self._news, balances = [], [], {}
+        if is_whole := self._is_unknown or now_s >= self._whole_s:
+            balances = self._own.balances(now_s)
+            limited = {
+                name for name in {each.claim.tenant for each in self._open} if self._look_up(name).is_limited
+            }
+            told.update(hold for hold in self._open if hold.claim.tenant in limited)
+        if not (claims or told or balances):  # With debts to remember, it watches for a new arbiter.
+            return
+        uses, asked = [hold.take_use() for hold in told], [hold.claim for hold in claims]
+        self._whole_s = now_s + CALL_EVERY_S if is_whole else self._whole_s
+        call = Call(self._name, uses, is_whole, asked, balances if self._is_unknown or not balances else None)
+        denials = (await self._ask(call)).denials
+        self._is_unknown = denials is None
+        if denials is None:
+            self._claims[:0] = claims
+            self._has_news.set()
+        else:
+            self._on_denials(claims, denials)
 
-    async def _ask(self, call: Call) -> list[Denial | None]:
+    def _on_denials(self, claims: list[Hold], denials: list[Denial | None]) -> None:
+        for hold, denial in zip(claims, denials, strict=True):
+            assert hold.verdict
+            hold.verdict.set_result(denial)
+            if not denial:
+                hold.on_told()
+                (self._open.add if hold.is_open else self._tell)(hold)
+
+    async def _ask(self, call: Call) -> Ruling:
         if time.monotonic() >= self._alone_until_s:
             with suppress(OSError):
                 async with asyncio.timeout(TIMEOUT_S):
-                    return await self._arbiter(call)
+                    ruling = await self._arbiter(call)
+                self._own.adopt(ruling.balances, time.monotonic())
+                return ruling
             self._alone_until_s = time.monotonic() + ALONE_S
         return self._own.hear(call, time.monotonic())
 
 
-def _uncharged(hold: Hold) -> Amount:
-    streams, tokens = hold.measure()
-    return Amount(hold.tenant, streams, tokens - hold.charged)
-
-
-def over_limit(tenant: Tenant, denial: Denial, choices: int = 1) -> ApiError:
+def over_limit(denial: Denial, choices: int = 1) -> ApiError:
+    tenant = denial.tenant
     if tenant.max_streams and choices > tenant.max_streams:  # No wait would help.
         return bad_field(
             "n", f"this request has {choices} choices, and your limit is {tenant.max_streams} at once"

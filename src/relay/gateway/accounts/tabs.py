@@ -18,8 +18,6 @@ from msgspec.structs import replace
 
 from relay.control.joining.tenants import Tenant
 from relay.gateway.accounts.book import Book
-from relay.gateway.accounts.limiter import Denial
-from relay.gateway.accounts.limits import Arbiter, Hold, Limits, over_limit
 from relay.gateway.accounts.records import COMPLETE, Part, RequestRecord
 from relay.gateway.accounts.spans import Spans, open_spans
 from relay.gateway.accounts.totals import Counts, Heading, Row
@@ -28,8 +26,6 @@ from relay.gateway.protocol.messages import Report, Start
 from relay.placement.record import Record
 from relay.ring.messages import Job
 
-# Of each choice's output, so many count against a limit from its start. What it does not use is refunded.
-RESERVED_TOKENS = 512
 IDLE_S = 20.0  # A tab with no stream is closed after this. Its front has been lost, or has left us.
 SWEEP_EVERY_S = 5.0
 MAX_USERS_A_DAY = 20_000  # Without keys, clients name their own tenants. Later names are counted as...
@@ -51,21 +47,9 @@ class Tab:
         self.sends = 0  # As in `Bill`: those that came here.
         self.lines: dict[int, Row] = {}  # By choice.
         self.streams: set[MeteredStream] = set()  # Those that are open.
-        self.started = 0  # Since it last had none.
-        self.hold: Hold | None = None  # If its tenant has a limit.
-        self.verdict: asyncio.Future[Denial | None] | None = None
         self.prompt_tokens = 0  # Zero until a ring has accepted it.
         self.generated_tokens = self.accepted_drafts = self.recoveries = 0  # Of streams that have ended.
         self.rings: dict[int, None] = {}
-
-    def measure(self) -> tuple[int, int]:
-        """For `Hold`. Choices that have yet to arrive are taken to be like those that have."""
-        if not self.streams:
-            return 0, self.prompt_tokens + self.generated_tokens
-        any_stream, unseen = next(iter(self.streams)), max(self.label.choices - self.started, 0)
-        output = sum(max(each.generated_tokens, each.reserved_tokens) for each in self.streams)
-        output += self.generated_tokens + unseen * any_stream.reserved_tokens
-        return len(self.streams) + unseen, any_stream.prompt_tokens + output
 
     def row_for(self, line: Line) -> Row:
         assert self.payer is not None
@@ -97,23 +81,15 @@ class Tab:
 
 
 class MeteredStream:
-    """Implements `Admitted`."""
-
     def __init__(self, accounts: "Accounts", tab: Tab, start: Start) -> None:
         self.job: Job = start.job
         self._accounts, self._tab, self.committed = accounts, tab, len(start.committed)
         self.record: Record | None = None
         self.prompt_tokens = max(tab.label.prompt_tokens, len(start.job.prompt)) + self.committed
-        self.reserved_tokens = min(start.job.max_tokens - self.committed, RESERVED_TOKENS)
 
     @property
     def generated_tokens(self) -> int:
         return len(self.record.tokens) - self.committed if self.record else 0
-
-    async def check_limits(self) -> None:
-        hold, verdict = self._tab.hold, self._tab.verdict
-        if hold and verdict and (denial := await asyncio.shield(verdict)):
-            raise over_limit(hold.tenant, denial, self._tab.label.choices)
 
     def on_accepted(self, record: Record) -> None:
         is_first, self._tab.prompt_tokens, self.record = (
@@ -129,8 +105,8 @@ class MeteredStream:
 
 
 class Accounts:
-    def __init__(self, gateway: str, folder: Path, arbiter: Arbiter) -> None:
-        self._gateway, self.book, self._limits = gateway, Book(folder), Limits(arbiter)
+    def __init__(self, gateway: str, folder: Path) -> None:
+        self._gateway, self.book = gateway, Book(folder)
         self._spans: Spans | None = None
         self._tabs: dict[str, Tab] = {}  # By serial.
         self._day, self._users = datetime.now(UTC).date(), set[str]()
@@ -140,7 +116,6 @@ class Accounts:
         self._spans = open_spans()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.book.run())
-            tasks.create_task(self._limits.run())
             while True:
                 await asyncio.sleep(SWEEP_EVERY_S)
                 since_s = time.monotonic() - IDLE_S
@@ -160,17 +135,12 @@ class Accounts:
     @contextmanager
     def metering(self, start: Start, caller: Caller, tenant: Tenant) -> Iterator[MeteredStream]:
         tab = self._tab_for(start.label, caller, has_settings=tenant != Tenant(tenant.name))
-        tab.started = tab.started + 1 if tab.streams else 1
         tab.streams.add(stream := MeteredStream(self, tab, start))
-        if tab.started == 1 and tenant.is_limited:
-            self._hold(tab, tenant, stream, is_carried=start.is_carried)
         try:
             yield stream
         finally:
             tab.streams.remove(stream)
             tab.active_s = time.monotonic()
-            if tab.hold and not tab.streams:
-                self._limits.on_ended(tab.hold)
             if record := stream.record:
                 tab.generated_tokens += stream.generated_tokens
                 tab.accepted_drafts += record.accepted_drafts
@@ -178,17 +148,6 @@ class Accounts:
                 tab.rings |= dict.fromkeys(record.rings)
                 if not tab.streams and tab.label.serial in self._tabs:
                     self.write_record(tab)
-
-    def _hold(self, tab: Tab, tenant: Tenant, first: MeteredStream, *, is_carried: bool) -> None:
-        """One that is carried has been let start by its last core, and charged there if it has any tokens."""
-        tab.hold = tab.hold or Hold(
-            tenant, tab.measure, first.prompt_tokens if is_carried and first.committed else 0
-        )
-        if is_carried:
-            tab.verdict, tab.started = None, max(tab.label.choices, 1)  # Some may have ended there.
-            self._limits.count(tab.hold)
-        else:
-            tab.verdict = self._limits.claim(tab.hold)
 
     async def on_report(self, report: Report, caller: Caller) -> None:
         """Returns once the client may be told these lines."""
@@ -202,8 +161,6 @@ class Accounts:
             self.write_record(tab, summary)
         if report.lines:
             await self.book.written()
-            if tab.hold and tab.hold.last_call and not summary:  # So that its client may start another.
-                await tab.hold.last_call.wait()
 
     def write_record(self, tab: Tab, summary: Summary | None = None) -> None:
         record = tab.record(self._gateway)
