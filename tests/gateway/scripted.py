@@ -1,6 +1,7 @@
 """A gateway's request path in this process, over a ring that gives the tokens which a test chooses."""
 
 import asyncio
+import time
 from collections.abc import Sequence
 from functools import cache
 
@@ -34,6 +35,7 @@ class ScriptedStream:
     """After its tokens it stalls."""
 
     cached_tokens, has_begun = 0, True
+    slowness = 0  # The passes of the event loop that a read takes.
 
     def __init__(self, tokens: Sequence[int], job, is_resumed: bool, has_closed: asyncio.Event) -> None:
         self.close = self.finish = has_closed.set
@@ -41,6 +43,8 @@ class ScriptedStream:
         self._scored = () if is_resumed or job.sampling.prompt_logprobs is None else job.prompt[1:]
 
     async def read(self, wait_s: float, at_once=None) -> Progress:
+        for _ in range(self.slowness):
+            await asyncio.sleep(0)
         tokens, self._tokens = self._tokens, ()
         if not tokens:
             raise StreamError(Reason.STALLED)
@@ -71,6 +75,7 @@ class ScriptedGateway:
 
     def __init__(self, model: ServedModel) -> None:
         self.model, self.tokens = model, list[int]()
+        self.age_s = 0.0  # Of each request, once it has been parsed. An old one has a slow ring.
         self.ring_count, self.cache_slots, self._history = 0, (), History()
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
         self.check_schema, self.follows_other_tokens = _check_schema, False
@@ -85,8 +90,11 @@ class ScriptedGateway:
     def says(self, text: str) -> None:
         self.tokens = [*self.model.encode(text), END]
 
-    async def start(self, job, committed: Sequence[int], keys, item) -> ScriptedStream:
-        return ScriptedStream(self.tokens[len(committed) :], job, bool(committed), self.has_closed_a_stream)
+    async def start(self, job, committed: Sequence[int], keys, item, terms) -> ScriptedStream:
+        self.terms = terms
+        stream = ScriptedStream(self.tokens[len(committed) :], job, bool(committed), self.has_closed_a_stream)
+        stream.slowness = 100 if self.age_s else 0
+        return stream
 
     async def settle(self, report, bill) -> bool:
         return True
@@ -105,11 +113,17 @@ class ScriptedGateway:
         try:
             request = await fitted(self._parsed(path, body), self._admissions.context, self._history)
             self._admissions.check_share(request)
-            self._admissions.check_room(request)
+            request = self._admissions.with_room(request)
             choices = make_choices(request, self.model)
             reply = ROUTES[path].reply(request, choices, self.model)
             handler = RequestHandler(
-                request, choices, reply, self.check_schema, self._admissions, self._metrics, 0
+                request,
+                choices,
+                reply,
+                self.check_schema,
+                self._admissions,
+                self._metrics,
+                time.monotonic() - self.age_s,
             )
         except ApiError as error:
             handler = error.response()

@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 from collections.abc import Iterator
+from unittest.mock import ANY
 
 import httpx
 import psutil
@@ -57,4 +58,8 @@ def test_when_time_is_up_a_slow_reader_is_told_just_what_it_was_sent(lone, unrea
     for choice in unread.error["choices"]:
         chunks = [each for each in unread.choices if each["index"] == choice["index"]]
         tokens = [token for each in chunks for token in each["token_ids"]]
-        assert choice["committed"] == {"text": "".join(each["text"] for each in chunks), "token_ids": tokens}
+        assert choice["committed"] == {
+            "text": "".join(each["text"] for each in chunks),
+            "token_ids": tokens,
+            "system_fingerprint": ANY,
+        }

@@ -61,7 +61,11 @@ def test_a_stream_that_loses_its_only_ring_ends_with_its_prefix_and_can_be_resum
         lone.stop(worker)
 
         assert broken.until().error["code"] == "stalled" and not broken.done
-        assert broken.error["committed"] == {"text": broken.text, "token_ids": broken.tokens}
+        assert broken.error["committed"] == {
+            "text": broken.text,
+            "token_ids": broken.tokens,
+            "system_fingerprint": broken.error["system_fingerprint"],
+        }
         assert (broken.choices[-1]["text"], broken.choices[-1]["token_ids"]) == ("", []), "no keep-alive"
         prefix = whole.result().json()["error"]["committed"]["token_ids"]
         assert whole.result().status_code == 503 and prefix == reference(len(prefix), **HALF_CHARACTERS) != []

@@ -12,17 +12,17 @@ from relay.backend.interface import Sampling
 from relay.control.plan import Peer, Plan, StageSpec
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
-from relay.placement.record import Record
+from relay.placement.record import Record, Terms
 from relay.placement.router import Route
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Admission, Commit, Commits, Cost, Job, Queued, Submit
 
-COST, USUAL_TOKENS = Cost(0, 0.005), 250
+COST, USUAL_TOKENS, PAGES = Cost(0, 0.005), 250, 10_000
 
 
 class Table:
-    def __init__(self, rings: int = 1, **timing: float) -> None:
-        self.placer, self.now_s = Placer(Timing(**timing)), 100.0
+    def __init__(self, rings: int = 1, context: int = 2**31, **timing: float) -> None:
+        self.placer, self.now_s = Placer(Timing(**timing), context), 100.0
         self._names: dict[Record, str] = {}
         self._told: dict[Record, str] = {}
         self._tickets: dict[int, str] = {}
@@ -48,12 +48,15 @@ class Table:
         text: int = 0,
         resumed: int = 0,
         home: int | None = None,
+        request: int = 0,
         **job,
     ) -> None:
         prompt = (text or 1000 + len(self._names),) * tokens
         asked = Job(name.rstrip(string.digits), prompt, 1000, Sampling(len(self._names)), **job)
         route = Route(asked, {} if home is None else {home: tokens})
-        record, effects = self.placer.start(asked, [1] * resumed, self.now_s, route=route)
+        record, effects = self.placer.start(
+            asked, [1] * resumed, self.now_s, Terms(request=str(request or "")), route
+        )
         self._names[record] = name
         self._note(effects)
 
@@ -67,6 +70,9 @@ class Table:
     def no_pages(self, name: str) -> None:
         self._answer(name, "full")
 
+    def out_of_room(self, name: str) -> None:
+        self._answer(name, "out_of_room")
+
     def token(self, name: str, count: int = 1) -> None:
         (placement,) = (record := self._record(name)).placements
         if not placement.is_admitted:
@@ -77,11 +83,11 @@ class Table:
     def silence(self, ring: str) -> None:
         self._silent.add(int(ring))
 
-    def mend(self, ring: str) -> None:
+    def mend(self, ring: str, pages: int = PAGES) -> None:
         self._version += 1
         self._silent.discard(int(ring))
         stage = StageSpec(Peer(ring, self._version, "", ""), 0, 1, COST)
-        plan = Plan(int(ring), self._version, self._version, (stage,), 10_000)
+        plan = Plan(int(ring), self._version, self._version, (stage,), pages)
         self._note(self.placer.on_plans([plan], self.now_s))
 
     def wait(self, seconds: str) -> None:

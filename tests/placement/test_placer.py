@@ -12,6 +12,14 @@ TABLES = {
         wait 3
         begin a1    -> a1 200
     """),
+    "once one choice has begun, its request's others are behind nobody": ({"max_queue_s": 10}, """
+        ask a1 request=1    -> a1 to 0
+        ask a2 request=1
+        ask a3 request=2
+        begin a1            -> a1 200, a2 200
+        ask a4 request=1    -> a4 200
+        wait 11             -> a3 full
+    """),
     "a quiet tenant passes a flood, and tenants then alternate": ({}, """
         ask a1      -> a1 to 0
         ask a2

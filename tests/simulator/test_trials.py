@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from relay.backend.interface import Sampling
+from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.grammar.engines import engines_of
 from relay.grammar.forms import json_form
 from relay.grammar.lark.grammars import regex_grammar
@@ -108,6 +108,17 @@ def test_such_an_answer_gets_the_same_ending_when_it_is_resumed_after_its_last_t
     sim.finish()
 
     assert (stream.tokens, stream.failures, stream.is_out_of_room) == (final, [], True)
+
+
+def test_an_answer_whose_first_token_is_on_trial_as_the_context_ends_is_empty():
+    grammar = Grammar(json_form({"type": "number", "maximum": 1}))
+    sampling = Sampling(0, logit_bias=((TOKENIZER.token_to_id("5"), 100.0),), grammar=grammar)
+    sim = Simulation(checkpoint=TOY, capacity_pages=12)
+    stream = sim.submit_job(Job("a", (1,) * (12 * PAGE_SLOTS - 3), 2, sampling))
+
+    sim.finish()
+
+    assert (stream.tokens, stream.failures, stream.is_out_of_room) == ([], [], True)
 
 
 def test_a_resume_within_a_trial_that_cannot_pass_ends_with_an_error():

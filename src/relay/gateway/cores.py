@@ -33,7 +33,7 @@ from relay.gateway.protocol.messages import (
     ToFront,
 )
 from relay.gateway.wake_queue import WakeQueue
-from relay.placement.record import Reason
+from relay.placement.record import NEW, Reason, Terms
 from relay.placement.timing import HEARTBEAT_S
 from relay.ring.messages import Job, ProtocolError
 from relay.transport.connection import Connection, Redialer
@@ -209,12 +209,22 @@ class Cores:
         committed: Sequence[int],
         keys: Keys = (),
         item: Item | None = None,
-        room_slots: int = 0,
+        terms: Terms = NEW,
     ) -> Stream:
         """Returns once a core has accepted it, to go on after `committed`. Raises StreamError or ApiError."""
         if self.refuses:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
-        held = HeldStream(keys, job, list(committed), item, room_slots, since_s=self._host.now_s(), spec=spec)
+        held = HeldStream(
+            keys,
+            job,
+            list(committed),
+            item,
+            terms.room_slots,
+            terms.queued_s,
+            was_placed=terms.was_queued,
+            since_s=self._host.now_s(),
+            spec=spec,
+        )
         stream = self._streams[held] = Stream(self, held)
         try:
             self._perform(self.front.open(held, held.since_s))
@@ -391,9 +401,9 @@ class Cells(NamedTuple):
         committed: Sequence[int],
         keys: Keys = (),
         item: Item | None = None,
-        room_slots: int = 0,
+        terms: Terms = NEW,
     ) -> Stream:
-        return await self.cores.open(self.spec, job, committed, keys, item, room_slots)
+        return await self.cores.open(self.spec, job, committed, keys, item, terms)
 
     async def ask(self, ask: Ask) -> Answer:
         return await self.cores.ask(ask, self.spec)

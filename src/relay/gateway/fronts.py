@@ -5,7 +5,7 @@ so does all that it began.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Coroutine, Hashable
 from contextlib import AbstractContextManager, ExitStack, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -120,7 +120,7 @@ class Fronts:
     def __init__(self, host: Host, rings: Rings) -> None:
         self._host, self._rings, self._timing = host, rings, FrontTiming()
         self._links: dict[Connection, _Link] = {}
-        self._granted: dict[Grant, tuple[_Link, int]] = {}  # Each open stream's link and ticket.
+        self._granted: dict[Hashable, tuple[_Link, int]] = {}  # Each open stream's link and ticket.
         self._waits_told_s = 0.0
 
     @property
@@ -230,14 +230,14 @@ class Fronts:
 
     def _admit(self, link: _Link, start: Start) -> None:
         grant = self._desk.grant_for(link.hello, start)
-        if earlier := self._granted.get(grant):  # A grant is for one stream, however often it is shown.
+        if earlier := self._granted.get(grant.stream):  # It counts once against its tenant's limits.
             if earlier[1] > start.ticket:  # This came late, by a link that its front has given up.
                 raise StreamError(Reason.UNAVAILABLE)
             self._refuse(*earlier, StreamError(Reason.UNAVAILABLE))
         start = replace(start, keys=(), is_carried=grant == start.grant)
         stack = link.open[start.ticket] = ExitStack()
-        self._granted[grant] = link, start.ticket
-        stack.callback(self._granted.pop, grant)
+        self._granted[grant.stream] = link, start.ticket
+        stack.callback(self._granted.pop, grant.stream)
         admitted = stack.enter_context(self._desk.admitted(link.hello, start, grant))
         link.admitted[start.ticket] = admitted
         self._spawn(link, start.ticket, self._start(link, replace(start, job=admitted.job), grant))
@@ -253,8 +253,14 @@ class Fronts:
     async def _start(self, link: _Link, start: Start, grant: Grant) -> None:
         await (admitted := link.admitted[start.ticket]).check_limits()
         await self._desk.check_grammar(start.job)
-        queued_s = start.queued_s if start.is_carried else start.queued_s or 0
-        terms = Terms(start.silent_s, start.room_slots, queued_s, start.was_queued, start.is_carried)
+        terms = Terms(
+            start.silent_s,
+            start.room_slots,
+            start.queued_s,
+            start.was_queued,
+            start.is_carried,
+            start.label.serial,
+        )
         on_queued = partial(link.queued.__setitem__, start.ticket)
         reader = await self._rings.start(start.job, start.committed, terms, on_queued)
         link.readers[start.ticket] = reader

@@ -7,7 +7,7 @@ What must always hold: an open record is queued for admission, or is lost, or is
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import cache
 
 from msgspec.structs import replace
@@ -51,6 +51,7 @@ class Placer:
         self._bound, self._deadlines = QueueBound(timing), Deadlines(timing)
         self.offenders = self._isolation.offenders
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
+        self._choices: dict[tuple[str, str], dict[Record, None]] = {}  # The same, by tenant and request.
         self._count = 0
         self._versions: dict[int, int] = {}
         self._most_slots_ever = 0  # In any ring, even before this gateway started.
@@ -76,7 +77,7 @@ class Placer:
         # A resumed stream that does not say what it was admitted to may have begun under any earlier ring.
         promised_slots = terms.room_slots or (self._most_slots_ever if committed else 0)
         room_slots = min(max(promised_slots, most_slots), self._context)
-        record = Record(job, list(committed), now_s, now_s, room_slots)
+        record = Record(job, list(committed), now_s, now_s, room_slots, request=terms.request)
         record.arrived_s, record.route = now_s - terms.silent_s, route or record.route
         if not (rings := self._hopeful_rings(record, even_loading=terms.is_accepted)):
             reason = Reason.TOO_LARGE if 0 < most_slots <= record.length else Reason.UNAVAILABLE
@@ -93,7 +94,9 @@ class Placer:
             return record, self.fail(record, Reason.HARMFUL)
         self._isolation.reopen(record, now_s)
         self._open(record, now_s)
-        effects = self._accept(record) if terms.is_accepted else []
+        if any(each.is_accepted and each not in self._bound for each in self._with_other_choices(record)):
+            terms = terms._replace(is_accepted=True, queued_s=None)
+        effects = self._answer(record) if terms.is_accepted else []
         if self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
             return record, effects
@@ -105,6 +108,8 @@ class Placer:
 
     def _open(self, record: Record, now_s: float) -> None:
         self._records.setdefault(record.job.tenant, {})[record] = None
+        if record.request:
+            self._choices.setdefault((record.job.tenant, record.request), {})[record] = None
         self._count += 1
         self._deadlines.watch(record, now_s)
 
@@ -117,8 +122,17 @@ class Placer:
         return self._start_queued(now_s) if may_be_first else []
 
     def _accept(self, record: Record) -> list[Effect]:
-        """It has its 200, and `--max-queue-s` no longer applies."""
-        self._bound.discard(record)
+        """Its request has its 200, and `--max-queue-s` no longer applies: its choices wait as one."""
+        if record.is_accepted and record not in self._bound:
+            return []
+        for each in (choices := self._with_other_choices(record)):
+            self._bound.discard(each)
+        return [effect for each in choices for effect in self._answer(each)]
+
+    def _with_other_choices(self, record: Record) -> Collection[Record]:
+        return self._choices.get((record.job.tenant, record.request), (record,))
+
+    def _answer(self, record: Record) -> list[Effect]:
         is_news, record.is_accepted = not record.is_accepted, True
         return [Wake(record)] if is_news else []
 
@@ -151,6 +165,10 @@ class Placer:
         self._count -= 1
         if not own:
             del self._records[record.job.tenant]
+        if choices := self._choices.get(request := (record.job.tenant, record.request)):
+            del choices[record]
+            if not choices:
+                del self._choices[request]
         for placement in record.placements:
             placement.ring.left.append((placement.ring.answered_s, record))
         effects = self.placements.withdraw_all(record)
@@ -418,8 +436,7 @@ class Placer:
     def _answer_unstarted(self, record: Record, now_s: float) -> list[Effect]:
         """Its client must hear something. Only under a longer bound than that may `full` follow a 200."""
         if self.timing.max_queue_s > self.timing.headers_s:
-            record.is_accepted = True
-            return [Wake(record)]
+            return self._answer(record)
         is_nearly_expired = self._bound.waited_s(record) > self.timing.headers_s - LEAST_QUEUE_S
         return self._turn_away(record, now_s) if is_nearly_expired else self._accept(record)
 

@@ -41,6 +41,7 @@ class Terms(NamedTuple):
     queued_s: float | None = 0  # Its time behind others. None once `--max-queue-s` no longer applies to it.
     was_queued: bool = False  # At another core, so it is no new request.
     is_accepted: bool = False
+    request: str = ""  # The same for all the choices of one.
 
 
 NEW = Terms()
@@ -85,6 +86,7 @@ class Record:
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
     is_accepted: bool = False  # It has its 200: its prefill has begun, or it has waited `headers_s`.
+    request: str = ""  # As in `Terms`.
     queue: Lane = "short"  # Where it waits to begin.
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
     failure: Reason | None = None

@@ -124,7 +124,7 @@ class Limiter:
         return Ruling(denials, {name: self._unreserved(name, now_s) for name in names})
 
     def adopt(self, balances: Mapping[str, float], now_s: float) -> None:
-        """No refund can lift a tenant above what another limiter has said, so the lower of the two is right."""
+        """No refund can lift a tenant above what another limiter has said, so the lower is right."""
         for name, tokens in balances.items():
             self._spend(name, max(self._unreserved(name, now_s) - tokens, 0), now_s)
 

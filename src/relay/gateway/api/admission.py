@@ -3,11 +3,14 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from msgspec.structs import replace
+
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import room_for_output
 from relay.gateway.cores import Cells
 from relay.gateway.errors import ApiError
+from relay.grammar.trials import MAX_TRIAL_TOKENS
 
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
 MAX_OPEN_CHOICES = 2048
@@ -45,10 +48,31 @@ class AdmissionControl:
         ):
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
 
+    def with_room(self, request: ParsedRequest) -> ParsedRequest:
+        """With the context that its answers must fill, to end with `length` short of their limit.
+
+        Where a KV cache sets that, the reply's fingerprint says so, and a `resume` brings it back.
+        """
+        self.check_room(request)
+        jobs = [prompt.job for prompt in request.prompts]
+        on_trial = MAX_TRIAL_TOKENS if jobs[0].sampling.grammar and jobs[0].sampling.grammar.form else 0
+        needed = min(max(len(job.prompt) + job.max_tokens for job in jobs) + on_trial, self._most_context)
+        if request.has_fingerprint:
+            return replace(request, room_slots=min(needed, request.began_under or needed))
+        if (
+            request.resumed
+        ):  # Unless all of it had to fit, a core goes by the largest cache that it has known.
+            return replace(request, room_slots=max(needed - on_trial, 0) if request.must_fit else 0)
+        context = request.cut_to or self.context
+        began_under = context if request.cut_to or context < needed else None
+        return replace(request, room_slots=min(needed, context), began_under=began_under)
+
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse one whose choices could never all fit, each with its whole prompt."""
         longest = max(len(prompt.job.prompt) for prompt in request.prompts)
-        must_fit = request.prompts[0].stop_criteria.max_tokens if request.must_fit else None
+        must_fit = (
+            request.prompts[0].stop_criteria.max_tokens if request.must_fit and not request.resumed else None
+        )
         room_for_output("prompt", longest, must_fit, self.context)
         slots = sum(self.cluster.cache_slots)
         if 0 < slots < request.prompt_tokens * len(request.seeds):

@@ -75,6 +75,8 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     truncation: Truncation | None = None
     cut_to: int | None = None  # The KV cache's size, once a prompt has been cut to fit it.
     has_fingerprint: bool = False  # Its `resume` says which model it began on.
+    began_under: int | None = None  # The KV cache's size as its answer began, if that could cut or end it.
+    room_slots: int = 0  # As in `Terms`.
 
     def with_options(self, **changes: object) -> "ParsedRequest":
         return replace(self, options=replace(self.options, **changes))

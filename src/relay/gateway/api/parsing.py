@@ -69,7 +69,7 @@ def parse_generation(
     scored = body.resume.scored_tokens if body.resume and body.prompt_logprobs is None else 0
     seeds, options = _seeds(seed, body.n), _reply_options(body, dialect)
     schema = dialect.constraint.schema if dialect.constraint else None
-    must_fit = dialect.max_tokens is not None and not dialect.cuts_to_fit and not resumed
+    must_fit = dialect.max_tokens is not None and not dialect.cuts_to_fit
     return ParsedRequest(
         tuple(prompts),
         seeds,
@@ -80,6 +80,7 @@ def parse_generation(
         truncation=truncation,
         answer_schema=schema,
         has_fingerprint=bool(body.resume and body.resume.system_fingerprint),
+        began_under=_began_under(body),
     )
 
 
@@ -104,8 +105,8 @@ def _check(
     if len(body.resume.token_ids) > model.context:
         raise bad_field("resume", "has more tokens than the context")
     model.check_tokens("resume", body.resume.token_ids)
-    cut = fingerprint_with_cut(model.system_fingerprint, truncation.context if truncation else None)
-    if body.resume.system_fingerprint not in (None, model.system_fingerprint, cut):
+    ours = fingerprint_with_cut(model.system_fingerprint, _began_under(body))
+    if body.resume.system_fingerprint not in (None, ours):
         problem = f"this gateway's system_fingerprint is {model.system_fingerprint}, so its tokens may differ"
         raise bad_field("resume", problem, "fingerprint_mismatch")
     if choices > 1:
@@ -139,11 +140,15 @@ def _truncated(
     return tuple(prompt[-kept:])
 
 
+def _began_under(body: GenerationBody) -> int | None:
+    return cut_in_fingerprint(body.resume.system_fingerprint or "") if body.resume else None
+
+
 def _truncation(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> Truncation | None:
     if body.truncate_prompt_tokens != -1:
         return None
-    began_under = body.resume.system_fingerprint if body.resume else None
-    context = None if began_under is None else cut_in_fingerprint(began_under) or model.context
+    has_fingerprint = body.resume and body.resume.system_fingerprint
+    context = (_began_under(body) or model.context) if has_fingerprint else None
     return Truncation(dialect.max_tokens or 1, context)
 
 

@@ -7,24 +7,33 @@ from msgspec.structs import replace
 
 from relay.fields import Tokens
 from relay.gateway.api.writers import KEEP_ALIVE_S
-from relay.gateway.cores import Cells
+from relay.gateway.cores import Stream
 from relay.gateway.errors import bad_field
-from relay.gateway.protocol.messages import Keys
+from relay.gateway.interface import StreamError
+from relay.placement.record import Reason, Terms
 from relay.ring.messages import Job
 
-NOT_ITS_TOKENS = "has tokens that the model which now has this name would not have written; start again"
+NOT_ITS_TOKENS = "has tokens that this model would not have written for this request and seed; start again"
+NO_TOKENS_TO_CHECK = (
+    "needs its stream's system_fingerprint, since another model may have given its first scores"
+)
+REPLAY_TERMS = Terms(queued_s=None, was_queued=True)  # A resumed stream is never refused for a wait.
+_FIRST = -(2**31)  # Among its tenant's.
 
 
-async def check_by_replay(cells: Cells, job: Job, resumed: Tokens, keys: Keys) -> None:
-    """The tokens are their own drafts. Raises ApiError or StreamError."""
+def replay_of(job: Job, resumed: Tokens) -> Job:
+    """The tokens are their own drafts."""
     sampling = replace(job.sampling, logprobs=None, prompt_logprobs=None)
-    stream = await cells.start(replace(job, sampling=sampling, prediction=resumed, speculate=True), (), keys)
-    try:
-        while resumed:
-            progress = await stream.read(KEEP_ALIVE_S)
-            written = tuple(progress.tokens[: len(resumed)])
-            if progress.is_out_of_room or written != resumed[: len(written)]:
-                raise bad_field("resume", NOT_ITS_TOKENS, "fingerprint_mismatch")
-            resumed = resumed[len(written) :]
-    finally:
-        stream.close()
+    return replace(job, sampling=sampling, prediction=resumed, speculate=True, trace=False, priority=_FIRST)
+
+
+async def check_replay(stream: Stream, resumed: Tokens) -> None:
+    """Raises ApiError or StreamError."""
+    while resumed:
+        progress = await stream.read(KEEP_ALIVE_S)
+        written = tuple(progress.tokens[: len(resumed)])
+        if written != resumed[: len(written)]:
+            raise bad_field("resume", NOT_ITS_TOKENS, "fingerprint_mismatch")
+        if progress.is_out_of_room:
+            raise StreamError(Reason.TOO_LARGE)
+        resumed = resumed[len(written) :]

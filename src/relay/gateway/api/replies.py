@@ -38,7 +38,9 @@ class Reply(ABC):
         self.headers = ignored_header(request.options.ignored)
         self.model_name = model.name
         self.blocks = Blocks()  # Those of this reply, in a dialect that sends blocks.
-        self._fingerprint = fingerprint_with_cut(model.system_fingerprint, request.cut_to)
+        self._fingerprint = fingerprint_with_cut(model.system_fingerprint, request.began_under)
+        # While resumed tokens are being checked, no error may hand them back under this model's fingerprint.
+        self.is_vouched_for = True
         self._created = int(time.time())
         self._request, self._choices, self._model = request, choices, model
 
@@ -84,7 +86,7 @@ class Reply(ABC):
         ]
         scores = [self._kept_scores(choice) for choice in self._choices]
         fields: Json = {"committed": prefixes[0], "seed": self._request.seeds[0]}
-        fields["system_fingerprint"] = self._fingerprint
+        fields["system_fingerprint"] = self._fingerprint if self.is_vouched_for else None
         if len(prefixes) > 1:
             fields["choices"] = [
                 {"index": choice.index, "seed": choice.seed, "committed": prefixes[choice.index]}
@@ -115,7 +117,7 @@ class Reply(ABC):
             "reasoning": reasoning,
             "tool_calls": calls,
             "scored_tokens": 0 if tokens else choice.streamed_scores,
-            "system_fingerprint": self._request.truncation and self._fingerprint,
+            "system_fingerprint": self.is_vouched_for and self._fingerprint,
         }
         extras = {name: value for name, value in extras.items() if value}
         return {"text": choice.committed_text, "token_ids": tokens, **extras}

@@ -5,10 +5,12 @@ or an error with the committed prefix. However the request ends, every stream is
 """
 
 import asyncio
+import dataclasses
 import time
 import traceback
-from collections.abc import Coroutine, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Coroutine, Iterable, Iterator, Sequence
 from functools import partial
+from typing import TypeVar
 
 import structlog
 from starlette.responses import Response
@@ -19,7 +21,7 @@ from relay.gateway.api.choice import PIECE_TOKENS, Choice, Piece
 from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.receipts import Receipt
-from relay.gateway.api.replay import check_by_replay
+from relay.gateway.api.replay import NO_TOKENS_TO_CHECK, REPLAY_TERMS, check_replay, replay_of
 from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.tools.checks import SchemaCheck
@@ -29,7 +31,11 @@ from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.monitoring.request_metrics import ChoiceTimer, RequestMetrics
 from relay.gateway.protocol.messages import Keys
-from relay.placement.record import Reason
+from relay.placement.record import Reason, Terms
+
+CHECK_BEFORE_STATUS_S = 20.0  # Proxies give up after 30.
+
+Result = TypeVar("Result")
 
 log = structlog.get_logger()
 
@@ -52,6 +58,7 @@ class RequestHandler(Response):
         self._check_schema = check_schema
         self._admissions, self._metrics, self._arrived_s = admissions, metrics, arrived_s
         self._streams: dict[int, Stream] = {}  # Those that are open, by choice.
+        self._checking: asyncio.Task[None] | None = None  # Of a `resume` that has no fingerprint.
         self._outcome = "disconnected"
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -143,11 +150,39 @@ class RequestHandler(Response):
             choice.pass_over(part)
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
-        cluster = self._admissions.cluster
-        if resumed and not self._request.has_fingerprint and cluster.follows_other_tokens:
-            await check_by_replay(cluster, choice.job, resumed, keys)
+        is_in_doubt = self._admissions.cluster.follows_other_tokens and not self._request.has_fingerprint
+        if is_in_doubt and resumed:
+            await self._begin_check(choice, keys)
+        elif is_in_doubt and self._request.scored_tokens:
+            raise bad_field("resume", NO_TOKENS_TO_CHECK, "fingerprint_mismatch")
+        else:
+            await self._start(choice, keys)
+
+    async def _begin_check(self, choice: Choice, keys: Keys) -> None:
+        resumed, self._reply.is_vouched_for = self._request.resumed, False
+        job, item = replay_of(choice.job, resumed), self._receipt.item(choice)
+        unbilled = dataclasses.replace(item, line=lambda: None)
+        self._streams[choice.index] = await self._admissions.cluster.start(
+            job, (), keys, unbilled, REPLAY_TERMS
+        )
+        self._checking = asyncio.create_task(self._start_once_checked(choice, keys))
+        # A long check goes on after the 200, so that the client hears keep-alives.
+        left_s = self._arrived_s + CHECK_BEFORE_STATUS_S - time.monotonic()
+        if (await asyncio.wait([self._checking], timeout=max(left_s, 0)))[0]:
+            self._checking.result()
+
+    async def _start_once_checked(self, choice: Choice, keys: Keys) -> None:
+        await check_replay(self._streams[choice.index], self._request.resumed)
+        self._streams.pop(choice.index).close()
+        self._reply.is_vouched_for = True
+        await self._start(choice, keys)
+
+    async def _start(self, choice: Choice, keys: Keys) -> None:
         if not choice.has_ended or self._awaits_prefill(choice):
-            stream = await cluster.start(choice.job, resumed, keys, self._receipt.item(choice))
+            item, terms = self._receipt.item(choice), Terms(room_slots=self._request.room_slots)
+            stream = await self._admissions.cluster.start(
+                choice.job, self._request.resumed, keys, item, terms
+            )
             self._streams[choice.index] = stream
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
 
@@ -156,6 +191,8 @@ class RequestHandler(Response):
         return self._request.warms_cache or choice.job.sampling.prompt_logprobs is not None
 
     async def _relay(self, choice: Choice, writer: Writer, buffer: SendBuffer) -> None:
+        if self._checking:
+            await _keeping_alive(writer, self._checking)
         if choice.index not in self._streams:  # It asked for nothing, or resumed from all there is.
             await self._pass_on(choice, Progress((), (), ()), writer)
             return
@@ -178,22 +215,15 @@ class RequestHandler(Response):
             progress = await _next_progress(stream, writer, write_if_plain)
 
     async def _pass_on(self, choice: Choice, progress: Progress, writer: Writer) -> Piece:
-        piece = await choice.checked(choice.take(progress), partial(self._check_keeping_alive, writer))
+        piece = await choice.checked(
+            choice.take(progress), lambda question: _keeping_alive(writer, self._check_schema(question))
+        )
         writer.put(choice, piece)
         if piece.tokens:
             self._receipt.on_tokens()
         if choice.error:
             raise choice.error
         return piece
-
-    async def _check_keeping_alive(self, writer: Writer, question: bytes) -> str | None:
-        check = asyncio.ensure_future(self._check_schema(question))
-        try:
-            while not (await asyncio.wait([check], timeout=writer.wait_s))[0]:
-                writer.keep_alive()
-            return check.result()
-        finally:
-            check.cancel()
 
     async def _first_progress(
         self, choice: Choice, stream: Stream, writer: Writer, buffer: SendBuffer
@@ -215,6 +245,8 @@ class RequestHandler(Response):
         return progress
 
     def _close_streams(self) -> None:
+        if self._checking:
+            self._checking.cancel()
         while self._streams:
             self._streams.popitem()[1].close()
 
@@ -242,6 +274,16 @@ def _write_if_plain(
     writer.put(choice, piece)
     timer.lap(len(piece.tokens), None, time.monotonic())
     return True
+
+
+async def _keeping_alive(writer: Writer, work: Awaitable[Result]) -> Result:
+    doing = asyncio.ensure_future(work)
+    try:
+        while not (await asyncio.wait([doing], timeout=writer.wait_s))[0]:
+            writer.keep_alive()
+        return doing.result()
+    finally:
+        doing.cancel()
 
 
 async def _next_progress(stream: Stream, writer: Writer, at_once: AtOnce) -> Progress:

@@ -145,7 +145,7 @@ class Api:
                     history = ClustersHistory(admissions.cluster, request.scope["keys"])
                     parsed = await model.with_echoes_cut(await fitted(parsed, admissions.context, history))
             admissions.check_share(parsed)
-            admissions.check_room(parsed)
+            parsed = admissions.with_room(parsed)
             choices = make_choices(parsed, model.facts)
             reply = route.reply(parsed, choices, model.facts)
             check = partial(model.check_schema, parsed.tenant)

@@ -1,8 +1,9 @@
 """`truncate_prompt_tokens: -1` where the KV cache sets the context, which only the event loop knows.
 
 The cache's size changes with a failover. What must always hold: a stream is resumed from the prompt that it
-began with. So a reply whose prompt was cut to the cache has that size after its `system_fingerprint`. A
-`resume` that lacks it is cut to the model's context, and is refused if the cluster may have cut it shorter.
+began with. So a reply whose prompt was cut to the cache has that size after its `system_fingerprint`, as has
+one that may fill the cache. A `resume` that lacks it is cut to the model's context, and is refused if the
+cluster may have cut it shorter.
 """
 
 from collections.abc import Set

@@ -344,7 +344,9 @@ class Front:
             return best
         # The rest share the streams of the first, so that none of them has twice its load.
         equals = (each for each in cell.usable if cell.drawbacks(each, now_s) == cell.drawbacks(best, now_s))
-        return min(equals, key=lambda each: len(self._placed[each]))
+        # But a request's choices stay together, since a core queues them as one.
+        fellow = errand.item.bill.core if errand.item else None
+        return min(equals, key=lambda each: (each is not fellow, len(self._placed[each])))
 
     def _core_for_question(self, question: Question, now_s: float) -> Core | None:
         if (

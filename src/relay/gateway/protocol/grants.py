@@ -32,6 +32,11 @@ class Grant(Struct, frozen=True, array_like=True, gc=False):
     at_s: Seconds = 0.0  # Since 1970.
     seal: Digest = b""
 
+    @property
+    def stream(self) -> tuple[str, str | bytes, int]:
+        """What tells its stream from any other."""
+        return self.tenant, self.serial or self.seal, self.choice
+
     def sealed(self, secret: bytes) -> "Grant":
         text = b"grant\0" + msgspec.msgpack.encode(replace(self, seal=b""))
         return replace(self, seal=hmac.digest(secret, text, "sha256"))

@@ -163,6 +163,7 @@ class PlainReply(Reply):
             "tokens_predicted": self._output_tokens,
             "tokens_evaluated": self._request.prompt_tokens,
             "seed": self._choice.seed,
+            "system_fingerprint": self._fingerprint,
         }
 
     def _summary(self) -> Json:
@@ -174,7 +175,6 @@ class PlainReply(Reply):
             "stop_type": "word" if word is not None else "eos" if is_end_of_text else "limit",
             "stopping_word": word or "",
             "model": self._model.name,
-            "system_fingerprint": self._fingerprint,
             "truncated": False,
             "tokens_cached": self._cached_tokens,
             "timings": {

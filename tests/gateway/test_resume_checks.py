@@ -1,0 +1,84 @@
+"""A `resume` goes on only with its own model, and with the room that its answer began with."""
+
+import pytest
+
+from relay.gateway.api.served_model import ServedModel
+from tests.gateway.conversations import CHECKPOINT
+from tests.gateway.scripted import ScriptedGateway
+
+CHAT = "/v1/chat/completions"
+BODY = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 500, "seed": 1}
+
+
+@pytest.fixture
+def gateway():
+    gateway = ScriptedGateway(ServedModel(CHECKPOINT))
+    gateway.tokens = [7, 8]
+    return gateway
+
+
+@pytest.mark.parametrize("resumed_under", [128, 384])
+@pytest.mark.parametrize(("began_under", "least_room"), [(256, 256), (1024, 501)])
+def test_a_resumed_answer_has_the_room_that_it_began_with(gateway, began_under, least_room, resumed_under):
+    gateway.cache_slots = [began_under]
+    committed, room = (
+        gateway.http.post(CHAT, json=BODY).json()["error"]["committed"],
+        gateway.terms.room_slots,
+    )
+    gateway.cache_slots = [resumed_under]
+
+    again = gateway.http.post(CHAT, json=BODY | {"resume": committed}).json()["error"]["committed"]
+
+    assert gateway.terms.room_slots == room >= least_room and again == committed
+
+
+def test_a_completion_that_had_to_fit_keeps_its_room_even_by_its_tokens_alone(gateway):
+    gateway.cache_slots = [128]
+
+    body = {"prompt": [5], "max_tokens": 500, "seed": 1, "resume": {"token_ids": [7]}}
+    gateway.http.post("/v1/completions", json=body)
+
+    assert gateway.terms.room_slots == 501
+
+
+def test_an_errors_prefix_is_refused_by_another_model(gateway):
+    committed = gateway.http.post(CHAT, json=BODY).json()["error"]["committed"]
+    other = ScriptedGateway(ServedModel(CHECKPOINT))
+    other.model.system_fingerprint = "fp_other"
+
+    reply = other.http.post(CHAT, json=BODY | {"resume": committed})
+
+    assert reply.json()["error"]["code"] == "fingerprint_mismatch"
+
+
+def test_tokens_whose_check_broke_off_are_not_handed_back_as_this_models(gateway):
+    gateway.follows_other_tokens, gateway.age_s = True, 60
+
+    reply = gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7, 8, 9]}})
+
+    assert reply.json()["error"]["committed"]["token_ids"] == [7, 8, 9] and "fp_" not in reply.text
+
+
+def test_a_long_check_goes_on_after_the_200_and_can_still_refuse(gateway):
+    gateway.follows_other_tokens, gateway.age_s = True, 60
+
+    reply = gateway.http.post(CHAT, json=BODY | {"stream": True, "resume": {"token_ids": [7, 9]}})
+
+    assert reply.status_code == 200 and "fingerprint_mismatch" in reply.text and "[DONE]" not in reply.text
+
+
+def test_a_prompts_scores_are_not_resumed_unchecked_where_another_model_may_have_begun_them(gateway):
+    gateway.follows_other_tokens = True
+
+    body = {"prompt": [5, 6, 7], "echo": True, "logprobs": 0, "stream": True, "seed": 1}
+    reply = gateway.http.post(
+        "/v1/completions", json=body | {"resume": {"token_ids": [], "scored_tokens": 2}}
+    )
+
+    assert (reply.status_code, reply.json()["error"]["code"]) == (400, "fingerprint_mismatch")
+
+
+def test_llama_cpps_first_chunk_has_the_fingerprint_to_resume_with(gateway):
+    reply = gateway.http.post("/completion", json={"prompt": "a", "stream": True})
+
+    assert gateway.model.system_fingerprint in reply.text.split("\n\n")[0]
