@@ -38,7 +38,7 @@ def test_only_an_admin_key_changes_the_cluster(machines: Machines) -> None:
     first = machines.serve("toy", "--no-worker")
     machines.wait_until(lambda: status_for(first, "none") == 200)
     assert call(first, "", "POST", "/admin/keys", {"tenant": "thief", "admin": True}).status_code == 403
-    assert "never had a key" in first.operate("keys", "revoke", "-", given="none").stderr
+    assert "never had a key" in first.operate("keys", "revoke", "-", given="sk-none").stderr
     admin, operator = create(first, "ops", "--admin"), create(first, "operator")
     machines.wait_until(lambda: status_for(first, operator) == 200 and status_for(first, "none") == 401)
 
