@@ -3,13 +3,16 @@
 import base64
 import json
 
+import anthropic
 import pytest
 
 from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
-from tests.gateway.conversations import CHECKPOINT, HELLO, prompt
-from tests.gateway.families import GPT_OSS, model_of
+from tests.gateway.calls import tool
+from tests.gateway.conversations import CHECKPOINT, HELLO, parse, prompt
+from tests.gateway.conversations import served as served
+from tests.gateway.families import ALL, GPT_OSS, model_of
 from tests.gateway.scripted import ScriptedGateway
 
 MODEL = ServedModel(CHECKPOINT)
@@ -161,14 +164,14 @@ def test_a_body_in_another_encoding_is_refused_by_its_cause(encoding):
     assert refusal.value.status == 400
 
 
-def test_a_commands_output_that_begins_like_base64_keeps_its_other_lines():
+def test_a_commands_output_that_begins_like_base64_is_shown_whole():
     output = [{"stdout": "ACGT" * 300 + "\n3 genes found"}]
 
     text, _ = read(
         RESPONSES, {"input": [*HELLO, {"type": "shell_call_output", "call_id": "a", "output": output}]}
     )
 
-    assert "3 genes found" in text
+    assert "3 genes found" in text and "ACGT" * 300 in text
 
 
 @pytest.mark.parametrize("after", ["</system-reminder>", "</system-reminder> And you?", ""])
@@ -270,3 +273,62 @@ def test_two_different_tools_of_one_name_are_refused(route, kind):
     assert read(route, body | {"tools": [tool, tool]}) == read(route, body | {"tools": [tool]})
     with pytest.raises(ApiError, match="two different tools are named 'open'"):
         read(route, body | {"tools": [tool, tool | {"description": "Another."}]})
+
+
+@pytest.mark.parametrize("output", [{}, {"output": "hunk 2"}, {"output": ""}, {"output": None}], ids=str)
+def test_a_patch_that_failed_is_shown_to_have_failed(output):
+    result = {"type": "apply_patch_call_output", "call_id": "a", "status": "failed", **output}
+
+    text, _ = read(RESPONSES, {"input": [*HELLO, result]})
+
+    assert "failed" in text and (output.get("output") or "") in text
+
+
+def test_a_failure_in_any_other_status_is_named():
+    result = {"role": "tool", "tool_call_id": "a", "content": "", "status": "error"}
+
+    assert read(CHAT, body_of(CHAT, [*HELLO, result]))[1] == ("messages.status",)
+
+
+def test_a_message_with_calls_cannot_be_continued():
+    calling = as_a_result(CHAT, {})[0] | {"content": "I will."}
+
+    with pytest.raises(ApiError, match="continue_final_message: the final message has tool calls"):
+        prompt(MODEL, messages=[*HELLO, calling], continue_final_message=True)
+
+
+@pytest.mark.parametrize(("name", "ignored"), [("", ("messages.name",)), ("{{ m.name }}", ())])
+def test_an_authors_name_is_shown_or_named(served, name, ignored):
+    model = served("{% for m in messages %}" + name + "{{ m.content }}{% endfor %}")
+
+    assert parse(model, messages=[HELLO[0] | {"name": "alice"}]).options.ignored == ignored
+
+
+@ALL
+def test_all_of_a_tools_schema_reaches_the_prompt(name):
+    change = {"type": "object", "properties": {"old_text": {"type": "string", "description": "Verbatim"}}}
+    scope = {"anyOf": [{"enum": ["every_match"]}, {"type": "integer", "maximum": 4711}]}
+    properties = {"change": {"$ref": "#/$defs/change"}, "scope": scope}
+
+    text = prompt(model_of(name), tools=[tool(properties=properties, **{"$defs": {"change": change}})])
+
+    assert [text.count(each) for each in ("old_text", "Verbatim", "every_match", "4711")] == [1] * 4
+
+
+def test_a_schema_that_the_template_shows_whole_is_not_repeated():
+    properties = {"mode": {"type": "string", "enum": ["a", "b"], "description": "How"}}
+
+    assert "JSON schema" not in prompt(model_of(GPT_OSS), tools=[tool(properties=properties)])
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_anthropics_tool_runner_goes_on_without_a_thread(stream):
+    @anthropic.beta_tool
+    def run_tests() -> str:
+        """Runs them."""
+        return "2 passed"
+
+    (gateway := ScriptedGateway(MODEL)).says("Done.")
+    fields = {"model": "toy", "max_tokens": 9, "messages": HELLO, "tools": [run_tests], "stream": stream}
+
+    assert gateway.claude.beta.messages.tool_runner(**fields).until_done().content[0].text == "Done."

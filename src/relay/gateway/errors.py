@@ -46,7 +46,11 @@ _REASONS = {
         400,
         "The schema or grammar needs more time or memory than this ring has for it. Simplify it.",
     ),
-    Reason.INVALID_OUTPUT: (500, "The model's answer can no longer become valid. Do not use it."),
+    Reason.INVALID_OUTPUT: (
+        500,
+        "The model's answer can no longer become valid: it ended a value that its schema does not allow, "
+        "or left the end of one in doubt. Do not use it.",
+    ),
     Reason.HARMFUL: (400, "A stage failed each time that it ran this request. Do not send it again."),
     Reason.STALLED: (503, "The stream lost its ring, and no other took it up in time. It can be resumed."),
     Reason.SHUTDOWN: (503, "This gateway is shutting down. The stream can be resumed on another."),
@@ -71,7 +75,9 @@ class ApiError(Exception):
         # Anthropic's clients know other words for this.
         lead = "prompt is too long: " if self.code == "context_length_exceeded" else ""
         kind = _ANTHROPIC_TYPES.get(self.status, "invalid_request_error")
-        error = {"type": kind, "message": f"{lead}{self}", "code": self.code}
+        error: dict[str, object] = {"type": kind, "message": f"{lead}{self}", "code": self.code}
+        if self.param == "thread":  # By this, Anthropic's SDK knows to send the whole conversation instead.
+            error["details"] = {"error_code": "thread_unsupported_request"}
         return {"type": "error", "error": {**error, **(extra or {})}}
 
     @property

@@ -24,6 +24,7 @@ _MEDIA = {
     **dict.fromkeys(("document", "file", "input_file", "container_upload"), "A file"),
 }
 _ENCODED = re.compile(r"data:[^,]{0,256};base64,[A-Za-z0-9+/=]*+|[A-Za-z0-9+/=]{1024,}+")
+_PRINTED = ("stdout", "stderr", "output", "logs", "text")  # These are text, whatever they look like.
 _ENCODED_TEXT = re.compile(r"data:(?:text/[^,]*|application/(?:json|xml|yaml)[^,]*);base64,")
 _FOR_SERVERS = re.compile(r"type|id|call_id|tool_use_id|cache_control|signature|encrypted_.*")
 
@@ -140,7 +141,7 @@ def _readable(value: object, unseen: list[str]) -> object:
             return _words(value, unseen)
         case dict():
             return {
-                name: _readable(each, unseen)
+                name: each if name in _PRINTED and isinstance(each, str) else _readable(each, unseen)
                 for name, each in value.items()
                 if each is not None and not name.startswith("encrypted_")
             }

@@ -31,6 +31,7 @@ class Rendered(NamedTuple):
     before_forced: Reasoning  # What a grammar that forces a reply leaves room for.
     call_format: CallFormat
     opening: int = 0  # See `Job`.
+    hides_names: bool = False  # A message has its author's name, and the template has no place for that.
 
 
 def render(chat: Conversation, model: ServedModel, tenant: str | None = None) -> Rendered:
@@ -58,7 +59,8 @@ def render(chat: Conversation, model: ServedModel, tenant: str | None = None) ->
     reasoning = _reasoning(text, reply, template.reasoning)
     is_spared = reasoning in OPENED and not variables.get("enable_thinking", True)
     opening = _opening_tokens(chat.messages, text, tokens, model)
-    return Rendered(tokens, reasoning, "none" if is_spared else reasoning, wording.call_format, opening)
+    before_forced: Reasoning = "none" if is_spared else reasoning
+    return Rendered(tokens, reasoning, before_forced, wording.call_format, opening, wording.hides_names)
 
 
 def _opening_tokens(messages: Sequence[Message], text: str, tokens: list[int], model: ServedModel) -> int:
@@ -79,6 +81,8 @@ def _variables(chat: Conversation) -> JsonObject:
         raise bad_field("chat_template_kwargs", f"'{min(taken)}' is a field of the request itself")
     if chat.continue_final_message and chat.add_generation_prompt:
         raise bad_field("continue_final_message", "cannot go with add_generation_prompt")
+    if chat.continue_final_message and chat.messages[-1].calls:
+        raise bad_field("continue_final_message", "the final message has tool calls, which would be left out")
     prompts = chat.add_generation_prompt is not False and not chat.continue_final_message
     asked = {"reasoning_effort": chat.effort or None, "enable_thinking": chat.thinks}
     asked["clear_thinking"] = chat.thinking.clear_thinking if isinstance(chat.thinking, Thinking) else None

@@ -51,7 +51,7 @@ RULES: dict[str, Rule] = {
     **_harmless("max_tool_calls"),  # It counts only calls of hosted tools.
     **_harmless("n_keep"),  # No prompt is ever shortened to make room.
     # What servers and SDKs note on a reply or its parts, and clients send back with it.
-    **_harmless("past.id past.index past.name past.namespace past.status past.phase past.async past.caller"),
+    **_harmless("past.id past.index past.name past.namespace past.phase past.async past.caller"),
     **_harmless("past.annotations past.citations past.logprobs past.created_by past.toolset_name"),
     **_harmless("past.parsed past.parsed_arguments past.parsed_output past.prompt_cache_breakpoint"),
     **_harmless("past.extra_content past.provider_specific_fields past.reasoning_details"),
@@ -72,6 +72,7 @@ RULES: dict[str, Rule] = {
     **_ignored("reasoning.mode", "standard"),
     **_ignored("reasoning.experimental", {}),
     **_ignored("past.images past.audio", []),  # The model is told that it cannot see them.
+    **_ignored("past.status", "completed", "in_progress", "incomplete", "success", ""),  # Such as `failed`.
     # A thought is returned apart and whole, and only the limit on all output bounds it.
     **_harmless("reasoning.generate_summary"),
     **_ignored("thinking.display", "summarized"),

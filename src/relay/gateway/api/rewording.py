@@ -19,12 +19,14 @@ from typing import Literal, NamedTuple, cast
 from relay.gateway.api.authorship import joined, own
 from relay.gateway.api.bodies import JsonObject
 from relay.gateway.api.chat_template import ChatTemplate, Turn, last_reply
+from relay.gateway.api.schema_marks import partly_shown, with_schema_described
 from relay.gateway.errors import ApiError, bad_field
 from relay.grammar.calls.formats import CALL, END_CALL, MARKS, CallFormat, Marks
 
 REMINDER, END_REMINDER = "<system-reminder>", "</system-reminder>"  # As Claude Code marks its notes.
 
 _MARK = "Relay{}Mark"  # Letters and digits, which no template escapes or trims.
+_NAME_MARK = _MARK.format("Name")
 _BEFORE_TOOLS = "You can call these tools:\n<tools>\n"
 _AFTER_TOOLS = "\n</tools>\n\nTo call one, reply with:\n"
 # Without this, a small model answers each result with the same call again.
@@ -75,6 +77,8 @@ class Wording(NamedTuple):
     template: ChatTemplate
     tool_style: ToolStyle
     fixes: Fix
+    partly_shown: frozenset[int] = frozenset()  # These tools get their schemas in their descriptions too.
+    hides_names: bool = False  # Of the messages' authors.
 
     @property
     def call_format(self) -> CallFormat:
@@ -85,6 +89,7 @@ class Wording(NamedTuple):
 
     def applied(self, turns: list[Turn], tools: list[JsonObject]) -> tuple[list[Turn], list[JsonObject]]:
         """What the template is given."""
+        tools = [with_schema_described(t) if at in self.partly_shown else t for at, t in enumerate(tools)]
         if Fix.ONE_CALL_A_TURN not in self.fixes:
             turns = list(_results_in_order(turns))
         if Fix.NOTES_APPENDED in self.fixes:
@@ -126,18 +131,30 @@ def in_own_style(turns: list[Turn], template: ChatTemplate) -> list[Turn]:
 
 def fit(template: ChatTemplate, turns: list[Turn], tools: list[JsonObject], variables: JsonObject) -> Wording:
     """The first wording that the template accepts, and of which it leaves nothing out."""
-    turns, tools, marks = _with_marks(turns, tools)
+    turns, marked_tools, marks = _with_marks(turns, tools)
+    named = {at for at, turn in enumerate(turns) if "name" in turn and turn["role"] != "tool"}
+    turns = [turn | {"name": _NAME_MARK} if at in named else turn for at, turn in enumerate(turns)]
     refusal = bad_field("messages", "the model's chat template leaves out some of them, or a tool")
     for style in _TOOL_STYLES if template.call_format else _TOOL_STYLES[-1:]:
         needed = _needed_fixes(template, style, has_tools=bool(tools))
         for fixes in dict.fromkeys(needed | more for more in _LAST_RESORTS):
             wording = Wording(template, style, fixes)
             try:
-                if marks <= _marks_in(wording.prompt(turns, tools, variables)):
-                    return wording
+                if marks <= _marks_in(text := wording.prompt(turns, marked_tools, variables)):
+                    return wording._replace(
+                        partly_shown=_partly_shown(wording, tools, variables),
+                        hides_names=text.count(_NAME_MARK) < len(named),
+                    )
             except ApiError as error:
                 refusal = error
     raise refusal
+
+
+def _partly_shown(wording: Wording, tools: list[JsonObject], variables: JsonObject) -> frozenset[int]:
+    """It goes by a probe, so that no message changes the answer."""
+    if not tools or wording.tool_style in ("described", "in plain words"):
+        return frozenset()
+    return partly_shown(tools, lambda marked: wording.prompt(_probe("SU"), marked, variables))
 
 
 @lru_cache(maxsize=64)
@@ -201,7 +218,8 @@ def _marked_turn(turn: Turn, marks: Iterator[str]) -> Turn:
 
 def _marked(tool_or_call: JsonObject, marks: Iterator[str]) -> JsonObject:
     function = tool_or_call["function"]
-    return tool_or_call | {"function": function | {"name": function["name"] + next(marks)}}
+    marked = {key: function[key] + next(marks) for key in ("name", "description") if key in function}
+    return tool_or_call | {"function": function | marked}
 
 
 def _with_own_calls(turns: list[Turn], pattern: str, is_numbered_by_turn: bool) -> Iterator[Turn]:

@@ -125,6 +125,8 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
     )
     if rendered.reasoning != "none" and isinstance(body.thinking, Thinking) and body.thinking.budget_tokens:
         request = request.ignoring("thinking.budget_tokens")
+    if rendered.hides_names:
+        request = request.ignoring("messages.name")
     # Anything but that one string would be lost on the way to the client.
     return with_checks(request, dict.fromkeys(customs, CUSTOM_PARAMETERS | {"additionalProperties": False}))
 

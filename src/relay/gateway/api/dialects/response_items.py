@@ -13,7 +13,7 @@ from relay.gateway.api.bodies import (
     ToolBody,
     ToolName,
 )
-from relay.gateway.api.content import Content, as_text
+from relay.gateway.api.content import Content, TextPart, as_text
 from relay.gateway.api.dialects.built_in_tools import OPENAIS, HostedTool, others_as_hosted
 from relay.gateway.api.fields import STORES_NOTHING, Body, PastBody, unsupported
 
@@ -129,6 +129,7 @@ class SettingsItem(PastBody):
 _KNOWN = {"message", "reasoning", "additional_tools", "tool_search_output", "configuration_update"}
 _KNOWN |= {"function_call", "custom_tool_call", "function_call_output", "custom_tool_call_output"}
 _NOT_ARGUMENTS = {"type", "id", "call_id", "status", "caller"}
+_ECHOED = {"max_output_length"}  # From the call, in its result.
 
 
 def _as_known(item: object) -> object:
@@ -149,13 +150,20 @@ def _as_known(item: object) -> object:
         role: Literal["assistant", "user"] = "assistant" if kind.endswith("_call") else "user"
         return MessageItem(type="message", role=role, content=[as_text(item)])
     if kind.endswith("_output"):
-        output = as_text(rest.get("output") or rest or item.get("status") or "")
-        return CallOutputItem(type="function_call_output", call_id=call_id, output=[output]).ignoring(
-            *ignored
-        )
+        output = _result(rest, str(item.get("status") or ""))
+        return CallOutputItem(type="function_call_output", call_id=call_id, output=output).ignoring(*ignored)
     arguments = rest.get(OPENAIS[name].field) if name in OPENAIS else rest
     written = arguments if name in OPENAIS and isinstance(arguments, dict) else as_text(arguments).text
     return CallItem(type="function_call", call_id=call_id, name=name, arguments=written).ignoring(*ignored)
+
+
+def _result(fields: JsonObject, status: str) -> list[TextPart]:
+    """All that a result says. That it is `completed` goes without saying, unless it says nothing else."""
+    said = {name: each for name, each in fields.items() if each not in (None, "", []) and name not in _ECHOED}
+    parts = [*filter(None, [said.pop("output", None), said])]
+    if status not in ("", "completed"):
+        parts.insert(0, f"Status: {status}")
+    return [*map(as_text, parts or [status])]
 
 
 Item = Annotated[
