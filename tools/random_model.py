@@ -75,6 +75,7 @@ def write_random_checkpoint(
     vocabulary: int = 64,
     context: int = 2048,
     kinds: LayerKinds = "attention",
+    characters: str = CHARACTERS,
     **others: int,
 ) -> Path:
     """Write a Hugging Face folder, and return it. Token 0 ends the text; each other is one character.
@@ -103,7 +104,7 @@ def write_random_checkpoint(
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "config.json").write_text(json.dumps(fields))
     (folder / "tokenizer_config.json").write_text(json.dumps(tokenizer_fields))
-    _tokenizer(vocabulary).save(str(folder / "tokenizer.json"))
+    _tokenizer(vocabulary, characters).save(str(folder / "tokenizer.json"))
     save_file({name: _tensor(seed, name, shapes[name]) for name in shapes}, folder / "model.safetensors")
     return folder
 
@@ -136,8 +137,8 @@ def _tensor(seed: int, name: str, shape: tuple[int, ...]) -> NDArray[np.float32]
     return np.asarray(scaled - 5 * name.endswith("A_log"), np.float32)  # So a state lasts for tens of rows.
 
 
-def _tokenizer(vocabulary: int) -> Tokenizer:
-    pieces = [END_OF_TEXT, *CHARACTERS, *map(chr, range(0x100, 0x100 + vocabulary))][:vocabulary]
+def _tokenizer(vocabulary: int, characters: str) -> Tokenizer:
+    pieces = [END_OF_TEXT, *characters, *map(chr, range(0x100, 0x100 + vocabulary))][:vocabulary]
     tokenizer = Tokenizer(models.BPE({piece: token for token, piece in enumerate(pieces)}, []))
     tokenizer.decoder = decoders.Fuse()
     tokenizer.add_special_tokens([END_OF_TEXT])

@@ -8,7 +8,7 @@ import json
 import random
 from functools import cache
 
-from relay.testbed.traffic.schemas import draw_schema
+from relay.testbed.traffic.schemas import draw_lenient_schema
 from relay.testbed.traffic.synthetic import Corpus
 from relay.testbed.traffic.workload import AgentPreamble, Request
 
@@ -58,7 +58,7 @@ class Mix:
     def _draw_openings(self, tenant: str) -> tuple[str, AgentPreamble]:
         """They follow from the tenant's name, so every client has the same."""
         source = _Source(random.Random(f"mix-{self._seed}-{tenant}"))
-        schemas = (draw_schema(source.rng.getrandbits(31)) for _ in range(TOOLS))
+        schemas = (draw_lenient_schema(source.rng.getrandbits(31)) for _ in range(TOOLS))
         functions = ({"name": f"tool_{n}", "parameters": schema} for n, schema in enumerate(schemas))
         tools = json.dumps([{"type": "function", "function": function} for function in functions])
         system_tokens = SHARED_TOKENS["agent"] - source.count(tools) - TOOLS_PREAMBLE_TOKENS

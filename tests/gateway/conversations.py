@@ -19,7 +19,7 @@ CHECKPOINT = open_checkpoint()
 PARAMETERS = {
     "type": "object",
     "properties": {
-        "path": {"type": "string", "minLength": 2, "maxLength": 12, "pattern": "^[a-z/]+$"},
+        "path": {"type": "string", "maxLength": 12, "pattern": "^[a-z/]*$"},
         "mode": {"enum": ["read", "write"]},
         "lines": {"type": "array", "items": {"$ref": "#/$defs/line"}, "maxItems": 3},
         "force": {"type": "boolean"},

@@ -24,7 +24,7 @@ def decoded(model: ServedModel, grammar: Grammar, score: Scorer, max_tokens: int
             states, tokens, is_refused = states[: fork + 1], tokens[:fork], True
             continue
         except DeadEnd as error:
-            raise AssertionError(f"a dead end after {model.decode(tokens)!r}") from error
+            raise DeadEnd(f"a dead end after {model.decode(tokens)!r}") from error
         states, tokens, is_refused = [*states, states[-1].after([token])], [*tokens, token], False
     return tokens
 

@@ -1,10 +1,12 @@
 """A schema in an older draft's words, or with JavaScript's patterns, is served, and all of it is enforced."""
 
 import json
+import math
 
 import pytest
 
-from relay.gateway.api.tools.checks import flaw_under_schema, held_schema, schema_question
+from relay.gateway.api.tools.checks import flaw_under_schema, schema_question
+from relay.gateway.api.tools.schemas import held_schema
 from relay.gateway.errors import ApiError
 from relay.grammar.schema import Schema
 from relay.grammar.states import read
@@ -57,3 +59,23 @@ def test_one_older_keyword_does_not_switch_off_the_newer_ones(older, newer, vali
 def test_a_schema_that_no_one_draft_would_check_whole_is_refused():
     with pytest.raises(ApiError, match="its schema is invalid"):
         is_delivered({"properties": {"old": TUPLE, "new": {"not": {"prefixItems": [False]}}}}, {})
+
+
+@pytest.mark.parametrize(
+    ("draft", "newer", "valid", "invalid"),
+    [
+        ("07", {"dependentRequired": {"a": ["b"]}}, {"b": 1}, {"a": 1}),
+        ("06", {"if": {"minimum": 0}, "then": {"maximum": 0}}, 0, 1),
+        ("04", {"contains": OPEN_BOUND}, [1], [0]),
+    ],
+)
+def test_naming_an_older_draft_does_not_switch_off_a_newer_keyword(draft, newer, valid, invalid):
+    schema = {"$schema": f"http://json-schema.org/draft-{draft}/schema#", **newer}
+
+    assert is_delivered(schema, valid) and not is_delivered(schema, invalid)
+
+
+def test_a_bound_of_infinity_is_none():
+    schema = {"minimum": 1, "maximum": math.inf, "exclusiveMinimum": -math.inf}
+
+    assert is_delivered(schema, 1) and not is_delivered(schema, 0)

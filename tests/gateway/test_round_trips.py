@@ -195,7 +195,7 @@ def test_a_number_is_allowed_just_if_it_is_within_its_bounds(schema):
 
 
 @pytest.mark.parametrize(
-    ("low", "high", "meant"), [(0, 1, "45"), (0, 4, "4.3"), (10, 100, "5.5"), (0, 9, "-42.50")]
+    ("low", "high", "meant"), [(0, 1, "45"), (0, 4, "4.3"), (10, 100, "555.5"), (0, 9, "-42.50")]
 )
 def test_a_number_out_of_bounds_is_not_brought_within_them_by_an_exponent_or_zeros(low, high, meant):
     grammar = Grammar(json_form({"type": "number", "minimum": low, "maximum": high}))
@@ -313,13 +313,21 @@ def test_a_strict_tool_makes_no_call_of_what_names_no_tool_and_holds_each_that_d
         assert may_write(model, valid, tools=tools) and not may_write(model, invalid, tools=tools)
 
 
-@pytest.mark.parametrize("form", [each for each in CallFormat if each is not CallFormat.HARMONY])
-def test_a_call_is_guided_to_the_tools_that_are_allowed(gateway_for, form):
-    model, key = gateway_for(form).model, '"parameters"' if form is CallFormat.BARE_JSON else '"arguments"'
-    free, barred = (written(form, [(name, {})]).replace('"arguments"', key) for name in "fg")
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("form", CallFormat)
+def test_a_barred_call_is_an_error_and_becomes_no_other_tools(gateway_for, form, stream):
+    (gateway := gateway_for(form)).says(
+        thought_of(gateway.model) + (call := written(form, [("g", {"a": 1})]))
+    )
 
-    assert may_write(model, free, **ONLY_F) and not may_write(model, barred, **ONLY_F)
-    assert may_write(model, '{"city": "<function=name>"}', **ONLY_F)
+    reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, "stream": stream, **ONLY_F})
+
+    assert may_write(gateway.model, call, **ONLY_F)
+    assert "names a tool that it may not call" in reply.text and '"g"' not in reply.text
+
+
+def thought_of(model) -> str:
+    return "</think>" * (parse(model, **ONLY_F).syntax.reasoning == "open")
 
 
 @pytest.mark.parametrize(
@@ -346,10 +354,12 @@ def test_llamas_answer_may_begin_as_a_call_does_even_if_some_tools_are_barred(ga
         '{"type": "function", "name": "g", "parameters"',
     ],
 )
-def test_llamas_call_of_a_barred_tool_is_refused_however_it_opens(gateway_for, opening):
-    model, call = gateway_for(CallFormat.BARE_JSON).model, opening + ': {"b": "}; "}}'
+def test_llamas_call_of_a_barred_tool_is_an_error_however_it_opens(gateway_for, opening):
+    (gateway := gateway_for(CallFormat.BARE_JSON)).says(opening + ': {"b": "}; "}}')
 
-    assert may_write(model, call.replace('"g"', '"f"'), **ONLY_F) and not may_write(model, call, **ONLY_F)
+    reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, **ONLY_F}).json()
+
+    assert reply["error"]["code"] == "invalid_tool_call"
 
 
 @pytest.mark.parametrize(("spaces", "kept"), [("\n\n    ", "    "), ("\t", "\t"), (" \n", ""), (" ", "")])

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from relay.grammar.states import State
+from relay.grammar.states import DeadEnd, State
 from relay.grammar.tokens import Tokens
 
 PIECES = [
@@ -48,6 +48,7 @@ def scores_after(text: bytes, meant: bytes) -> np.ndarray:
 
 
 def decode(state: State, meant: bytes, resumed: Sequence[int] = ()) -> list[int]:
+    """At a dead end, the output stops without its `END`."""
     output, fork = [*resumed], None
     for token in resumed:
         state = TOKENS.after(state, token)
@@ -59,7 +60,10 @@ def decode(state: State, meant: bytes, resumed: Sequence[int] = ()) -> list[int]
         if (after := TOKENS.after(state, token)) is None:
             length, state, scores, refused = fork
             del output[length:]
-            after = TOKENS.after(state, token := TOKENS.best_usual(state, scores, refused))
+            try:
+                after = TOKENS.after(state, token := TOKENS.best_usual(state, scores, refused))
+            except DeadEnd:
+                break
         output.append(token)
         state = after
     return output

@@ -17,7 +17,7 @@ from tests.grammar.documents import (
     start,
     takes,
 )
-from tests.grammar.scripted import END, decode, text_of
+from tests.grammar.scripted import END, MAX_TOKENS, decode, text_of
 
 SCHEMAS_PER_SEED = 60
 
@@ -79,14 +79,15 @@ def test_usual_text_always_goes_on_with_the_text_ahead(seed):
                 state = read(state, rest[:1])
 
 
-def test_a_valid_answer_arrives_as_it_was_meant_and_any_other_becomes_valid(seed):
+def test_a_valid_answer_arrives_as_it_was_meant_and_any_other_ends_only_if_valid(seed):
     for rng, schema, values in cases(seed):
         if state := start(declaring(schema, keys_in(values))):
             for meant in (spelled(value, rng).encode() for value in values[1:3]):
                 output = decode(state, meant)
-                if output[-1] == END:
-                    assert is_valid(schema, text := text_of(output)), (schema, meant)
-                    assert text == meant or not is_valid(schema, meant), (schema, meant)
+                if output[-1:] == [END]:
+                    assert is_valid(schema, text_of(output)), (schema, meant)
+                if is_valid(schema, meant) and len(output) < MAX_TOKENS:
+                    assert (text_of(output), output[-1]) == (meant, END), (schema, meant)
 
 
 def test_an_answer_goes_on_alike_from_any_of_its_tokens(seed):

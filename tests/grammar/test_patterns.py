@@ -1,12 +1,12 @@
 """Patterns are read as the validator reads them."""
 
 import json
-import re
 from random import Random
 
 import jsonschema_rs
 import pytest
 
+from relay.grammar.schema.pattern_syntax import for_validator
 from tests.grammar.documents import driven, start, takes
 
 ATOMS = [
@@ -48,12 +48,12 @@ def random_pattern(rng: Random, atoms: list[str], depth: int = 0) -> str:
     return f"^{pattern}$" if not depth and rng.random() < 0.6 else pattern
 
 
-def verdicts(seed: int, atoms: list[str]):
+def verdicts(seed: int, atoms: list[str], spell=str):
     rng = Random(seed)
     for _ in range(200):
         schema = {"type": "string", "pattern": random_pattern(rng, atoms)}
         try:
-            validator = jsonschema_rs.validator_for(schema)
+            validator = jsonschema_rs.validator_for({"pattern": spell(schema["pattern"])})
         except ValueError:
             continue
         state = start(schema)
@@ -78,9 +78,7 @@ def test_a_string_is_taken_just_if_its_pattern_is_found(seed):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_pattern_that_cannot_be_followed_exactly_refuses_no_valid_string(seed):
-    # Beside a lookaround, the validator lets these take Unicode's digits and letters. ECMA-262 does not.
-    atoms = [each for each in ATOMS if not re.search(r"\\[dw]", each, re.IGNORECASE)]
-    found = [*verdicts(seed, atoms + WIDENED)]
+    found = [*verdicts(seed, ATOMS + WIDENED, for_validator)]
 
     assert [each for each in found if each[1] and not each[0]] == []
     assert not all(each[0] for each in found)

@@ -5,7 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from relay.grammar.states import DeadEnd, State, read, usual_ahead
+from relay.grammar.states import SPOILED, DeadEnd, State, read, usual_ahead
 from relay.grammar.tokens import Tokens
 from tests.grammar.documents import driven, random_schema, start
 from tests.grammar.scripted import END, MARK, TEXTS, TOKENS, decode, text_of
@@ -80,6 +80,8 @@ def test_the_replacement_is_the_best_of_all_usual_tokens():
         if state := start(random_schema(rng)):
             text = driven(state, rng, max_bytes=60)[1]
             state = read(state, text[: rng.randrange(len(text))]).stopped()
+            if state is SPOILED:
+                continue
             scores = noise.standard_normal(len(TEXTS), np.float32)
             usual = [
                 token for token, each in enumerate(TEXTS) if token > MARK and read(state, each, usual=True)

@@ -12,17 +12,18 @@ from relay.grammar.engines import engines_of
 from relay.grammar.forms import Calls, Form, encode, json_form, schema_text
 from relay.grammar.interface import TrialDropped
 from relay.grammar.spec import Grammar
-from relay.grammar.states import RECOGNIZER_VERSION
+from relay.grammar.states import RECOGNIZER_VERSION, DeadEnd
 from relay.testbed.traffic.schemas import draw_schema
 from tests.support.toy import TOY
 
-DIGESTS = {1: "50851e7bc23d42ec"}  # If this test fails, raise the version, and add its digest.
+# If this test fails, raise the version, and add its digest.
+DIGESTS = {1: "50851e7bc23d42ec", 2: "5215a600a66e7c6a"}
 
 
 def tokens_under(form: bytes, seed: int) -> list[int]:
-    """Of a model whose scores are noise, up to any dropped trial."""
+    """Of a model whose scores are noise, up to any dropped trial or dead end."""
     state, tokens = engines_of(TOY).start(Grammar(form)), []
-    with suppress(TrialDropped):
+    with suppress(TrialDropped, DeadEnd):
         for position in range(60):
             noise = hashlib.shake_128(f"{seed} {position}".encode()).digest(2 * TOY.config.vocabulary)
             scores = np.frombuffer(noise, "<u2").astype(np.float32)

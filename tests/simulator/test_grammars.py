@@ -21,10 +21,11 @@ from relay.grammar.lark.grammars import (
     regex_grammar,
 )
 from relay.grammar.spec import Grammar
+from relay.grammar.states import DeadEnd
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
-from relay.testbed.traffic.schemas import draw_schema
+from relay.testbed.traffic.schemas import draw_lenient_schema, draw_schema
 from relay.worker.watchdog import MIN_HANG_S
 from tests.grammar.hostile import HOSTILE
 from tests.ring.grammars import in_lark
@@ -42,6 +43,11 @@ WIDE = {"type": "object", "properties": {f"p{n}": {"type": "null"} for n in rang
 
 def under(schema: dict) -> Grammar:
     return Grammar(json_form(schema))
+
+
+def drawn(engine, seed: int) -> Grammar | str:
+    """One under which the toy gets no error."""
+    return engine((draw_lenient_schema if engine is under else draw_schema)(seed))
 
 
 def job_for(grammar: Grammar | str, seed: int = 0, max_tokens: int = 150, tenant: str = "a") -> Job:
@@ -63,7 +69,7 @@ def outputs(sim: Simulation, jobs: list[Job]) -> list[list[int]]:
 @pytest.mark.long
 @pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
 def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
-    schemas = {seed: draw_schema(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
+    schemas = {seed: draw_lenient_schema(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
     jobs = [job_for(under(schema), seed) for seed, schema in schemas.items()]
     expected = [unsplit(TOY, job) for job in jobs]
 
@@ -112,7 +118,7 @@ def test_forced_tokens_travel_as_drafts_and_no_draft_breaks_the_grammar():
 def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim, engine):
     sim = Simulation(checkpoint=TOY, gateway_count=2)
     sim.network.message_faults.chance = 0.05
-    streams = [sim.submit_job(job_for(engine(draw_schema(seed)), seed, 80)) for seed in range(6)]
+    streams = [sim.submit_job(job_for(drawn(engine, seed), seed, 80)) for seed in range(6)]
     sim.run_until(lambda: all(len(stream.tokens) > 8 for stream in streams))
     sim.crash("gateway-0" if victim == "gateway" else sim.stage(victim))
     sim.finish()
@@ -126,7 +132,7 @@ def test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does(engine):
         return Constraints(TOY, Clocks(lambda: sim.clock.now_s, lambda: 0.05 * next(ticks)))
 
     sim = Simulation(checkpoint=TOY, constraints=slow_constraints)
-    slow = [sim.submit_job(job_for(engine(draw_schema(seed)), seed, 20, "slow")) for seed in range(3)]
+    slow = [sim.submit_job(job_for(drawn(engine, seed), seed, 20, "slow")) for seed in range(3)]
     other = sim.submit_job(job_for(choice_grammar(["yes", "no"]), max_tokens=1, tenant="other"), after_s=3)
     sim.finish()
 
@@ -275,3 +281,27 @@ def test_min_tokens_puts_off_the_end_unless_the_grammar_has_nothing_else():
         Job("a", PROMPT, 8, replace(eager, grammar=Grammar(lark=choice_grammar(["a"])))),
     ]
     assert [tokens.index(END) for tokens in outputs(Simulation(checkpoint=TOY), jobs)] == [5, 1]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("victim", [None, 0, 3, "gateway"])
+@pytest.mark.parametrize("mode", ["adaptive", "off"])
+def test_a_value_that_is_ended_too_soon_fails_its_stream_just_where_it_fails_the_unsplit_model(mode, victim):
+    sim = Simulation(checkpoint=TOY, gateway_count=2, speculation=SpeculationConfig.parse(mode))
+    sim.network.message_faults.chance = 0.05
+    streams = [sim.submit_job(job_for(under(draw_schema(seed)), seed, 80)) for seed in range(16)]
+
+    def has_failed(stream) -> bool:
+        return any(reason is Reason.INVALID_OUTPUT for _, reason in stream.failures)
+
+    if victim is not None:
+        sim.run_until(lambda: all(len(each.tokens) > 8 or has_failed(each) for each in streams))
+        sim.crash("gateway-0" if victim == "gateway" else sim.stage(victim))
+    sim.run_until(lambda: all(len(each.tokens) == 80 or has_failed(each) for each in streams))
+
+    assert 0 < sum(map(has_failed, streams)) < len(streams)
+    for stream in streams:
+        assert stream.tokens == unsplit(TOY, replace(stream.job, max_tokens=len(stream.tokens)))
+        if has_failed(stream):
+            with pytest.raises(DeadEnd):
+                unsplit(TOY, replace(stream.job, max_tokens=len(stream.tokens) + 1))

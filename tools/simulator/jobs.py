@@ -18,7 +18,8 @@ GRAMMAR = regex_grammar("([a-h]{1,6}(and|or|andalso)[0-9]+)+STOP")  # Free runs,
 
 
 # A model that is lured to write exponents begins many trials under these. Some pass, and most are dropped.
-LARGE_NUMBER = {"type": "integer", "minimum": 10**12, "maximum": 10**60}
+# Their numbers may end at any digit, or the first that ended too soon would end its stream.
+NUMBERS = {"type": "array", "items": {"type": "integer", "minimum": 0, "maximum": 10**6}, "minItems": 12}
 RECORDS = {
     "type": "array",
     "minItems": 3,
@@ -28,7 +29,7 @@ RECORDS = {
             "a": {"type": "null"},
             "e": {
                 "type": "array",
-                "items": {"type": "integer", "minimum": 10, "maximum": 10**6},
+                "items": {"type": "integer", "minimum": 0, "maximum": 10**6},
                 "maxItems": 4,
             },
             "ee": {"type": "string", "maxLength": 3},
@@ -40,11 +41,11 @@ RECORDS = {
 
 
 def with_trials(sampling: Sampling, checkpoint: Checkpoint) -> Sampling:
-    """Under a schema. The tiny models have no punctuation, so theirs is of one number."""
+    """Under a schema. The tiny models have no quotes, so theirs is of numbers."""
     token_of = checkpoint.tokenizer().token_to_id
     lures = {"e": 7.0, ",": 5.0, **dict.fromkeys("1234", 5.0)}
     bias = {token_of(text): each for text, each in lures.items()} | {checkpoint.config.end_of_text[0]: 6.0}
-    schema = LARGE_NUMBER if bias.pop(None, None) else RECORDS
+    schema = NUMBERS if token_of('"') is None else RECORDS
     return replace(sampling, grammar=Grammar(json_form(schema)), logit_bias=tuple(bias.items()))
 
 

@@ -11,7 +11,7 @@ from relay.backend.reference import decode, whole_model
 from relay.grammar.constraint import Clocks, Constraints
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.ring.messages import Job
-from tools.random_model import LayerKinds, write_random_checkpoint
+from tools.random_model import CHARACTERS, LayerKinds, write_random_checkpoint
 
 
 @functools.cache
@@ -19,7 +19,9 @@ def tiny_checkpoint(context: int = 512, kinds: LayerKinds = "attention", layers:
     """Small enough for thousands of runs, and sensitive to every slot. It has no drafters."""
     folder = Path(tempfile.mkdtemp(prefix="relay-simulator-"))
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
-    return open_checkpoint(write_random_checkpoint(folder, context=context, kinds=kinds, layers=layers))
+    characters = CHARACTERS.replace("XYZ", "[,]")  # So that it can write a list in JSON.
+    write_random_checkpoint(folder, context=context, kinds=kinds, layers=layers, characters=characters)
+    return open_checkpoint(folder)
 
 
 @functools.cache

@@ -172,12 +172,16 @@ class Constraints:
         return len(shut_out_s.keys() | {each for each, at_s in self._repaid_s.items() if at_s > now_s})
 
     def _keep(self, constraint: "Constraint", slow_s: float) -> None:
-        """If its tenant now keeps too much, the costliest of its other sequences forget theirs."""
+        """If its tenant now keeps too much, the costliest of its other sequences forget theirs.
+
+        One that is rebuilding is spared, or two could undo each other's work for ever.
+        """
         kept_s = self._kept_s
         kept_s[constraint] = kept_s.get(constraint, 0) + slow_s
         others = {each: cost_s for each, cost_s in kept_s.items() if each.tenant == constraint.tenant}
         excess_s = sum(others.values()) - MAX_KEPT_S
-        del others[constraint]
+        spared = max((each for each in others if each.is_rebuilding), key=others.__getitem__, default=None)
+        others = {each: cost_s for each, cost_s in others.items() if each not in (constraint, spared)}
         while excess_s > 0 and others:
             costliest = max(others, key=others.__getitem__)
             excess_s -= others.pop(costliest)
@@ -201,6 +205,11 @@ class Constraint:
         self._run = REPLAY_TOKENS  # How many tokens to take at once, when it is behind.
         self._asked = 1  # How many it last tried to take.
         self._short_until = 0  # Runs do not grow before this place in the text.
+        self._forgotten_at = 0  # The furthest that it had come.
+
+    @property
+    def is_rebuilding(self) -> bool:
+        return self._length <= self._forgotten_at
 
     @property
     def has_time_to_spare(self) -> bool:
@@ -229,6 +238,7 @@ class Constraint:
         self.forget()
 
     def forget(self) -> None:
+        self._forgotten_at = max(self._forgotten_at, self._length)
         self._place, self.by_slot, self._run = None, {}, REPLAY_TOKENS
         self._constraints.turns.end(self)
 

@@ -34,7 +34,6 @@ class Answer(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
 class Calls(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     kind: CallsKind
     tools: tuple[Tool, ...]
-    barred: tuple[str, ...] = ()  # The model sees these tools too.
     is_single: bool = False
 
 
@@ -105,7 +104,7 @@ def _calls(form: Form, calls: Calls) -> State:
 
 
 def _free_reply(form: Form, calls: Calls) -> State:
-    reply = OptionalCalls(form.format, Heads(form.format, calls.tools), calls.barred)
+    reply = OptionalCalls(form.format, Heads(form.format, calls.tools))
     if not (marks := THOUGHTS.get(form.reasoning)):
         return reply.start()
     thought = Thought(marks.end.encode(), reply.start(), None)

@@ -5,7 +5,7 @@ any of it by itself. The *usual* one is a small part of that, and a model is dri
 *settled* if usual text can go on from it. One that is not may be a dead end, so its tokens are on trial.
 """
 
-RECOGNIZER_VERSION = 1  # Part of the fingerprint. Raise it with any change that can give other tokens.
+RECOGNIZER_VERSION = 2  # Part of the fingerprint. Raise it with any change that can give other tokens.
 MAX_AHEAD_BYTES = 96
 EVERY_BYTE = bytes(range(256))
 
@@ -27,6 +27,7 @@ class State:
 
     is_settled: bool = True
     takes_any_text: bool = False  # Then special tokens pass too, as in a thought.
+    must_be_decided: bool = False  # Then a trial that grows too long is a dead end, and is not dropped.
 
     @property
     def may_end(self) -> bool:
@@ -49,7 +50,7 @@ class State:
 
     def finished(self, byte: int) -> "State | None":
         """If the byte shows that a valid value ends here: a state that reads on from here without adding to
-        that value. What replaces a refused token is read from it."""
+        that value. What replaces a refused token is read from it. `SPOILED` if an invalid one ends here."""
         return None
 
     def stopped(self) -> "State":
@@ -72,6 +73,17 @@ class _End(State):
 
 
 END: State = _End()
+
+
+class _Spoiled(State):
+    is_settled = False
+
+    def step(self, byte: int, usual: bool) -> None:
+        return None
+
+
+# Only a value that the model did not write could make the output valid, so nothing replaces its token.
+SPOILED: State = _Spoiled()
 
 
 class Literal(State):

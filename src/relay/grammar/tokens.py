@@ -4,6 +4,7 @@
 2. If it leaves the text unsettled, it is on trial. Should the model be refused before the text settles, the
    trial is dropped, and its first token counts as refused. That is the caller's part.
 3. A refused token gives way to the best usual one, which never lengthens a value that the model finished.
+   If only that would make the value valid, the output is at a dead end.
 
 What must always hold: each answer depends on the arguments alone. Of equal scores, the first text wins.
 """
@@ -19,7 +20,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.grammar.states import DeadEnd, State, literal, read, usual_ahead
+from relay.grammar.states import SPOILED, DeadEnd, State, literal, read, usual_ahead
 from relay.grammar.work import UNITS_PER_TOKEN, bounded
 
 MAX_TRIES = 200  # After so many refusals at one place, only the shortest tokens are tried.
@@ -112,15 +113,18 @@ class Tokens:
         """The last value that the token finishes. One with no text counts as any other foreign byte."""
         text, last = self._text(token) or b"\0", None
         for at, byte in enumerate(text):
-            if (rest := state.finished(byte)) is not None:
+            rest, after = state.finished(byte), state.step(byte, False)
+            if rest is not None and (rest is not SPOILED or after is None):  # Another reading may go on.
                 last = _Finish(text[:at], rest)
-            if (after := state.step(byte, False)) is None:
+            if after is None:
                 break
             state = after
         return last
 
     def _best_usual(self, state: State, scores: Scores, refused: int) -> int:
         finish = self._finish(state, refused)
+        if finish and finish.rest is SPOILED:
+            raise DeadEnd("the model finished a value that the schema does not allow")
         state = literal(*finish) if finish else state.stopped()
         candidates = [] if (place := self._search(state, scores)) is None else [int(self._order[place])]
         if state.may_end:

@@ -81,6 +81,8 @@ class FormState(GrammarState):
         if not is_refused and self.allows(drawn):
             return drawn
         if not self._is_final_before(drawn):
+            if self._state.must_be_decided and self.on_trial == MAX_TRIAL_TOKENS:
+                raise DeadEnd("the text after a call may be the rest of one of its values")
             raise TrialDropped
         return self._form.tokens.best_usual(self._state, get_scores(), drawn)
 

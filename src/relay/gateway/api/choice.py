@@ -19,7 +19,7 @@ from relay.gateway.api.detokenizer import Detokenizer, FinishReason
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt
 from relay.gateway.api.served_model import ModelFacts
 from relay.gateway.api.text_tokens import TextTokens
-from relay.gateway.api.tools.checks import SchemaCheck, flaw_in_form, schema_question
+from relay.gateway.api.tools.checks import SchemaCheck, flaw_in_form, flaw_in_name, schema_question
 from relay.gateway.api.tools.parser import OutputParser
 from relay.gateway.api.tools.parts import Delta, Parts, joined
 from relay.gateway.api.tools.syntax import Syntax
@@ -218,6 +218,9 @@ class Choice:
 
     def _judge(self, parts: Parts, deltas: list[Delta]) -> list[Delta]:
         """Returns those that come before any error."""
+        for at, delta in enumerate(deltas):
+            if delta.kind == "call" and (flaw := flaw_in_name(delta.text, self._syntax)):
+                return self._reject(delta.call, flaw, deltas[:at])
         for number in (delta.call for delta in deltas if delta.kind == "end"):
             if flaw := flaw_in_form(call := parts.finished[number], self._syntax):
                 return self._reject(number, flaw, deltas)

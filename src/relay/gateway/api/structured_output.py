@@ -8,7 +8,7 @@ import pydantic_core
 from relay.gateway.api.bodies import GenerationBody, JsonObject, StructuredOutputs
 from relay.gateway.api.gbnf.lark import to_lark
 from relay.gateway.api.gbnf.syntax import is_gbnf
-from relay.gateway.api.tools.checks import held_schema
+from relay.gateway.api.tools.schemas import held_schema
 from relay.gateway.errors import bad_field
 from relay.grammar import forms
 from relay.grammar.lark.grammars import choice_grammar, regex_grammar

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from relay.gateway.api.bodies import Function, GenerationBody
 from relay.gateway.api.conversation import Rendered
 from relay.gateway.api.structured_output import OutputConstraint, constraint_of
-from relay.gateway.api.tools.checks import held_schema
+from relay.gateway.api.tools.schemas import held_schema, of_arguments, with_nulls
 from relay.gateway.api.tools.syntax import Syntax
 from relay.gateway.errors import bad_field
 from relay.grammar import forms
@@ -32,12 +32,8 @@ class ToolUse(NamedTuple):
     is_named: bool  # One call of one tool is asked for.
 
     @property
-    def bars_some(self) -> bool:
-        return bool(self.tools and self.barred)
-
-    @property
-    def is_restricted(self) -> bool:
-        return self.bars_some or any(tool.strict for tool in self.tools)
+    def has_strict_tool(self) -> bool:
+        return any(tool.strict for tool in self.tools)
 
     def holds(self, tool: Function) -> bool:
         """Whether its calls are guided by its schema, and checked against it."""
@@ -46,7 +42,7 @@ class ToolUse(NamedTuple):
 
 def constraint_of_chat(body: GenerationBody, use: ToolUse, rendered: Rendered) -> OutputConstraint | None:
     asked, form = constraint_of(body), rendered.call_format
-    if use.must_call or (not asked and use.is_restricted):
+    if use.must_call or (not asked and use.has_strict_tool):
         reasoning = rendered.before_forced if use.must_call else rendered.reasoning
         calls = _calls("forced" if use.must_call else "optional", use, form)
         return OutputConstraint("tools", Grammar(forms.encode(forms.Form(None, calls, reasoning, form))))
@@ -65,8 +61,7 @@ def constraint_of_chat(body: GenerationBody, use: ToolUse, rendered: Rendered) -
 
 def _calls(kind: forms.CallsKind, use: ToolUse, form: CallFormat) -> forms.Calls:
     tools = tuple(_held(each, form) if use.holds(each) else Tool(each.name) for each in use.tools)
-    barred = tuple(sorted(use.barred)) if kind == "optional" else ()
-    return forms.Calls(kind, tools, barred, is_single=use.is_named or not use.is_parallel)
+    return forms.Calls(kind, tools, is_single=use.is_named or not use.is_parallel)
 
 
 def _held(function: Function, form: CallFormat) -> Tool:
@@ -83,7 +78,7 @@ def _schema(function: Function) -> bytes:
 
 
 def _parameters(function: Function, form: CallFormat) -> dict[str, Parameter]:
-    return parameter_types(function.parameters) if MARKS[form].parameter else {}
+    return parameter_types(with_nulls(function.parameters)) if MARKS[form].parameter else {}
 
 
 def syntax_of_chat(use: ToolUse, rendered: Rendered, constraint: OutputConstraint | None) -> Syntax | None:
@@ -103,7 +98,7 @@ def syntax_of_chat(use: ToolUse, rendered: Rendered, constraint: OutputConstrain
         must_call=use.must_call,
         calls_or_answer=bool(constraint and constraint.answer),  # A client's own grammar may write calls.
         answer_is_any_object=bool(constraint and constraint.is_any_object),
-        schemas={tool.name: _schema(tool) for tool in use.tools if use.holds(tool)},
+        schemas={tool.name: of_arguments(_schema(tool)) for tool in use.tools if use.holds(tool)},
         one_call=not use.is_parallel,
         after_thought=around_thought(thought, form)[1] if thought and is_lark else None,
         tools_bytes=tools_bytes,

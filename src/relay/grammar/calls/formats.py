@@ -1,5 +1,6 @@
 """The forms in which models write reasoning and tool calls."""
 
+from collections.abc import Iterable
 from enum import StrEnum
 from typing import Literal, NamedTuple
 
@@ -10,6 +11,8 @@ HEADER_MARKS = ("<|start|>", "<|channel|>")
 SEPARATORS = (",", ";")  # One may part two calls that share a tag.
 # The members of a call that is a JSON object, beside its name. A note means nothing to us.
 ARGUMENTS_KEYS, NOTE_KEYS = ("arguments", "parameters"), ("id", "type")
+# After JSON with no closing mark, a line that begins with one of these may be more of it, and is no prose.
+NOT_PROSE = '"\\,:;<[]{}'
 PYTHON_TAG = "<|python_tag|>"  # Llama 3 may write it before a call.
 PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}
 
@@ -75,6 +78,16 @@ class Marks(NamedTuple):
             if is_in_tag
             else [line + tag for line in ("", "\n") for tag in (self.parameter[0], self.end_call)]
         )
+
+    @property
+    def after_value(self) -> list[str]:
+        """A value's closing tag ends it only if one of these comes next, another call's name, or nothing."""
+        assert self.parameter
+        return [self.parameter[0], *lines_of(self.end_call, self.end), *self.opening]
+
+    def neighbours(self, tools: Iterable[str]) -> list[str]:
+        """How a call begins that shares its opening mark with the one before. It names a known tool."""
+        return [self.namespace + name + end for name in tools for end in self.after_name]
 
     @property
     def after_parameter_name(self) -> list[str]:

@@ -3,7 +3,7 @@
 import json
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import partial
+from functools import cached_property, partial
 
 from msgspec import Struct
 
@@ -11,8 +11,9 @@ from relay.grammar.calls.formats import ARGUMENTS_KEYS, MARKS, MESSAGE, NOTE_KEY
 from relay.grammar.calls.names import Deciding, Filler, Name
 from relay.grammar.calls.objects import RestOfObject, arguments_among
 from relay.grammar.calls.parameters import Parameter
-from relay.grammar.calls.pieces import NOTHING, Gap, Later, Rare, either, marked, rare
+from relay.grammar.calls.pieces import Gap, Later, Rare, either, marked, rare
 from relay.grammar.calls.tags import TagList
+from relay.grammar.calls.value_ends import ValueEnds
 from relay.grammar.calls.values import decoded
 from relay.grammar.schema import Schema
 from relay.grammar.states import END, Literal, State, read
@@ -62,14 +63,9 @@ class Heads:
         )
         return self._before_name(names, *odd)
 
-    def watched(self, then: State, barred: Iterable[str] = ()) -> State:
-        """For text that may be a call. It is `Decided` once it has named a tool, and can be nothing else.
-
-        The call of a `barred` tool is refused there. It is on trial from where only its name can follow.
-        """
-        spelled = self._spellings(barred)
-        refused = Name(sorted(spelled), lambda name: self._after_name(spelled[name], _refusing, then))
-        return self._before_name(either(self._names(Deciding, then), Rare(refused) if spelled else None))
+    def watched(self, then: State) -> State:
+        """For text that may be a call. It is `Decided` once it has named a tool, and can be nothing else."""
+        return self._before_name(self._names(Deciding, then))
 
     def _spellings(self, names: Iterable[str]) -> dict[bytes, str]:
         if self._marks.named is not None:
@@ -134,16 +130,17 @@ class Heads:
         return Later(lambda: self._schema(name).start(then))
 
     def _tags(self, name: str, then: State) -> State:
-        return TagList(self._marks, self._tools[name].parameters, then).at(self._schema(name).members())
+        tags = TagList(self._marks, self._tools[name].parameters, self._value_ends, then)
+        return tags.at(self._schema(name).members())
+
+    @cached_property
+    def _value_ends(self) -> ValueEnds:
+        return ValueEnds(self._marks, self._tools)
 
     def _schema(self, name: str) -> Schema:
         if name not in self._schemas:
             self._schemas[name] = self._tools[name].arguments()
         return self._schemas[name]
-
-
-def _refusing(_state: State, firsts: bytes) -> State:
-    return Deciding(NOTHING, firsts)
 
 
 def _member(key: str, value: State) -> State:

@@ -8,13 +8,14 @@ from typing import NamedTuple
 import jsonschema_rs
 
 from relay.grammar.schema.keywords import KINDS, SCALARS, Part, Parts, listed, named, types_of
+from relay.grammar.schema.pattern_syntax import for_validator
 from relay.grammar.schema.references import References
 from relay.grammar.schema.unfolding import alternatives_in
 from relay.grammar.states import GrammarError
 
 # Names are matched on the event loop, so only by an engine that takes linear time, and within these limits.
 MAX_PATTERNS, MAX_PATTERN_CHARS, MAX_REGEX_BYTES = 16, 256, 2**16
-_SLOW_TO_COMPILE = re.compile(r"\(\?(?!:)|\\[pP]")  # Flags, and Unicode's classes: up to 150 ms.
+_SLOW_TO_COMPILE = re.compile(r"\(\?(?!:)|\\[pP]|\\[ux]\{?0*[dD][89abAB]")  # Flags, properties, surrogates.
 _REPETITION = re.compile(r"\\.|\[(?:\\.|[^\]\\])*+\]|\{([0-9]+),([0-9]+)\}")  # Not in an escape or a class.
 # These stand for parameters that have no name in a schema. No written name has a `<`.
 _ANY_OTHER, _MATCHING = "<other>", "<matching>"
@@ -138,6 +139,6 @@ def _matcher(pattern: str) -> jsonschema_rs.Validator | None:
         return None
     limits = jsonschema_rs.RegexOptions(size_limit=MAX_REGEX_BYTES, dfa_size_limit=MAX_REGEX_BYTES)
     try:
-        return jsonschema_rs.validator_for({"pattern": pattern}, pattern_options=limits)
+        return jsonschema_rs.validator_for({"pattern": for_validator(pattern)}, pattern_options=limits)
     except ValueError:
         return None

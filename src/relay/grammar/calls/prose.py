@@ -10,7 +10,7 @@ from relay.grammar.work import spend
 class Prose(State):
     """Refuses nothing. An `opening` is tried at each byte, and takes over once it is `Decided`.
 
-    While one could only go on as the call of a barred tool, the text is on trial.
+    While one has a rare spelling, the text is on trial.
     """
 
     __slots__ = ("_begun", "_opening", "is_settled")

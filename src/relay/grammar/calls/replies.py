@@ -1,14 +1,13 @@
 """Whole replies with calls: where each may begin, and what may follow it.
 
 What must always hold: unless a call is forced, no model is driven to a tool's name. So an example that it
-quotes cannot become the call of a real tool. The one exception follows the whole opening of a barred call.
+quotes cannot become the call of a real tool.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
 from functools import cached_property
 
-from relay.grammar.calls.formats import MARKS, PYTHON_TAG, SEPARATORS, CallFormat, lines_of
+from relay.grammar.calls.formats import MARKS, NOT_PROSE, PYTHON_TAG, SEPARATORS, CallFormat, lines_of
 from relay.grammar.calls.heads import Heads
 from relay.grammar.calls.pieces import BLANK_END, NOTHING, SPACES, Gap, Later, Rare, either, marked, rare
 from relay.grammar.calls.prose import Prose
@@ -143,9 +142,8 @@ class CallsForAnswer(ForcedCalls):
 class OptionalCalls(_Calls):
     """Any text, but a call of one of the tools is valid from where it can be nothing else."""
 
-    def __init__(self, form: CallFormat, heads: Heads, barred: Sequence[str]) -> None:
+    def __init__(self, form: CallFormat, heads: Heads) -> None:
         super().__init__(form, heads, is_single=False)
-        self._barred = barred
 
     def start(self, *others: State) -> State:
         """The `others` are watched for too, at the very start."""
@@ -164,7 +162,7 @@ class OptionalCalls(_Calls):
         return Literal(mark.encode(), marked(self._marks.call.partition(mark)[2], call))
 
     def _head(self, then: State) -> State:
-        return self._heads.watched(then, self._barred)
+        return self._heads.watched(then)
 
     def _between_calls(self) -> State:
         return Prose(self._opening)
@@ -180,7 +178,7 @@ class OptionalCalls(_Calls):
 
 
 class _NewLine(State):
-    """White space with a newline in it, and then a letter."""
+    """White space with a newline in it, and then prose."""
 
     is_settled = False
 
@@ -190,5 +188,4 @@ class _NewLine(State):
     def step(self, byte: int, usual: bool) -> State | None:
         if byte in SPACES:
             return _NewLine(self._then, self._has_newline or byte == ord("\n"))
-        is_letter = byte >= 0x80 or chr(byte).isalpha()
-        return self._then if self._has_newline and is_letter and not usual else None
+        return self._then if self._has_newline and chr(byte) not in NOT_PROSE and not usual else None

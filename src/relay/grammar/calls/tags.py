@@ -9,10 +9,11 @@ from typing import NamedTuple
 from relay.grammar.calls.formats import PYTHON_WORDS, Marks
 from relay.grammar.calls.parameters import Parameter, parameter_named
 from relay.grammar.calls.pieces import SPACES, Alias, Gap, Later, Rare, either, marked
+from relay.grammar.calls.value_ends import ValueEnds
 from relay.grammar.calls.values import is_string
 from relay.grammar.schema import Bare, Member, Members
 from relay.grammar.schema.structure import MAX_SPACES
-from relay.grammar.states import Literal, State, literal, read
+from relay.grammar.states import SPOILED, Literal, State, literal, read
 from relay.grammar.work import spend
 
 NEWLINE = ord("\n")
@@ -23,8 +24,11 @@ _ASK = 0  # JSON never has this byte. It ends a number, and only `_Filled` takes
 class TagList:
     """One call's parameters. `closing` reads the tag that ends the list, and all after it."""
 
-    def __init__(self, marks: Marks, declared: Mapping[str, Parameter], closing: State) -> None:
+    def __init__(
+        self, marks: Marks, declared: Mapping[str, Parameter], value_ends: ValueEnds, closing: State
+    ) -> None:
         assert marks.parameter
+        self.value_ends = value_ends
         self.marks, self._declared, self._closing = marks, declared, closing
         self._opening, between, after, self._between_tags = marks.parameter
         self._between, self._has_own_line = between.rstrip("\n"), between.endswith("\n")
@@ -139,13 +143,22 @@ class _Closing(NamedTuple):
 
 
 class _Value(State):
-    """The first closing tag ends it. `content` takes the bytes of those that have only begun as its own."""
+    """`content` takes the bytes of closing tags as its own, since the value may go on after one.
 
-    __slots__ = ("_closings", "_content", "_list", "_parameter", "is_settled")
+    Once it `has_tag` in it, nothing in it is replaced: the model may have meant it to end there.
+    """
+
+    __slots__ = ("_closings", "_content", "_has_tag", "_list", "_parameter", "is_settled")
 
     def __init__(
-        self, within: TagList, parameter: Parameter, content: _Content | None, closings: tuple[_Closing, ...]
+        self,
+        within: TagList,
+        parameter: Parameter,
+        content: _Content | None,
+        closings: tuple[_Closing, ...],
+        has_tag: bool = False,
     ) -> None:
+        self._has_tag = has_tag
         self._list, self._parameter, self._content, self._closings = within, parameter, content, closings
         # From `</` on, a tag that could not close is on trial. Else the value would keep half of it.
         begun = [each for each in closings if len(each.rest) <= len(within.ends[-1]) - 2][:1]
@@ -163,13 +176,22 @@ class _Value(State):
             closings = tuple(each._replace(rest=each.rest[1:]) for each in closings if each.rest[0] == byte)
         if usual and not self._takes_as_usual(byte, closings):
             return None
+        after = content and content.add(byte)
         if closings and not closings[0].rest:
-            return self._closed(closings[0].content)
-        if (after := content and content.add(byte)) is None:
+            return self._after_tag(closings[0].content, after)
+        if after is None:
             closings = tuple(each for each in closings[:1] if self._closed(each.content))
         if after is content and not (closings or self._closings):
             return self
-        return _Value(self._list, self._parameter, after, closings) if after or closings else None
+        return (
+            _Value(self._list, self._parameter, after, closings, self._has_tag) if after or closings else None
+        )
+
+    def _after_tag(self, before: _Content, with_tag: _Content | None) -> State | None:
+        if with_tag is None:
+            return self._closed(before)
+        within = _Value(self._list, self._parameter, with_tag, (), has_tag=True)
+        return self._list.value_ends.after_tag(self._closed(before) or SPOILED, within)
 
     def ahead(self) -> bytes:
         if self._content is None:
@@ -180,13 +202,26 @@ class _Value(State):
         return rest + self._list.ends[0] * is_whole
 
     def finished(self, byte: int) -> State | None:
-        if self._closings and (closing := self._closings[0]).rest == bytes([byte]):
-            return (after := self._closed(closing.content)) and Literal(closing.rest, after)
-        content = self._content
+        content, closings = self._content, [each for each in self._closings if each.rest[0] == byte]
+        if closings and len(closings[0].rest) == 1 and (after := self._closed(closings[0].content)):
+            return Literal(closings[0].rest, after)
+        ends_here = content and (byte in (_ASK, *(end[0] for end in self._list.ends)))
+        ended = closings[0].content if closings else content if ends_here else None
+        in_json = content.json if content and not content.string else None
+        if (ended and self._is_spoiled(ended)) or (in_json and in_json.finished(byte) is SPOILED):
+            return SPOILED
         return self._ending() if content and (byte in SPACES or not content.add(byte)) else None
 
     def stopped(self) -> State:
-        return self._ending() or self
+        content = self._content
+        is_short = content and not content.string and content.json and content.json.stopped() is SPOILED
+        return self._ending() or (SPOILED if self._has_tag or is_short else self)
+
+    def _is_spoiled(self, content: _Content) -> bool:
+        """Whether only more of it would make it valid, if the model ends it here."""
+        if content.string:
+            return not (content.string.may_be_completed or self._closed(content))
+        return bool(content.json and content.json.finished(_ASK) is SPOILED)
 
     def _ending(self) -> State | None:
         """The closing tag, if the value is a whole one in JSON, and no string."""

@@ -14,7 +14,7 @@ NEED_HEX: Ranges = ((0, 0x07), (0x0B, 0x0B), (0x0E, 0x1F))  # They have no short
 
 _ESCAPES = dict(zip(b'"\\/bfnrt', b'"\\/\b\f\n\r\t', strict=True))
 _HEX_ESCAPES = re.compile(rb"(\\u[0-9a-fA-F]{4})?(\\(u[0-9a-fA-F]{0,4})?)?")
-_HIGH_HALVES, _LOW_HALVES = ((0xD800, 0xDBFF),), ((0xDC00, 0xDFFF),)
+HIGH_HALVES, LOW_HALVES = ((0xD800, 0xDBFF),), ((0xDC00, 0xDFFF),)
 _LEAST_BY_SIZE = {2: 0x80, 3: 0x800, 4: 0x10000}
 
 
@@ -45,9 +45,9 @@ def of_escape(written: bytes) -> int | Ranges:
     if alone and len(written) == 6:
         return alone[0][0]
     paired = tuple(
-        (_of_halves(a, c), _of_halves(b, d))
-        for a, b in common(first, _HIGH_HALVES)
-        for c, d in common(_of_hex(written[8:]), _LOW_HALVES)
+        (of_halves(a, c), of_halves(b, d))
+        for a, b in common(first, HIGH_HALVES)
+        for c, d in common(_of_hex(written[8:]), LOW_HALVES)
     )
     return paired[0][0] if paired and len(written) == 12 else alone + paired
 
@@ -76,7 +76,7 @@ def first_bytes(ranges: Ranges) -> set[int]:
     return found
 
 
-def _of_halves(high: int, low: int) -> int:
+def of_halves(high: int, low: int) -> int:
     return 0x10000 + (high - 0xD800 << 10) + low - 0xDC00
 
 

@@ -28,7 +28,7 @@ class Schema:
     def __init__(self, document: object, *, keeps_order: bool, is_closed: bool = False) -> None:
         root = _parsed(document) if isinstance(document, str | bytes) else document
         references = bounded(UNITS_PER_TOKEN, References, root)
-        schemas = [root, _as_arguments(root, references)] if is_closed else [root]
+        schemas = [root, as_arguments(root, references)] if is_closed else [root]
         self._schemas = schemas  # Shapes are cached by the identities of these.
         self._shapes = bounded(UNITS_PER_TOKEN, Unfolder(references, keeps_order).shapes, schemas)
         if not self._shapes:
@@ -51,7 +51,7 @@ def _parsed(text: str | bytes) -> object:
         raise GrammarError(f"the schema is not JSON: {error}") from None
 
 
-def _as_arguments(root: object, references: References) -> Part:
+def as_arguments(root: object, references: References) -> Part:
     """A small model would invent parameters without end. So a schema that lists them has no others, unless it
     says so."""
     parts = _applied_in_place(root, references)

@@ -33,6 +33,10 @@ class Bare(Generic[T]):
             return None
         return Bare(self._text, self._then, written, self._text.may_take(meaning, usual=True))
 
+    @property
+    def may_be_completed(self) -> bool:
+        return self._text.may_be_completed
+
     def ahead(self) -> tuple[bytes, bool]:
         """The bytes with which all usual text goes on, and whether it all ends there."""
         rest, is_whole = self._text.ahead()

@@ -1,36 +1,42 @@
-"""Parses a schema's `pattern`, which is written as in ECMA-262.
+"""Parses a schema's `pattern`, which is written as in ECMA-262, with the leniency of its Annex B.
 
+One reading gives the terms that guide a model, and a spelling of them that the validator cannot misread.
 What must always hold: the terms match all that the pattern does. Where they match more, `is_exact` is false.
 """
 
 import re
+from collections.abc import Callable
 from typing import NamedTuple
 
-from relay.grammar.schema.characters import ALL, Ranges, all_but, common
+from relay.grammar.schema.characters import ALL, Ranges, all_but
 from relay.grammar.schema.keywords import UNLIMITED
-from relay.grammar.schema.pattern_terms import Anchor, Characters, Group, Repeat, Term, Thread
+from relay.grammar.schema.pattern_classes import CharacterClass, ClassReader, Foreign
+from relay.grammar.schema.pattern_terms import Anchor, Characters, Group, Repeat, Term
 from relay.grammar.schema.unicode_properties import with_property
-from relay.grammar.work import spend
+from relay.grammar.work import bounded, spend
 
 MAX_NESTING = 32
 UNITS_PER_PROPERTY = 4000
+# The validator compiles a count into so many copies, within a limit. A property takes much more room.
+MAX_COPIES, COPIES_PER_PROPERTY = 4096, 40
 
 ANYTHING = Repeat(Characters(ALL), 0, UNLIMITED)
 
-_SPACES: Ranges = ((0x09, 0x0D), (0x20, 0x20), (0xA0, 0xA0), (0x1680, 0x1680), (0x2000, 0x200A))
-_SPACES += ((0x2028, 0x2029), (0x202F, 0x202F), (0x205F, 0x205F), (0x3000, 0x3000), (0xFEFF, 0xFEFF))
-_CLASSES: dict[str, Ranges] = {"d": ((48, 57),), "w": ((48, 57), (65, 90), (95, 95), (97, 122)), "s": _SPACES}
-_CONTROLS = {"t": 9, "n": 10, "v": 11, "f": 12, "r": 13}
 _COUNTS = {"*": (0, UNLIMITED), "+": (1, UNLIMITED), "?": (0, 1)}
-
-_COUNT = re.compile(r"(?:([*+?])|\{([0-9]{1,9})(,([0-9]{0,9}))?\})\??")
-_GROUP = re.compile(r"\((?:\?(?::|P?<\w+>|(<?[=!])))?")
-_CODE = re.compile(r"x([0-9a-fA-F]{2})|u([0-9a-fA-F]{4})|[ux]\{([0-9a-fA-F]{1,5})\}")
-_PROPERTY = re.compile(r"([pP])(?:\{(?:Script=|sc=)?[A-Z][a-z]*(?:_[A-Z][a-z]+)?\}|[A-Z])")
-_USE_OF_PROPERTY = re.compile(rf"(?<=\\){_PROPERTY.pattern}")
-_BACK_REFERENCE = re.compile(r"\\([1-9][0-9]*|k<\w+>)")
-_BOUNDARY = re.compile(r"\\[bB](?!\{)")
-_SET_OPERATION = re.compile(r"\[|&&|--|~~")  # The validator reads these in a class as Rust does.
+_COUNT = re.compile(r"(?:([*+?])|\{(?!,?\})([0-9]{0,9})(,([0-9]{0,9}))?\})(\??)")  # Python's `{,2}` too.
+_GROUP = re.compile(r"\((?:\?(?::|P?<(?P<name>\w+)>|(?P<look><?[=!])|(?P<flags>[ims-]+):))?")
+_FLAGS = re.compile(r"\(\?[ims-]+\)")
+_BACK_REFERENCE = re.compile(r"\\(?:([1-9][0-9]*)|k<(\w+)>)")
+_ANCHOR, _BOUNDARY = re.compile(r"[$^]|\\[AzZ]"), re.compile(r"\\[bB](?!\{)")
+_WORD = "[0-9A-Z_a-z]"
+_SPELLINGS = {
+    r"\A": r"(?<![\s\S])",
+    r"\z": r"(?![\s\S])",
+    r"\Z": r"(?![\s\S])",
+    r"\b": f"(?:(?<={_WORD})(?!{_WORD})|(?<!{_WORD})(?={_WORD}))",
+    r"\B": f"(?:(?<={_WORD})(?={_WORD})|(?<!{_WORD})(?!{_WORD}))",
+}
+_ALL_BUT_NEWLINE = CharacterClass(all_but([(10, 10)]))
 
 
 class Parsed(NamedTuple):
@@ -38,153 +44,125 @@ class Parsed(NamedTuple):
     is_exact: bool
 
 
-class _Unreadable(Exception):
-    """It is invalid, or engines differ in how they read it."""
-
-
 def parse(source: str) -> Parsed:
     spend(5 * len(source))
-    parser = _Parser(source)
+    parser = _Parser(source, _look_up)
     try:
-        return Parsed(parser.whole(), parser.is_exact)
-    except _Unreadable:
+        return Parsed(parser.whole()[0], parser.is_exact)
+    except Foreign:
         return Parsed(Group([()]), is_exact=False)
 
 
-def properties_in(source: str) -> list[str]:
-    """The names of the properties of characters that `parse` may look up."""
-    return [found[0][1:].strip("{}") for found in _USE_OF_PROPERTY.finditer(source)]
+def for_validator(source: str, longest: int = UNLIMITED) -> str:
+    """For strings no longer than the `longest`.
+
+    A pattern in another engine's syntax stays as it is. That guides no model, so it has one reader.
+    """
+    try:
+        return bounded(UNLIMITED, _Parser(source, lambda _: (), longest).whole)[1]  # No token pays for it.
+    except Foreign:
+        return source
+
+
+def _look_up(name: str) -> Ranges:
+    spend(UNITS_PER_PROPERTY)
+    if (ranges := with_property(name)) is None:
+        raise Foreign
+    return ranges
 
 
 class _Parser:
-    def __init__(self, source: str) -> None:
-        self._source, self._at, self.is_exact = source, 0, True
+    """Each method gives what it has read, and the validator's spelling of that."""
 
-    def whole(self) -> Group:
-        group = self._group(0)
-        if self._at < len(self._source):
-            raise _Unreadable
-        return group
+    def __init__(self, source: str, look_up: Callable[[str], Ranges], longest: int = UNLIMITED) -> None:
+        self._longest = longest
+        self._text, self._look_up, self.is_exact = ClassReader(source), look_up, True
+        self._has_flags = False
+        self._captures = self._copies = 0
+        self._numbers: dict[str, int] = {}  # Of the groups that have names.
 
-    def _group(self, depth: int) -> Group:
+    def whole(self) -> tuple[Group, str]:
+        group, spelled = self._group(0)
+        if self._text.peek():
+            raise Foreign
+        return (self._passed_over() if self._has_flags else group), spelled
+
+    def _group(self, depth: int) -> tuple[Group, str]:
         if depth > MAX_NESTING:
-            raise _Unreadable
-        branches = [self._branch(depth)]
-        while self._takes("|"):
-            branches.append(self._branch(depth))
-        return Group(branches)
+            raise Foreign
+        branches: list[list[Term]] = [[]]
+        pieces = []
+        while self._text.peek() not in ("", ")"):
+            if self._text.takes("|"):
+                branches.append([])
+                pieces.append("|")
+            else:
+                term, spelled = self._counted(depth)
+                branches[-1].append(term)
+                pieces.append(spelled)
+        return Group(map(tuple, branches)), "".join(pieces)
 
-    def _branch(self, depth: int) -> Thread:
-        terms = []
-        while self._source[self._at : self._at + 1] not in ("", "|", ")"):
-            term = self._atom(depth)
-            if count := self._match(_COUNT):
-                term = Repeat(term if isinstance(term, Characters) else Group([(term,)]), *_bounds(count))
-            terms.append(term)
-        return tuple(terms)
+    def _counted(self, depth: int) -> tuple[Term, str]:
+        copies_before = self._copies
+        term, spelled = self._atom(depth)
+        if not (count := self._text.match(_COUNT)):
+            return term, spelled
+        least, most = _bounds(count)
+        repeat = Repeat(term if isinstance(term, Characters) else Group([(term,)]), least, most)
+        size, times = self._copies - copies_before, count[0].replace("{,", "{0,")
+        if self._longest <= most and size * most > MAX_COPIES:  # No string can pass this bound.
+            most, times = least, f"{{{least},}}{count[5]}"
+        if most > 1 and copies_before + size * most > MAX_COPIES:
+            return repeat, f"(?:{spelled}(?=)){times}"  # What holds a lookaround is counted, and not copied.
+        self._copies = copies_before + size * max(most, 1)
+        return repeat, spelled + times
 
-    def _atom(self, depth: int) -> Term:
-        if opening := self._match(_GROUP):
-            group = self._group(depth + 1)
-            if not self._takes(")"):
-                raise _Unreadable
-            return self._widened(Group([()])) if opening[1] else group
-        if self._match(_BOUNDARY):
-            return self._widened(Group([()]))
-        if self._match(_BACK_REFERENCE):
-            return self._widened(ANYTHING)
-        if (character := self._next()) in "^$":
-            return Anchor(character)
-        if character in "*+?{":
-            raise _Unreadable
-        if character == ".":
-            return Characters(common(all_but(_only(10)), ALL))
-        ranges = self._class() if character == "[" else self._member(character)
-        return Characters(common(ranges, ALL))
+    def _atom(self, depth: int) -> tuple[Term, str]:
+        text = self._text
+        if found := text.match(_FLAGS):
+            self._has_flags = True
+            return self._passed_over(), found[0]
+        if found := text.match(_GROUP):
+            return self._in_brackets(found, depth)
+        if found := text.match(_ANCHOR):
+            return Anchor("^" if found[0][-1] in "^A" else "$"), _SPELLINGS.get(found[0], found[0])
+        if found := text.match(_BOUNDARY):
+            return self._passed_over(), _SPELLINGS[found[0]]
+        if found := text.match(_BACK_REFERENCE):
+            if not (number := found[1] or self._numbers.get(found[2])):
+                raise Foreign
+            self.is_exact = False
+            return ANYTHING, rf"(?:\{number})"
+        if text.match(_COUNT):
+            raise Foreign
+        self._copies += 1
+        if text.takes("."):
+            return Characters(_ALL_BUT_NEWLINE.members(self._look_up)), "."
+        characters = text.characters()
+        self._copies += COPIES_PER_PROPERTY * len(characters.properties)
+        return Characters(characters.members(self._look_up)), characters.spelled(self._has_flags)
 
-    def _class(self) -> Ranges:
-        is_negated, members = self._takes("^"), []
-        if self._takes("]"):
-            raise _Unreadable
-        while not self._takes("]"):
-            members.append(self._range())
-        others = all_but(each for member in members for each in member)
-        return others if is_negated else all_but(others)
+    def _in_brackets(self, opening: re.Match[str], depth: int) -> tuple[Term, str]:
+        self._has_flags |= bool(opening["flags"])
+        self._captures += bool(opening[0] == "(" or opening["name"])
+        if opening["name"]:
+            self._numbers[opening["name"]] = self._captures
+        group, spelled = self._group(depth + 1)
+        if not self._text.takes(")"):
+            raise Foreign
+        spelled = f"{'(' if opening['name'] else opening[0]}{spelled})"
+        return (self._passed_over() if opening["look"] else group), spelled
 
-    def _range(self) -> Ranges:
-        first = self._in_class()
-        if self._source.startswith("-]", self._at) or not self._source.startswith("-", self._at):
-            return first
-        if self._match(_SET_OPERATION) or not _is_one(first):
-            raise _Unreadable
-        self._takes("-")
-        if not (_is_one(last := self._in_class()) and first <= last):
-            raise _Unreadable
-        return ((first[0][0], last[0][0]),)
-
-    def _in_class(self) -> Ranges:
-        if self._match(_SET_OPERATION):
-            raise _Unreadable
-        return self._member(self._next())
-
-    def _member(self, character: str) -> Ranges:
-        if character != "\\":
-            return _only(ord(character))
-        if code := self._match(_CODE):
-            return _only(int(code[1] or code[2] or code[3], 16))
-        if found := self._match(_PROPERTY):
-            return _property(found)
-        if (name := self._next()) in "dwsDWS":
-            return _CLASSES[name] if name.islower() else all_but(_CLASSES[name.lower()])
-        if name in _CONTROLS:
-            return _only(_CONTROLS[name])
-        if name.isalnum() or name in "<>":
-            raise _Unreadable
-        return _only(ord(name))
-
-    def _widened(self, term: Term) -> Term:
+    def _passed_over(self) -> Group:
         self.is_exact = False
-        return term
-
-    def _next(self) -> str:
-        if self._at == len(self._source):
-            raise _Unreadable
-        self._at += 1
-        return self._source[self._at - 1]
-
-    def _takes(self, character: str) -> bool:
-        is_next = self._source.startswith(character, self._at)
-        self._at += is_next
-        return is_next
-
-    def _match(self, expected: re.Pattern[str]) -> re.Match[str] | None:
-        if found := expected.match(self._source, self._at):
-            self._at = found.end()
-        return found
+        return Group([()])
 
 
 def _bounds(count: re.Match[str]) -> tuple[int, int]:
     if count[1]:
         return _COUNTS[count[1]]
-    least = int(count[2])
+    least = int(count[2] or 0)
     most = least if not count[3] else int(count[4]) if count[4] else UNLIMITED
     if most < least:
-        raise _Unreadable
+        raise Foreign
     return least, most
-
-
-def _property(found: re.Match[str]) -> Ranges:
-    spend(UNITS_PER_PROPERTY)
-    if (ranges := with_property(found[0][1:].strip("{}"))) is None:
-        raise _Unreadable
-    return ranges if found[1] == "p" else all_but(ranges)
-
-
-def _only(code: int) -> Ranges:
-    if 0xD800 <= code <= 0xDFFF:
-        raise _Unreadable
-    return ((code, code),)
-
-
-def _is_one(ranges: Ranges) -> bool:
-    return len(ranges) == 1 and ranges[0][0] == ranges[0][1]

@@ -9,7 +9,8 @@ from collections.abc import Iterable
 
 from relay.grammar.schema.characters import Ranges, all_but
 from relay.grammar.schema.keywords import UNLIMITED, Parts, named
-from relay.grammar.schema.pattern_syntax import ANYTHING, Parsed, parse, properties_in
+from relay.grammar.schema.pattern_classes import properties_in
+from relay.grammar.schema.pattern_syntax import ANYTHING, Parsed, parse
 from relay.grammar.schema.pattern_terms import Characters, Thread, lengths_of, may_be_empty, moves, widest
 from relay.grammar.work import Cache, attempt, spend
 

@@ -37,6 +37,10 @@ class References:
         """True if it has no `$ref`."""
         return self._targets.get(id(schema), True)
 
+    def origin(self, schema: Part) -> object:
+        """The schema from which the pointer in its `$ref` starts."""
+        return self._by_address.get(_joined(self._bases[id(schema)], schema["$ref"])[0])
+
     def _index(self, top: object, base: str) -> None:
         unread = [(top, base)]
         while unread:

@@ -17,7 +17,7 @@ from relay.grammar.schema.characters import (
 from relay.grammar.schema.keywords import Parts, Shape, scalars
 from relay.grammar.schema.numbers import NumberShape
 from relay.grammar.schema.strings import Text
-from relay.grammar.states import Literal, State
+from relay.grammar.states import SPOILED, Literal, State
 from relay.grammar.work import spend
 
 MAX_NUMBER_BYTES = 400
@@ -69,11 +69,14 @@ class InNumber(State):
         return bytes(sorted({*b".0123456789", *(closed.choices() if closed else b"")}))
 
     def finished(self, byte: int) -> State | None:
-        closed = None if byte in _IN_NUMBERS else self._closed()
-        return closed and (closed.finished(byte) or closed)
+        if byte in _IN_NUMBERS or not _NUMBER.fullmatch(self._text):
+            return None
+        if closed := self._closed():
+            return closed.finished(byte) or closed
+        return SPOILED if self.is_settled else None  # One on trial is taken back.
 
     def stopped(self) -> State:
-        return self._closed() or self
+        return self._closed() or (SPOILED if _NUMBER.fullmatch(self._text) else self)
 
     def _closed(self) -> State | None:
         if not _NUMBER.fullmatch(self._text):
@@ -111,9 +114,11 @@ class InString(State):
         return bytes(sorted({QUOTE, *first_bytes(ranges)}))
 
     def finished(self, byte: int) -> State | None:
-        if byte != QUOTE or self._text.is_key or (after := self.step(byte, False)) is None:
+        if byte != QUOTE or self._text.is_key:
             return None
-        return Literal(b'"', after)
+        if after := self.step(byte, False):
+            return Literal(b'"', after)
+        return None if self._text.may_be_completed else SPOILED
 
     def begun(self, written: bytes) -> State | None:
         """After some or all of the bytes of a character."""

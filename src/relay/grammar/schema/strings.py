@@ -7,7 +7,7 @@ from itertools import islice
 from os.path import commonprefix
 
 from relay.grammar.schema.characters import ALL, LAST, Ranges
-from relay.grammar.schema.formats import FORMATS
+from relay.grammar.schema.formats import FORMATS, LONGEST
 from relay.grammar.schema.keywords import UNLIMITED, Parts, Shape, counts, is_writable, scalars
 from relay.grammar.schema.patterns import Patterns, Place, finds
 from relay.grammar.states import MAX_AHEAD_BYTES
@@ -33,6 +33,7 @@ class StringShape(Shape):
     listed: Sequence[str] | None = None  # Sorted. If given, nothing else counts.
     is_usual: bool = True
     used: frozenset[str] = frozenset()  # Keys that have come already.
+    longest: int = UNLIMITED  # Unlike `most`, it drives no model to an end: what runs on so far fails.
 
     def __post_init__(self) -> None:
         self.is_possible = self.has_room(self.starts, 0) if self.listed is None else bool(self.listed)
@@ -41,17 +42,23 @@ class StringShape(Shape):
     def of(parts: Parts, patterns: Patterns) -> "StringShape":
         least, most = counts(parts, "minLength", "maxLength")
         sources = [part.get("pattern") for part in parts]
-        sources += [FORMATS.get(name) for part in parts if isinstance(name := part.get("format"), str)]
+        formats = [name for part in parts if isinstance(name := part.get("format"), str)]
+        sources += map(FORMATS.get, formats)
+        longest = min((LONGEST.get(name, UNLIMITED) for name in formats), default=UNLIMITED)
         distinct = dict.fromkeys(each for each in sources if isinstance(each, str))
         starts = tuple(map(patterns.start, [*distinct][:MAX_PATTERNS]))
         if not (lists := scalars(parts, "string")):
-            return StringShape(least, most, starts)
+            return StringShape(least, most, starts, longest=longest)
         spend(sum(len(each) for values in lists for each in values) // 512)
         fitting = (
             each for each in sorted(set(lists[0]).intersection(*lists[1:])) if least <= len(each) <= most
         )
         found = (each for each in fitting if all(finds(start, each) is not False for start in starts))
         return StringShape(listed=[*filter(is_writable, found)])
+
+    @property
+    def is_open_ended(self) -> bool:
+        return self.most == UNLIMITED and not self.starts and self.listed is None
 
     def has_room(self, places: Sequence[Place], length: int) -> bool:
         """Whether the lengths that the patterns still need fit those that are allowed."""
@@ -62,6 +69,8 @@ class StringShape(Shape):
 
     def after(self, places: _Places, length: int, code: int) -> _Places | None:
         """`length` counts this character."""
+        if length > self.longest:
+            return None
         following = []
         for place in places:
             if (after := place.after(code)) is None:
@@ -153,6 +162,20 @@ class Text:
         """The shapes that the string has if it ends here."""
         spend(len(self._alive))
         return [shape for shape, places in self._shapes(usual) if self._may_close(shape, places)]
+
+    @property
+    def may_be_completed(self) -> bool:
+        """Whether more is added though the model ends it: if it has no choice, or stops inside a listed word.
+
+        A model that is driven to a listed string often stops so, and no text shows who wrote it.
+        """
+        spend(len(self._alive))
+        lists = [shape for shape, _ in self._alive if shape.listed]
+        around = (
+            (each.first_from(self.written) or "")[self._length - 1 : self._length + 1] for each in lists
+        )
+        has_no_choice = any(len(each.listed or ()) == 1 or not self._length for each in lists)
+        return has_no_choice or any(each.isalpha() for each in around)
 
     def ahead(self) -> tuple[str, bool]:
         """The characters with which all usual strings go on, and whether they all end there."""

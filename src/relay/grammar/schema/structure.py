@@ -12,6 +12,7 @@ from relay.grammar.schema.keywords import Shape
 from relay.grammar.schema.numbers import NumberShape
 from relay.grammar.schema.progress import Items, Progress, Slot
 from relay.grammar.schema.scalars import InNumber, InString, Then, WordShape
+from relay.grammar.schema.stray_quotes import AfterQuote
 from relay.grammar.schema.strings import StringShape, Text
 from relay.grammar.states import Literal, State
 from relay.grammar.work import spend
@@ -123,6 +124,11 @@ class BeforeValue(_Between):
         return [each for each in self._shapes if isinstance(each, kind)]
 
 
+def _after(value: Sequence[Shape], state: State) -> State:
+    is_free_text = any(isinstance(each, StringShape) and each.is_open_ended for each in value)
+    return AfterQuote(state) if is_free_text else state
+
+
 class _InArray(_Between):
     """After `[`, or after an item."""
 
@@ -137,7 +143,7 @@ class _InArray(_Between):
         is_first, then = not self._items.length, self._then
         if not (is_first or byte == COMMA) or (slot := self._items.slot()) is None:
             return None
-        value = BeforeValue(slot.wanted, lambda kept: _InArray(slot.filled(kept), then))
+        value = BeforeValue(slot.wanted, lambda kept: _after(kept, _InArray(slot.filled(kept), then)))
         return value.mark(byte, usual) if is_first else value
 
     def next_mark(self) -> bytes:
@@ -197,7 +203,7 @@ class _BeforeColon(_Between):
         if byte != COLON:
             return None
         slot, then = self._slot, self._then
-        return BeforeValue(slot.wanted, lambda kept: _InObject(slot.filled(kept), then))
+        return BeforeValue(slot.wanted, lambda kept: _after(kept, _InObject(slot.filled(kept), then)))
 
     def next_mark(self) -> bytes:
         return b":"

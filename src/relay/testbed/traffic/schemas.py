@@ -1,6 +1,8 @@
 """Varied JSON schemas, drawn from a seed: records of the kind that tool calls and extraction ask for."""
 
+import json
 from random import Random
+from typing import Any
 
 Schema = dict[str, object]
 
@@ -11,6 +13,13 @@ _NAMES = (
 )
 _WORDS = ("low", "medium", "high", "open", "closed", "read", "write", "error", "warning", "python", "rust")
 _PATTERNS = ("^[A-Z]{2}-[0-9]{3,5}$", "^[a-z]{1,8}\\.(py|md|txt)$", "^#[0-9a-f]{6}$")
+_BEGINNINGS = {
+    _PATTERNS[0]: "^[A-Z]{0,2}(-[0-9]{0,5})?$",
+    _PATTERNS[1]: "^[a-z]{0,8}(\\.[a-z]{0,3})?$",
+    _PATTERNS[2]: "^(#[0-9a-f]{0,6})?$",
+    "date": "^[0-9]{0,4}(-[0-9]{0,2}){0,2}$",
+    "ipv4": "^[0-9]{0,3}(\\.[0-9]{0,3}){0,3}$",
+}
 _MAX_DEPTH = 2
 
 
@@ -23,6 +32,18 @@ def draw_schema(seed: int) -> Schema:
             "$defs": {"part": _record(rng, 2)}
         }
     return _record(rng, 0)
+
+
+def draw_lenient_schema(seed: int) -> Schema:
+    """Likewise, but a value may end anywhere. So even a model that cannot follow it gets no error."""
+    schema: Schema = json.loads(json.dumps(draw_schema(seed)), object_hook=_lenient)
+    return schema
+
+
+def _lenient(schema: dict[str, Any]) -> Schema:
+    if "pattern" in schema or "format" in schema:
+        return {"type": "string", "pattern": _BEGINNINGS[schema.get("pattern") or schema["format"]]}
+    return schema | {"maximum": -1} if schema.get("maximum", 0) < 0 else schema
 
 
 def _record(rng: Random, depth: int, extra: Schema | None = None) -> Schema:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from relay.errors import UserError
-from relay.testbed.traffic.schemas import draw_schema
+from relay.testbed.traffic.schemas import draw_lenient_schema
 from relay.testbed.traffic.workload import Request, capped, read_workload, resized
 
 # Relay depends on these, so they are always at hand, and the toy was trained on none of them.
@@ -143,7 +143,7 @@ def _contexts(source: Corpus, count: int = 60) -> Iterator[_Ask]:
 def _schemas(source: Corpus) -> Iterator[_Ask]:
     """Structured output: each request has a schema of its own, which its prompt shows."""
     for _ in range(SCHEMAS):
-        schema = json.dumps(draw_schema(source.rng.getrandbits(31)))
+        schema = json.dumps(draw_lenient_schema(source.rng.getrandbits(31)))
         prompt = f"This is a JSON schema:\n{schema}\n\nThis is a realistic example that follows it:\n"
         yield source.ask("schema", prompt, (0.7, 1.0))._replace(max_tokens=300, schema=schema)
 
@@ -164,7 +164,7 @@ WORKLOADS: dict[str, Callable[[Corpus], Iterator[_Ask]]] = {
 
 def _under_a_schema(request: Request) -> Request:
     """It lasts as long as before: a list of records that `max_tokens` cuts short."""
-    record = draw_schema(request.seed)
+    record = draw_lenient_schema(request.seed)
     schema = {"type": "array", "minItems": 1000, "$defs": record.pop("$defs", {}), "items": record}
     return replace(request, id=f"{request.id.rpartition('-')[0]}-schema", schema=json.dumps(schema))
 

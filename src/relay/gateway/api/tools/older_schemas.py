@@ -1,25 +1,22 @@
-"""Puts what older drafts and JavaScript's patterns say into words that the validator knows.
+"""Puts what older drafts and OpenAPI say into words that the guide and the validator know.
 
 What must always hold: the schema means what its writer meant. Nothing is dropped.
 """
 
-import re
+import math
 from typing import Any
-
-import jsonschema_rs
 
 from relay.grammar.schema.keywords import is_number, listed, named
 
-_IN_PATTERN = re.compile(r"\\[pPu]\{\w+\}|\\.|\{\d+(?:,\d*)?\}|(\[(?:\\.|[^\]\\])*+\])|([{}])", re.DOTALL)
-_IN_CLASS = re.compile(r"(\\[dwsDWS])-|\\.|(-(?=\\[dwsDWS])|[\[&~])", re.DOTALL)
-_EMPTY_CLASSES = {"[^]": r"[\s\S]", "[]": r"[^\s\S]"}
+_ENDLESS = {"min": -math.inf, "max": math.inf}
+_MAY_BAR_NULL = ("$ref", "allOf", "anyOf", "oneOf", "not", "if", "then", "else", "const")
 
 
 def modernise(schemas: list[dict[str, Any]]) -> None:
     """In place. They are all of one document's, the root first."""
     for schema in schemas:
         _list_required(schema)
-        _respell_patterns(schema)
+        _drop_endless_bounds(schema)
         if "draft-04" not in str(schemas[0].get("$schema")):
             _give_bounds_as_numbers(schema)
 
@@ -36,6 +33,13 @@ def _list_required(schema: dict[str, Any]) -> None:
         schema["required"] = [*dict.fromkeys(names)]
 
 
+def _drop_endless_bounds(schema: dict[str, Any]) -> None:
+    """Python writes them as `Infinity`, which is not JSON."""
+    for keyword, value in [*schema.items()]:
+        if value == _ENDLESS.get(keyword.removeprefix("exclusive").lower()[:3], math.nan):
+            del schema[keyword]
+
+
 def _give_bounds_as_numbers(schema: dict[str, Any]) -> None:
     """In draft 4 and OpenAPI 3.0, `exclusiveMinimum` is a flag."""
     for bound, flag in (("minimum", "exclusiveMinimum"), ("maximum", "exclusiveMaximum")):
@@ -43,30 +47,15 @@ def _give_bounds_as_numbers(schema: dict[str, Any]) -> None:
             schema[flag] = schema.pop(bound)
 
 
-def _respell_patterns(schema: dict[str, Any]) -> None:
-    if isinstance(schema.get("pattern"), str):
-        schema["pattern"] = _respelled(schema["pattern"])
-    by_pattern = named(schema, "patternProperties")
-    if len(respelled := {_respelled(key): each for key, each in by_pattern.items()}) == len(by_pattern) > 0:
-        schema["patternProperties"] = respelled
-
-
-def _respelled(pattern: str) -> str:
-    r"""JavaScript reads a mark as itself where it can mean nothing else, as in `[\w-.]` or `^{a}$`."""
-    try:
-        jsonschema_rs.validator_for({"pattern": pattern})
-    except ValueError:
-        return _IN_PATTERN.sub(_escaped, pattern)
-    return pattern
-
-
-def _escaped(found: re.Match[str]) -> str:
-    members, brace = found.groups()
-    if members:
-        return _EMPTY_CLASSES.get(members) or "[" + _IN_CLASS.sub(_escaped_in_class, members[1:])
-    return f"\\{brace}" if brace else found[0]
-
-
-def _escaped_in_class(found: re.Match[str]) -> str:
-    before_hyphen, mark = found.groups()
-    return f"{before_hyphen}\\-" if before_hyphen else f"\\{mark}" if mark else found[0]
+def allow_nulls(schemas: list[dict[str, Any]]) -> None:
+    """In place. OpenAPI 3.0 has no type `null`, and says `nullable` instead."""
+    for schema in schemas:
+        if schema.get("nullable", schema.get("x-nullable")) is not True:
+            continue
+        if isinstance(schema.get("type"), str):
+            schema["type"] = [schema["type"]]
+        for keyword, null in (("type", "null"), ("enum", None)):
+            if isinstance(schema.get(keyword), list) and null not in schema[keyword]:
+                schema[keyword].append(null)
+        if others := {keyword: schema.pop(keyword) for keyword in _MAY_BAR_NULL if keyword in schema}:
+            schema["anyOf"] = [others, {"type": "null"}]

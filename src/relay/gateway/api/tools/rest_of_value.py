@@ -7,7 +7,7 @@ has the outputs that each rule is for.
 import re
 from itertools import accumulate
 
-from relay.grammar.calls.formats import Marks, lines_of
+from relay.grammar.calls.formats import NOT_PROSE, Marks, lines_of
 from relay.grammar.calls.values import decoded
 
 _ESCAPE = re.compile(r"\\.")
@@ -18,7 +18,9 @@ _FLAT_OBJECT = re.compile(rf'{{\s*+{_STRING}\s*+:(?:{_STRING}|[^{{}}"\\])*+}}')
 _PAIR_WITHOUT_QUOTES = re.compile(r'{[^{}"]*+}')
 _MAX_NESTING = 8  # Of the JSON that prose after a call is known to quote.
 # The brace after an object's last value, and what a reader takes in place of a closing mark.
-_UNMARKED_END = re.compile(r'(?:["\d\]}]|true|false|null)\s*+}(?:\s*+(?:\Z|<)|[^\S\n]*+\n\s*+[^\W\d_])')
+_UNMARKED_END = re.compile(
+    rf'(?:["\d\]}}]|true|false|null)\s*+}}(?:\s*+(?:\Z|<)|[^\S\n]*+\n\s*+[^{re.escape(NOT_PROSE)}])'
+)
 
 
 def is_rest_of_call(text: str, marks: Marks) -> bool:

@@ -11,6 +11,7 @@ from relay.grammar.calls.formats import END_MESSAGE, HEADER_MARKS, MESSAGE
 
 _RECIPIENT = re.compile(r"to=(functions\.)?([^\s<]+)")
 _UNMARKED_ANSWER = re.compile(r"<\|channel\|>final\s+([^\s<].*)", re.DOTALL)
+_FINAL = "<|channel|>final"
 _OPENINGS = (*HEADER_MARKS, "to=")
 _ENDS = ("<|call|>", "<|return|>", END_MESSAGE)
 
@@ -37,7 +38,8 @@ class HarmonyReader(Reader):
                 yield from self._json_arguments(named)
                 yield from self._end_json_call(*_ENDS)
                 break
-            elif "to=" in header or "analysis" in header:  # Nobody would answer a call to anything else.
+            elif "to=" in header or ("analysis" in header and _FINAL not in header):
+                # Nobody would answer a call to anything else.
                 yield from self._thought(END_MESSAGE)
                 yield from scanner.spaces()
             else:

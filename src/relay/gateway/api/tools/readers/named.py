@@ -25,9 +25,7 @@ class NamedReader(MarkedReader):
 
     @cached_property
     def _neighbours(self) -> list[str]:
-        """How a call begins that shares its opening mark with the one before. It names a known tool."""
-        marks = self._marks
-        return [marks.namespace + name + end for name in self._syntax.tools for end in marks.after_name]
+        return self._marks.neighbours(self._syntax.tools)
 
     def _call(self) -> Step[str | None]:
         """If it turns out to be no call, returns the text that it took."""

@@ -161,7 +161,8 @@ class BareReader(_ObjectReader):
         return "".join(taken)
 
     def _tool_named(self, members: dict[str, str]) -> str | None:
-        return name if (name := super()._tool_named(members)) in self._syntax.tools else None
+        name = super()._tool_named(members)
+        return name if name in self._syntax.tools or name in self._syntax.barred else None
 
 
 def _usual(key: str) -> str:

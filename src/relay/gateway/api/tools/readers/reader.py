@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from relay.gateway.api.tools.parts import Parts, require
 from relay.gateway.api.tools.scanner import Scanner, Step, Trimmed
 from relay.gateway.api.tools.syntax import Syntax
-from relay.grammar.calls.formats import MARKS, SEPARATORS, CallFormat, lines_of
+from relay.grammar.calls.formats import MARKS, NOT_PROSE, SEPARATORS, CallFormat, lines_of
 
 
 class Reader(ABC):
@@ -49,7 +49,7 @@ class Reader(ABC):
             taken += separator + (yield from scanner.spaces())
         if not (mark := (yield from scanner.accept(*marks))):
             following = yield from scanner.peek()
-            require(not following or ("\n" in taken and following.isalpha()))
+            require(not following or ("\n" in taken and following not in NOT_PROSE))
         scanner.put_back(taken + (mark or ""))
         self._parts.close_call()
 

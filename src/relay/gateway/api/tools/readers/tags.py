@@ -1,8 +1,8 @@
 """Calls with each parameter between tags."""
 
-from relay.gateway.api.tools.parts import require
+from relay.gateway.api.tools.parts import NotWhole, require
 from relay.gateway.api.tools.readers.named import NamedReader
-from relay.gateway.api.tools.scanner import Step
+from relay.gateway.api.tools.scanner import Sink, Step
 from relay.grammar.calls.formats import lines_of
 from relay.grammar.calls.parameters import Parameter, has_enough, parameter_named
 from relay.grammar.calls.values import as_json, escaped
@@ -14,7 +14,7 @@ class TagsReader(NamedReader):
         assert marks.parameter and marks.named is not None
         between = (yield from scanner.accept(*lines_of(marks.named))) or ""
         between += yield from scanner.spaces()
-        if tool not in self._syntax.tools and (yield from scanner.peek()) not in ("<", ""):
+        if tool not in self._syntax.tools and (yield from scanner.peek()) != "<":
             return between  # It is prose about a tag.
         self._parts.begin_call(tool)
         declared, names = self._syntax.tools.get(tool, {}), list[str]()
@@ -53,15 +53,29 @@ class TagsReader(NamedReader):
     def _value(self, parameter: Parameter) -> Step[None]:
         """A string is passed on as it comes, since it may be a whole file."""
         assert self._marks.parameter
-        _, before, after, _ = self._marks.parameter
-        arguments, ends = self._parts.arguments, [after, after.strip()]
-        if before.endswith("\n"):
+        arguments = self._parts.arguments
+        if self._marks.parameter[1].endswith("\n"):
             yield from self._scanner.accept("\n")
         if parameter.types == {"string"}:
             arguments('"')
-            require((yield from self._scanner.until(ends, lambda char: arguments(escaped(char)))))
+            yield from self._content(lambda text: arguments(escaped(text)))
             arguments('"')
         else:
-            written, end = yield from self._scanner.text_until(ends)
-            require(end)
-            arguments(as_json(written, parameter, self._marks))
+            written: list[str] = []
+            yield from self._content(written.append)
+            arguments(as_json("".join(written), parameter, self._marks))
+
+    def _content(self, sink: Sink) -> Step[None]:
+        """An XML file may hold the closing tag, so what follows that decides."""
+        assert self._marks.parameter
+        scanner, after = self._scanner, self._marks.parameter[2]
+        followers = [*self._marks.after_value, *self._neighbours]
+        while tag := (yield from scanner.until([after, after.strip()], sink)):
+            spaces = yield from scanner.spaces()
+            mark = yield from scanner.accept(*followers)
+            is_over = mark or not (yield from scanner.peek())
+            scanner.put_back(spaces + (mark or ""))
+            if is_over:
+                return
+            sink(tag)
+        raise NotWhole

@@ -1,0 +1,123 @@
+"""A value arrives as the model wrote it, or the request fails. It is not cut at a mark, nor lengthened."""
+
+import json
+
+import pytest
+
+from relay.grammar.calls.formats import MARKS, CallFormat
+from relay.grammar.forms import json_form
+from relay.grammar.spec import Grammar
+from relay.grammar.states import DeadEnd
+from tests.gateway.calls import NUMBER, TAGGED, TEXT, WITH_TAGS, XML
+from tests.gateway.calls import gateway_for as gateway_for
+from tests.gateway.delivery import FAILS, call_of, delivered
+from tests.gateway.driving import driven
+
+EACH_FORMAT = pytest.mark.parametrize("form", CallFormat)
+TAGS = pytest.mark.parametrize("form", WITH_TAGS)
+GUIDED = pytest.mark.parametrize("choice", ["strict", "required"])
+EACH_CHOICE = pytest.mark.parametrize("choice", ["auto", "strict", "required", "named"])
+
+
+@TAGS
+@EACH_CHOICE
+@pytest.mark.parametrize("schema", [TEXT, {"type": ["string", "null"]}, {"type": "array"}], ids=str)
+def test_a_file_that_holds_the_closing_tag_arrives_whole(gateway_for, form, choice, schema):
+    tag = MARKS[form].parameter[2].strip()
+
+    for file in (f"<a>\n  <b>8080{tag}\n  <c/>\n</a>", f"x{tag}", f"x\n{tag}\n{tag}\n", f'END = "{tag}"'):
+        arguments = {"p": [file] if schema["type"] == "array" else file}
+        assert delivered(gateway_for(form), call_of(form, arguments), schema, choice) == [arguments]
+
+
+@TAGS
+@EACH_CHOICE
+@pytest.mark.parametrize("rest", ["\n</a>", "\n1 2 3" * 40], ids=["short", "long"])
+def test_a_file_that_holds_the_end_of_the_call_too_is_an_error(gateway_for, form, choice, rest):
+    marks = MARKS[form]
+
+    for end in (marks.end_call.split()[0], marks.end_call + marks.end):
+        call = call_of(form, {"p": f"<a>{marks.parameter[2]}{end}{rest}"})
+        assert delivered(gateway_for(form), call, TEXT, choice) == FAILS
+
+
+@TAGS
+@EACH_CHOICE
+def test_a_few_words_after_a_call_do_not_fail_it(gateway_for, form, choice):
+    assert delivered(gateway_for(form), call_of(form, {"p": "a"}) + "\nDone.", TEXT, choice) == [{"p": "a"}]
+
+
+@pytest.mark.parametrize("form", [each for each in CallFormat if each not in WITH_TAGS])
+@GUIDED
+@pytest.mark.parametrize(
+    "command", ['rm -r "old logs"', 'print(" x")' + r"\n1 2" * 40], ids=["short", "long"]
+)
+def test_a_quote_that_lacks_its_backslash_cuts_no_value(gateway_for, form, choice, command):
+    call = call_of(form, {"p": "@"}).replace("@", command)
+
+    assert delivered(gateway_for(form), call, TEXT, choice) == FAILS
+
+
+TOO_SHORT = [
+    (NUMBER | {"minimum": 10}, 4),
+    (NUMBER | {"minimum": 10}, 4.5),
+    ({"enum": [10, 20]}, 1),
+    ({"type": "array", "items": NUMBER | {"multipleOf": 5}}, [5, 2]),
+    (TEXT | {"format": "time"}, "10:30:00"),
+    (TEXT | {"format": "date-time"}, "2024-03-05T10:30:00"),
+    (TEXT | {"pattern": "^[0-9]{5}$"}, "2000"),
+    (TEXT | {"minLength": 30, "maxLength": 32}, "a"),
+    ({"enum": ["delete_all", "keep"]}, "delete"),
+]
+
+
+@EACH_FORMAT
+@GUIDED
+def test_a_value_that_is_finished_too_soon_is_not_lengthened(gateway_for, form, choice):
+    for schema, value in TOO_SHORT:
+        assert delivered(gateway_for(form), call_of(form, {"p": value}), schema, choice) == FAILS, value
+
+
+@pytest.mark.parametrize(("schema", "value"), [*TOO_SHORT, (TEXT | {"format": "duration"}, "P" + "0" * 400)])
+def test_nor_is_an_answer_and_no_time_runs_on(gateway_for, schema, value):
+    with pytest.raises(DeadEnd):
+        driven(gateway_for(TAGGED).model, Grammar(json_form(schema)), json.dumps(value))
+
+
+@EACH_FORMAT
+@pytest.mark.parametrize("choice", ["auto", "strict", "required"])
+def test_a_null_that_is_allowed_by_nullable_arrives(gateway_for, form, choice):
+    for schema in (TEXT, NUMBER, TEXT | {"enum": ["a"]}, {"allOf": [{"type": "object"}]}):
+        found = delivered(gateway_for(form), call_of(form, {"p": None}), schema | {"nullable": True}, choice)
+        assert found == [{"p": None}], schema
+
+
+@pytest.mark.parametrize(
+    ("form", "spelling"),
+    [
+        (TAGGED, '<tool_call>\n{"arguments": %s, "name": "f"}\n</tool_call>'),
+        (TAGGED, '<think>\nHm.\n<tool_call>\n{"name": "f", "arguments": %s}\n</tool_call>'),
+        (CallFormat.BARE_JSON, '{"parameters": %s, "name": "f"}'),
+        (CallFormat.MISTRAL_LIST, '[TOOL_CALLS][{"arguments": %s, "name": "f"}]'),
+        (CallFormat.HARMONY, "<|channel|>commentary to=f<|message|>%s"),
+    ],
+)
+def test_a_strict_call_that_was_not_guided_is_checked_as_strictly(gateway_for, form, spelling):
+    valid, schema = {"p": "2024-03-05"}, TEXT | {"format": "date"}
+    calls = (spelling % json.dumps(each) for each in (valid, {"p": "last week"}, valid | {"force": True}))
+
+    assert [delivered(gateway_for(form), each, schema, "strict") for each in calls] == [[valid], FAILS, FAILS]
+
+
+@pytest.mark.parametrize("form", [TAGGED, CallFormat.MISTRAL, CallFormat.KIMI, CallFormat.DEEPSEEK])
+@pytest.mark.parametrize("choice", ["auto", "strict"])
+def test_a_call_may_lack_its_closing_mark_before_any_line_of_prose(gateway_for, form, choice):
+    call = call_of(form, {"p": "ls"}).removesuffix(MARKS[form].end_call + MARKS[form].end)
+
+    for line in ("`ls` lists them.", "1. It lists them.", "```", "- Done", "**Done**"):
+        assert delivered(gateway_for(form), f"{call}\n\n{line}", TEXT, choice) == [{"p": "ls"}]
+    assert delivered(gateway_for(form), call + '\n1"}}', TEXT, choice) == FAILS
+
+
+def test_prose_may_end_with_a_tag_that_names_no_tool(gateway_for):
+    assert delivered(gateway_for(XML), "It begins at <function=main>", TEXT, "auto") == []
