@@ -3,8 +3,9 @@
 import pytest
 
 from relay.control.orders import PoolOrder
+from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
-from relay.gateway.protocol.errands import HeldStream, Question
+from relay.gateway.protocol.errands import Bill, HeldStream, Item, Question
 from relay.gateway.protocol.front import MAX_CELLS_TRIED, Front
 from relay.gateway.protocol.messages import Accepted, Ask, Ended, Refusal, Standing, Update
 from relay.placement.record import Reason
@@ -132,3 +133,18 @@ def test_a_request_waits_for_a_pool_that_has_just_taken_the_name_but_not_for_eve
     assert not stream.failure
     change.run_for(3, refusing=stream)
     assert stream.failure.reason is Reason.UNAVAILABLE
+
+
+def test_a_requests_choices_go_to_one_core_though_others_share_a_lost_ones_streams():
+    front, spec = Front(Home(FrontTiming())), Spec("weights=a", 9)
+    front.table.follow([PoolOrder("0", "a", ("toy",), ("lost", "one", "other"))], {"a": spec}, 0)
+    front.tick(0)
+    for name in ("one", "other"):
+        front.receive(front.table.cells["0"].cores[name], [Standing("weights=a")], 0)
+    items = [Item(bill, lambda: None, choice) for bill in (Bill(Label()), Bill(Label())) for choice in (0, 1)]
+    streams = [HeldStream((), conversation(0, SHORT), [], item, since_s=0, spec=spec) for item in items]
+
+    for stream in streams:
+        front.open(stream, 0)
+
+    assert [each.core.address for each in streams] == ["one", "one", "other", "other"]

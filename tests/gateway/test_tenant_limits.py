@@ -239,3 +239,21 @@ def test_a_debt_outlives_a_change_of_arbiter():
 
     arbiter = Arbiter(tokens_per_minute=600)
     assert not with_a_core(arbiter, story)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_tenant_is_refused_just_when_it_has_its_streams_however_they_move_between_cores(seed):
+    arbiter, rng = Arbiter(max_streams=5), Random(seed)
+    cores: dict[str, list[Use]] = {name: [] for name in "abc"}
+    for tick in range(300):
+        at_s, (name, held) = tick / 2, rng.choice(list(cores.items()))
+        if (chance := rng.random()) < 0.5:
+            claim, has_room = arbiter.new(), len({use for each in cores.values() for use in each}) < 5
+            assert arbiter.allows(claim, at_s, name, tuple(held)) == has_room
+            held += [running(claim, 1)] * has_room
+        elif held and chance < 0.65:  # It is carried, and its old core has yet to notice.
+            rng.choice(list(cores.values())).append(rng.choice(held))
+        elif held:
+            del held[: rng.randrange(1, 4)]
+        for name, held in cores.items():
+            arbiter.tell(name, at_s, *held)

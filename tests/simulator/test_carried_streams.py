@@ -4,9 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.gateway.protocol.errands import HeldStream
+from relay.gateway.protocol.grants import Grant
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.testbed.profile import Profile
+from relay.worker.watchdog import Activity
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 from tools.simulator.models import tiny_checkpoint
@@ -95,3 +98,53 @@ def test_the_time_that_a_stream_was_queued_at_a_lost_core_counts_towards_the_bou
     waits_s = [at_s - each.sent_s for each in streams for at_s, _ in each.failures]
     assert {reason for each in streams for reason in reasons(each)} == {Reason.FULL}
     assert 39 < min(waits_s) <= max(waits_s) < 45
+
+
+def test_a_stream_whose_core_is_lost_still_waits_for_a_replacement_that_is_loading():
+    sim = Simulation(stages=2, spares=0, stall_s=10, gateway_count=2, front_count=1, poison=False)
+    stream = sim.submit_job(job(20, 50), retries=False)
+    sim.run_until(lambda: stream.tokens)
+    sim.crash(name := sim.stage(1))
+    sim.restart(name)
+    sim.workers[name].engine.stall(50)
+    sim.workers[name].engine.task = Activity(0, is_loading=True)
+    sim.run_for(20)
+
+    sim.crash(CORE)
+    sim.finish(limit_s=100)
+
+    assert (stream.tokens, stream.failures) == (sim.unsplit(stream.job), [])
+
+
+def test_a_request_that_no_core_will_take_until_a_new_pool_is_up_has_its_200_in_time():
+    sim = Simulation(stages=2, spares=0, front_count=1, poison=False)
+    sim.crash(name := sim.stage(1))
+    sim.run_for(10)
+    (cell,) = sim.fronts["front-0"].front.table.cells.values()
+    cell.named_s = sim.fronts["front-0"].process.loop.time()
+    stream = sim.submit_job(job(20, 5), retries=False)
+
+    sim.run_for(40)
+    sim.restart(name)
+    sim.finish()
+
+    assert stream.accepted_s - stream.sent_s < 25.2
+    assert (stream.tokens, stream.failures) == (sim.unsplit(stream.job), [])
+
+
+def test_a_front_that_shows_one_grant_again_and_again_has_one_stream():
+    sim = Simulation(front_count=1, poison=False)
+    front, asked = sim.fronts["front-0"], job(20, 400)
+    grant, copies = Grant("serial", 0, b"", asked.tenant), []
+
+    def start_copy() -> None:
+        copies.append(
+            HeldStream((), asked, [], grant=grant, since_s=front.process.loop.time(), spec=front.spec)
+        )
+        front._perform(front.front.open(copies[-1], copies[-1].since_s))
+
+    for _ in range(3):
+        front.process.loop.call_soon(start_copy)
+        sim.run_for(0.5)
+
+    assert [each.failure is None for each in copies] == [False, False, True]

@@ -67,6 +67,10 @@ def test_random_faults_among_fronts_too_break_no_promise(seed):
     assert not isinstance(outcome := try_seed(seed), str), outcome
 
 
+def test_a_stream_whose_trial_outgrows_the_smaller_of_two_rings_goes_on():
+    assert not isinstance(outcome := try_seed(41962, "windowed"), str), outcome
+
+
 def test_streams_that_wait_while_others_resume_are_not_taken_for_stalled():
     """On this seed's full ring each such failure was resumed, and so held up the next."""
     assert not isinstance(outcome := try_seed(2286), str), outcome

@@ -34,13 +34,14 @@ from relay.gateway.protocol.messages import (
 )
 from relay.gateway.wake_queue import WakeQueue
 from relay.placement.record import NEW, Reason, Terms
-from relay.placement.timing import HEARTBEAT_S
+from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Job, ProtocolError
 from relay.transport.connection import Connection, Redialer
 
 # Readers that are woken in one pass of the event loop. With more tokens than it can write one by one, each
 # stream's then leave a few at a time, and passes stay short for refusals and heartbeats.
 WAKES_A_PASS = 16
+HEADERS_S = Timing().headers_s
 
 Reply = TypeVar("Reply", Identity, Answer, Recorded)
 AtOnce = Callable[[Progress], bool]
@@ -67,11 +68,21 @@ class Stream:
         return self._held.cached_tokens
 
     async def accepted(self) -> None:
-        while not (self._held.is_accepted or self._held.failure):
+        """A core answers within `HEADERS_S`. One that no core has by then is owed its 200 all the same."""
+        held, loop = self._held, asyncio.get_running_loop()
+        due_s = loop.time() + HEADERS_S
+        while not (held.is_accepted or held.failure):
+            if held.core is None and loop.time() >= due_s:
+                held.was_placed = True  # So that no core turns it away as a newcomer.
+                return
             self._news.clear()
-            await self._news.wait()
-        if self._held.failure and not self._held.is_accepted:
-            raise _error_for(self._held.failure)
+            timer = loop.call_later(max(due_s - loop.time(), HEARTBEAT_S / 3), self._news.set)
+            try:
+                await self._news.wait()
+            finally:
+                timer.cancel()
+        if held.failure and not held.is_accepted:
+            raise _error_for(held.failure)
 
     async def read(self, wait_s: float, at_once: AtOnce | None = None) -> Progress:
         """All that is new, or nothing after `wait_s`. Raises StreamError once every token has been read.
