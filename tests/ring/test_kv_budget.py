@@ -22,6 +22,5 @@ def test_a_tenant_preempts_another_until_it_has_nearly_its_share(weight, sequenc
             assert kv.grow(sequence)
         return count
 
-    fill("first", 1)
-
+    assert fill("first", 1) == 62  # Of 16 pages each, with the slots for their drafts.
     assert fill("second", weight) == sequences  # Of ten pages each.

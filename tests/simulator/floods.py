@@ -50,6 +50,10 @@ def count_served(sim: Simulation) -> int:
 
 def assert_no_error_after_a_200(sim: Simulation, least_served: int) -> None:
     assert not any(each.accepted_s and each.failures for each in sim.streams)
+    assert_refuses_only_as_full_and_in_time(sim, least_served)
+
+
+def assert_refuses_only_as_full_and_in_time(sim: Simulation, least_served: int) -> None:
     assert {reason for each in sim.streams for _, reason in each.failures} <= {Reason.FULL}
     assert count_served(sim) >= least_served
     assert max(ended_after_s(sim.streams), default=0) < sim.max_queue_s + REFUSAL_S

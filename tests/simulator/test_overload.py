@@ -10,7 +10,7 @@ from relay.placement.placements import Send
 from relay.ring.messages import Job, Submit
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
-from tests.simulator.floods import assert_no_error_after_a_200
+from tests.simulator.floods import assert_no_error_after_a_200, assert_refuses_only_as_full_and_in_time
 from tests.simulator.load import (
     OUTPUT_TOKENS,
     PROMPT_TOKENS,
@@ -151,6 +151,11 @@ def test_a_prompt_sent_twice_is_still_paid_for_when_its_first_copy_hangs_up():
     sim.run_for(sim.max_queue_s + 0.2)
 
     assert sum(not stream.failures for stream in kept) <= 8
+    # Under so long a bound a stream has its 200 while it waits. It may fail only if it outwaits the bound.
+    failed = [each for each in sim.streams if each.accepted_s and each.failures]
+    assert not any(each.tokens for each in failed)
+    assert all(after_s >= sim.max_queue_s for after_s in ended_after_s(failed))
+    assert_refuses_only_as_full_and_in_time(sim, 40)
 
 
 @pytest.mark.parametrize("shares_the_prefix", [True, False])

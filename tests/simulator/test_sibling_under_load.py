@@ -8,8 +8,15 @@ from tests.simulator.siblings import SLOWER, slowest_on_over_off
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
 
-@pytest.mark.parametrize("machine", [Machine(), SLOWER])
-@pytest.mark.parametrize(("sibling", "hit_rate", "least"), [("135M", 0.69, 1.25), ("360M", 0.88, 1.2)])
+@pytest.mark.parametrize(
+    ("sibling", "hit_rate", "least", "machine"),
+    [
+        ("135M", 0.69, 1.25, Machine()),
+        ("135M", 0.69, 1.25, SLOWER),
+        ("360M", 0.8, 1.2, Machine()),
+        ("360M", 0.88, 1.2, SLOWER),
+    ],
+)
 def test_a_good_sibling_is_not_rested_for_the_cost_of_its_start(sibling, hit_rate, least, machine):
     assert slowest_on_over_off(sibling, hit_rate, machine) >= least
 

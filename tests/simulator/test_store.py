@@ -12,7 +12,15 @@ from relay.store.files import EXPIRY_S
 from relay.store.loads import PATIENCE_S
 from relay.store.page_store import OFFERED_FOR_S
 from relay.testbed.profile import Profile
-from tests.simulator.stored_pages import KINDS, ROW_S, cluster, restart, rows_computed
+from tests.simulator.stored_pages import (
+    KINDS,
+    ROW_S,
+    TEXTS,
+    cluster,
+    restart,
+    rows_after_a_power_cut,
+    rows_computed,
+)
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
@@ -393,28 +401,18 @@ def test_a_text_that_is_written_again_serves_a_turn_that_rewrites_its_end(kinds)
 
 @pytest.mark.long
 @pytest.mark.untimed
-@pytest.mark.parametrize(("kinds", "share"), [("hybrid", 0.95), ("windowed", 0.5)])
-def test_a_full_store_keeps_every_conversation_and_lets_the_latest_be_rewritten(kinds, share):
+@pytest.mark.parametrize(("kinds", "share", "tokens"), [("hybrid", 0.95, 770), ("windowed", 0.5, 800)])
+def test_a_full_store_keeps_every_conversation_and_lets_the_latest_be_rewritten(kinds, share, tokens):
     """It has room for their pages and last windows or states, but for only some of the earlier ones."""
-    checkpoint = tiny_checkpoint(context=2048, kinds=kinds)
-    texts = [tuple(Random(seed).choices(range(1, 60), k=770)) for seed in range(6)]  # Just past a state.
+    rows = rows_after_a_power_cut(kinds, share, tokens)
 
-    def read(sim: Simulation, *prompts: tuple[int, ...]) -> int:
-        for prompt in prompts:
-            sim.submit(prompt, 1)
-            sim.finish()
-            sim.run_for(10)
-        return rows_computed(sim)[0]
+    assert rows.appended < 2 * PAGE_SLOTS * TEXTS and rows.rewritten < 300
 
-    read(ample := cluster(stages=1, checkpoint=checkpoint), *texts)
-    whole_bytes = ample.workers[ample.stage(0)].runner.files.held_bytes
-    read(sim := cluster(stages=1, checkpoint=checkpoint, disk_bytes=int(share * whole_bytes)), *texts * 2)
-    restart(sim, power_loss=True)
 
-    appended = read(sim, *((*text, 8) for text in texts))
-    rewritten = read(sim, (*texts[-1][:600], 8)) - appended
+def test_a_full_store_serves_a_hybrids_next_turns_as_well_as_an_ample_one():
+    full, ample = (rows_after_a_power_cut("hybrid", share, 800) for share in (0.95, 10))
 
-    assert appended < 2 * PAGE_SLOTS * len(texts) and rewritten < 300
+    assert full.appended == ample.appended and full.rewritten < 300
 
 
 def test_a_disk_with_no_room_for_all_of_a_texts_windows_keeps_the_last():

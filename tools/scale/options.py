@@ -23,7 +23,7 @@ class Pace:
 
     tokens_per_s: Annotated[float, Option(min=1, max=1000, help="Each stream's speed.")] = 12
     # A real ring sends about 1.2. With 4, one machine of 32 cores can carry 12,800 streams.
-    tokens_at_once: Annotated[int, Option(min=1, max=16, help="Tokens in each commit, and so event.")] = 4
+    tokens_at_once: Annotated[int, Option(min=1, max=16, help="Tokens in each commit, and so event.")] = 2
 
     @property
     def interval_s(self) -> float:
@@ -34,6 +34,6 @@ class Pace:
 class Traffic:
     streams: Annotated[int, Option(min=0, help="Kept in flight. With 0, the idle cost is measured.")] = 200
     seconds: Annotated[int, Option(min=1, help="How long all of them run, after the ramp.")] = 30
-    ramp_s: Annotated[int, Option(min=0, help="The streams begin evenly over this time.")] = 20
+    ramp_s: Annotated[int, Option(min=0, help="The streams begin evenly over this time.")] = 15
     output_tokens: Annotated[int, Option(min=4, max=4000, help="An answer's length, give or take.")] = 500
     prompt_chars: Annotated[int, Option(min=1, max=10_000, help="A prompt's length.")] = 1600

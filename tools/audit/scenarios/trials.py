@@ -28,7 +28,7 @@ OPENINGS = {  # Each has the tokens that may follow it. One that is listed twice
     '{"': [*"ae/\\12}},", '":', '":', ' "'],
     '"': [*'\\\\//un3"', "00", "00"],
 }
-FREE_ANSWERS, FREE_TOKENS, ENOUGH = 1500, 32, 20
+FREE_ANSWERS, FREE_TOKENS, ENOUGH = 1500, 32, 30
 STOPS = "e1", "e2", "e3", ".5", "e-"  # They come in trials that pass, and in trials that are dropped.
 # A number may end at any digit, or the first that ended too soon would end its answer with an error.
 INTEGERS = {"type": "array", "items": {"type": "integer", "minimum": 0, "maximum": 10**6}, "minItems": 12}
