@@ -160,6 +160,10 @@ def test_a_file_that_is_no_template_is_refused_with_the_cause(tmp_path, content,
         ("t.json", "// mine\n" + as_json("a")),
         ("t.json", 2 * MARK + as_json("a")),
         ("t.yaml", "chat_template: |\n  {{ messages[0].content }}"),
+        ("t.txt", "name: mine\nchat_template: |\n  {{ messages[0].content }}"),
+        ("t.conf", "[chat]\ntemplate = '{{ messages[0].content }}'"),
+        ("t.jsonc", "// mine\n" + as_json("a")),
+        ("t.jinja", "{\\rtf1 {{ messages[0].content }}}"),
     ],
 )
 def test_a_wrapper_that_cannot_be_read_never_reaches_a_prompt(tmp_path: Path, name: str, text: str) -> None:

@@ -16,6 +16,8 @@ JINJA_FILES = "chat_template.jinja", *(f"additional_chat_templates/{n}.jinja" fo
 PROCESSOR_FILES = "processor_config.json", "chat_template.json"  # Models that also take images have these.
 MAX_FILE_BYTES = 2**26  # Far above any `tokenizer_config.json`, and below a model that was given by mistake.
 _STARTS_AS_JSON = re.compile(r'\s*(\[\s*)?(\{\s*)?"')
+# A key of YAML, TOML or JSON before any of Jinja's tags, or the start of RTF.
+_WRAPPER = re.compile(r"""(?:(?!\{[{%#]).)*?\b(chat_)?template["']?\s*[:=]|\{\\rtf""", re.DOTALL)
 
 Templates = dict[str, str]  # By name.
 
@@ -55,6 +57,10 @@ def _held_in(file: Path) -> Templates:
     if _STARTS_AS_JSON.match(text) or (file.suffix.lower() == ".json" and '"chat_template"' in text):
         parsed = parse_json(text, file)
         given = parsed.get("chat_template", parsed) if isinstance(parsed, dict) else parsed
+    elif _WRAPPER.match(text):
+        raise UserError(
+            f"{file} has a template inside other settings; save the bare template as a .jinja file"
+        )
     elif "%}\\n" in text and "\n" not in text.strip():
         raise UserError(f"{file} still has JSON's escapes, such as \\n; use the JSON file itself")
     elif text.lstrip().lower().startswith(("```", "<!doctype html", "<html")):
