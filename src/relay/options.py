@@ -122,10 +122,7 @@ class ServingOptions(LiveOptions):
         Option(help="What clients call the model. Separate several with commas.", show_default="its file's"),
     ] = None
     chat_template: Annotated[
-        Path | None,
-        Option(
-            exists=True, dir_okay=False, help="A chat template, in Jinja or JSON.", show_default="the model's"
-        ),
+        Path | None, Option(help="A chat template, in Jinja or JSON.", show_default="the model's")
     ] = None
 
 

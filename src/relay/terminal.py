@@ -113,3 +113,17 @@ def open_terminal() -> Iterator[Terminal]:
     finally:
         closed.set()
         terminal.wait(None)
+
+
+class Notes(Terminal):
+    """Keeps what is said, and shows nothing."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.lines: list[str] = []
+
+    def say(self, news: str) -> None:
+        self.lines.append(news)
+
+    def wait(self, what: str | None, done_bytes: int = 0, total_bytes: int = 0) -> None:
+        """The gateway's own terminal is not the operator's."""

@@ -6,13 +6,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+import httpx
 import psutil
 
 from relay.control.joining.catalog import Catalog
 from relay.model.checkpoint import TOY
 from relay.processes import RELAY
 from tests.agent.machines import is_whole, power_off
-from tests.gateway.stock_clients import Call, unsplit_text
+from tests.gateway.stock_clients import MESSAGES, Call, unsplit_text
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
 
 SIBLING = TOY / "sibling"  # It has the toy's tokenizer, so nothing but its tokens would betray a mixture.
@@ -98,6 +99,24 @@ def _kill_core(gateway: Machine) -> None:
     if core := gateway.child("gateway"):
         with suppress(psutil.Error):
             core.kill()
+
+
+def ask(url: str, name: str = "toy") -> httpx.Response:
+    body = {"model": name, "messages": MESSAGES, "seed": 0, "max_tokens": TOKENS}
+    return httpx.post(f"{url}/v1/chat/completions", json=body, timeout=None, trust_env=False)
+
+
+def text_of(reply: httpx.Response) -> str:
+    return str(reply.json()["choices"][0]["message"]["content"])
+
+
+def serves(url: str, model: Path, name: str = "toy") -> bool:
+    return text_of(ask(url, name)) == unsplit_text(0, TOKENS, model)
+
+
+def change(machine: Machine, *words: object) -> None:
+    done = machine.operate("model", *map(str, words))
+    assert done.returncode == 0, done.stderr
 
 
 def harmed_by_change(calls: list[Call], old: Path, new: Path, changed_s: float) -> list[Call]:

@@ -45,7 +45,7 @@ def test_a_machine_does_without_the_records_that_it_can_make_again(tmp_path: Pat
         machines.wait_until(first.is_serving)
         power_off(machines, first)
         for file in (
-            first.folder.served,
+            first.folder.serve_command,
             first.folder.orders.path,
             *first.folder.specs.iterdir(),
             *first.folder.path.glob("port-from-*"),

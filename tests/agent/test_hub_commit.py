@@ -8,6 +8,7 @@ import httpx
 import pytest
 
 from relay.model.checkpoint import TOY
+from tests.agent.changing import change
 from tests.agent.machines import power_off
 from tests.model.hub_server import REPOSITORY, Hub
 from tools.machines import Machine, Machines
@@ -45,4 +46,12 @@ def test_a_restart_keeps_the_commit_and_only_a_revision_moves_it(tmp_path: Path)
 
             origin = restarted(origin, f"{REPOSITORY}@main")
             assert fingerprint_of(origin) != first and origin.has_said("The last start served the commit")
+
+            second = fingerprint_of(origin)
+            hub.publish(FILES | {"generation_config.json": b'{"temperature": 0.25}'})
+            origin = restarted(origin, f"{REPOSITORY}@main")
+            assert fingerprint_of(origin) == second
+
+            change(origin, "replace", REPOSITORY, REPOSITORY, "--yes")
+            assert fingerprint_of(origin) == second
         hub.shutdown()

@@ -9,10 +9,10 @@ import pytest
 from relay.agent import network, startup
 from relay.agent.enrolment import found_cluster
 from relay.agent.network import host_once_up
+from relay.agent.serve_command import ServeCommand
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.messages import Layout
 from relay.control.joining.roster import Roster
-from relay.model.checkpoint import open_checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
 from relay.processes import Ports
 from relay.terminal import Terminal
@@ -47,10 +47,10 @@ def test_a_serve_that_needs_no_other_machine_stays_where_those_that_it_has_can_c
     monkeypatch.setattr(startup, "own_host", Mock(side_effect=[found] * 20))
     monkeypatch.setattr(network, "MOVED_AFTER_S", 0)
     monkeypatch.setattr(startup, "Agent", agent := Mock())
-    model, layout = open_checkpoint(write_random_checkpoint(tmp_path / "model")), Layout(1, None, (), 0, ())
+    model, layout = str(write_random_checkpoint(tmp_path / "model")), Layout(1, None, (), 0, ())
 
     with closing(Ports()) as ports:
         node = NodeOptions(state_dir=tmp_path, node_port=ports.reserve(PORT_BLOCKS) + 1)
-        options = ServingOptions(), ApiOptions(), node, ComputeOptions()
-        with startup.serve(model, layout, *options, None, Terminal(), Mock()):
+        options = ApiOptions(), node, ComputeOptions()
+        with startup.serve(ServeCommand(model, ServingOptions(), layout), *options, None, Terminal(), Mock()):
             assert agent.call_args.args[0].listeners.advertise == host

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import closing
 from pathlib import Path
@@ -70,7 +71,7 @@ def follow(
             spec = gateway.replica.spec
             sources = {spec.id: SpecSource(spec.stamp, "gateway:1")}
             duties = Duties(spec.stamp, True, spec.id, (PoolDuty(spec.id, spec.id),), sources)
-            follower.on_news(News([], [], None, duties))
+            follower.on_news(News([], [], None, duties), time.time())
             await asyncio.sleep(0.05)
 
     async def run() -> None:

@@ -16,10 +16,10 @@ from relay.control.joining.replica import GIVE_UP_S
 from relay.model.checkpoint import TOY
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
-from tests.agent.changing import SIBLING, TOKENS, Changing, harmed_by_change
+from tests.agent.changing import SIBLING, TOKENS, Changing, ask, change, harmed_by_change, serves
 from tests.agent.machines import machines as machines
 from tests.agent.machines import power_off, relay
-from tests.gateway.stock_clients import MESSAGES, stock_load, unsplit_text
+from tests.gateway.stock_clients import stock_load
 from tools.machines import Machine, Machines
 from tools.random_model import write_random_checkpoint
 
@@ -31,20 +31,6 @@ on_one_cluster = pytest.mark.xdist_group("changing")
 def changing(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Changing]:
     with closing(Machines(tmp_path_factory.mktemp("changing"))) as machines:
         yield Changing(machines)
-
-
-def ask(url: str, name: str = "toy") -> httpx.Response:
-    body = {"model": name, "messages": MESSAGES, "seed": 0, "max_tokens": TOKENS}
-    return httpx.post(f"{url}/v1/chat/completions", json=body, timeout=None, trust_env=False)
-
-
-def serves(url: str, model: Path, name: str = "toy") -> bool:
-    return ask(url, name).json()["choices"][0]["message"]["content"] == unsplit_text(0, TOKENS, model)
-
-
-def change(machine: Machine, *words: object) -> None:
-    done = machine.operate("model", *map(str, words))
-    assert done.returncode == 0, done.stderr
 
 
 def refusal(machine: Machine, *words: object) -> str:
@@ -167,7 +153,7 @@ def test_a_model_whose_files_have_gone_keeps_no_other_from_starting(
     machines.wait_until(lambda: first.is_serving() and len(first.nodes()) == 3)
     change(first, "add", small := write_random_checkpoint(tmp_path / "small"), "--name=small")
 
-    (small / "tokenizer_config.json").write_text('{"chat_template": "edited"}')
+    write_random_checkpoint(small, seed=1)
     refused = first.operate("config", "set", "speculation=off", "--model=small", "--yes")
     assert f"{small} has changed" in refused.stderr
 
@@ -203,8 +189,8 @@ def test_a_setting_or_a_flag_never_takes_away_a_model_that_was_chosen(machines: 
     power_off(machines, first)
     first.command.append("--speculation=off")
     machines.reboot(first)
-    machines.wait_until(lambda: first.is_serving() and ask(first.url).is_success)
-    assert serves(first.url, TOY) and serves(first.url, SIBLING, "small")
+    machines.wait_until(lambda: first.is_serving() and first.has_said("not with this MODEL"))
+    assert ask(first.url).status_code == 404 and serves(first.url, SIBLING, "small")
 
 
 def test_serving_again_with_too_many_stages_waits_for_machines_and_serves_meanwhile(

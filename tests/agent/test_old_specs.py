@@ -10,12 +10,13 @@ from pathlib import Path
 import pytest
 
 from relay.agent import model_files
-from relay.agent.model_files import ModelFiles
-from relay.agent.served import ask_for, migrate_record, spec_to_serve
+from relay.agent.old_specs import migrate_record
+from relay.agent.serve_command import ServeCommand
+from relay.agent.serve_plan import Planner
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.messages import Layout
 from relay.control.joining.replica import Replica
-from relay.model.checkpoint import TOY, open_checkpoint
+from relay.model.checkpoint import TOY
 from relay.options import ServingOptions
 from relay.terminal import Terminal
 from tests.agent.model_files import Gateway, join
@@ -51,12 +52,11 @@ def test_the_same_command_asks_for_no_change(version: str, tmp_path: Path) -> No
         migrated(version, "first", tmp_path),
         ServingOptions(speculation="off", served_model_name="mine,also"),
     )
-    before = folder.roster
-    replica = spec_to_serve(folder, open_checkpoint(), serving, Layout(2, None, (), 8000, ()), Terminal())
+    command = ServeCommand("toy", serving, Layout(2, None, (), 8000, ()))
 
-    ask_for(replica, ("mine", "also"), folder, ModelFiles(folder), Terminal())
+    plan = Planner(command, folder, Terminal()).plan(folder.roster)
 
-    assert folder.roster == before
+    assert plan.catalog.pools == folder.roster.catalog.pools
 
 
 def test_a_joiner_fetches_nothing(version: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

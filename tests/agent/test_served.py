@@ -1,27 +1,171 @@
-"""What `relay serve` asks for as it starts, by its state folder alone."""
+"""What a start of `relay serve` changes, and what it leaves as a command chose."""
 
-from pathlib import Path
+import math
+import shutil
 
-from relay.agent.model_files import ModelFiles
-from relay.agent.served import ask_for, spec_to_serve
-from relay.agent.state_folder import StateFolder
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.messages import Layout
-from relay.control.joining.roster import Roster
-from relay.model.checkpoint import open_checkpoint
-from relay.options import ServingOptions
-from relay.terminal import Terminal
+import pytest
+
+from relay.control.changes.commands import NameModel, ServeModel
+from relay.errors import UserError
+from tests.agent.operations import NAME, Site, write_template
+from tests.agent.operations import site as site
+
+pytestmark = pytest.mark.untimed
+on_one_gateway = pytest.mark.parametrize("site", [1], indirect=True)
 
 
-def test_the_way_back_from_a_lost_model_is_open_while_the_first_pool_is_still_retiring(
-    tmp_path: Path,
-) -> None:
-    folder, layout = StateFolder(tmp_path), Layout(1, None, (), 8000, ())
-    replica = spec_to_serve(folder, open_checkpoint(), ServingOptions(), layout, Terminal())
-    ask_for(replica, ("toy",), folder, ModelFiles(folder), Terminal())
-    lost = Pool(Phase.OPEN, replica.spec.stamp + 1, "b", ("toy",))
-    folder.save_roster(folder.roster.merge(Roster(catalog=Catalog({lost.id: lost}))))
+@pytest.mark.parametrize("is_cut_off", [False, True])
+@pytest.mark.parametrize("loss", ["old disk", "empty roster"])
+def test_a_disk_that_forgets_undoes_no_command(site: Site, loss: str, is_cut_off: bool) -> None:
+    site.serve()
+    backup = site.first.back_up()
+    site.serve(kv_disk_gb=5.0, max_queue_s=20.0)
+    site.do(site.last.replace(site.model("b")))
+    chosen = site.do(site.last.set(max_queue_s=10, kv_disk_gb=3))
+    if loss == "old disk":
+        site.first.restore(backup)
+    else:
+        site.first.folder.roster_file.write_bytes(b"")
 
-    ask_for(replica, ("toy",), folder, ModelFiles(folder), Terminal())
+    assert site.serve(is_cut_off=is_cut_off) == chosen == site.serve()
+    assert (chosen["model"], chosen["max_queue_s"], chosen["kv_disk_gb"]) == ("b", 10, 3)
 
-    assert [each.spec for each in folder.roster.catalog.current.values()] == [replica.spec.id]
+
+def test_nor_does_any_reboot_after_a_machine_is_rolled_back_with_its_flags(site: Site) -> None:
+    site.serve()
+    snapshot = site.first.back_up()
+    site.serve(max_queue_s=20.0, model=site.model("b"))
+    site.do(site.last.replace(site.model("c")))
+    chosen = site.do(site.last.set(max_queue_s=10))
+    site.first.restore(snapshot)
+
+    assert site.serve(max_queue_s=300.0, model=site.model("a")) == site.serve() == chosen
+
+
+def test_nor_does_a_flag_of_infinity(site: Site) -> None:
+    site.serve(max_queue_s=math.inf)
+    site.do(site.last.set(max_queue_s=10))
+
+    assert site.serve()["max_queue_s"] == 10 and "--max-queue-s=10 holds" in site.said
+
+
+def test_a_changed_flag_sets_only_itself_and_the_overruled_are_named(site: Site) -> None:
+    site.serve(kv_disk_gb=5.0)
+    site.do(site.last.replace(site.model("b")))
+    chosen = site.do(site.last.set(kv_disk_gb=0))
+
+    assert site.serve(speculation="off") == chosen | {"speculation": "off"}
+    assert "--kv-disk-gb=0 holds" in site.said and "not with this MODEL" in site.said
+
+
+def test_with_no_command_the_flags_hold_though_they_have_been_seen(site: Site) -> None:
+    first = site.serve()
+    assert site.serve(model=site.model("b"), kv_disk_gb=5.0, stall_s=9.0) != first
+
+    assert site.serve(model=site.model("a"), kv_disk_gb=20.0, stall_s=60.0) == first
+
+
+def test_an_edited_template_is_served_from_the_next_start_and_sets_nothing_else(site: Site) -> None:
+    site.serve(chat_template=(template := write_template(site.path / "t.jinja", "one")))
+    chosen = site.do(site.last.set(kv_disk_gb=0, speculation="off"))
+
+    write_template(template, "two")
+
+    assert site.state == chosen
+    assert site.serve() == chosen | {"chat_template": "two"}
+
+
+def test_a_template_that_a_command_chose_stays_as_it_was_then(site: Site) -> None:
+    site.serve()
+    template = write_template(site.path / "t.jinja", "one")
+    site.do(site.first.replace(site.model("a"), chat_template=template))
+
+    write_template(template, "two")
+
+    assert site.serve()["chat_template"] == "one"
+
+
+def test_a_reboot_serves_though_the_template_has_been_spoilt(site: Site) -> None:
+    before = site.serve(chat_template=(template := write_template(site.path / "t.jinja", "one")))
+    template.unlink()
+
+    assert site.serve() == before and str(template) in site.said
+
+
+def test_a_new_flag_that_is_wrong_stops_the_start(site: Site) -> None:
+    site.serve()
+
+    with pytest.raises(UserError, match="check --chat-template"):
+        site.serve(chat_template=site.path / "mistyped.jinja")
+
+
+def test_a_replaced_model_may_be_deleted_with_its_template_even_if_a_backup_names_it(site: Site) -> None:
+    site.serve(chat_template=write_template(site.model("a") / "t.jinja", "one"))
+    backups = [box.back_up() for box in site.boxes]
+    chosen = site.do(site.first.replace(site.model("b")))
+    shutil.rmtree(site.model("a"))
+    assert site.serve() == chosen
+
+    for box, backup in zip(site.boxes, backups, strict=True):
+        box.restore(backup)
+
+    assert site.serve() == chosen
+
+
+def test_so_may_one_that_drafts_for_its_replacement(site: Site) -> None:
+    site.serve(stages=2)
+    site.last.is_up, backups = site.last is site.first, [box.back_up() for box in site.boxes]
+    chosen = site.do(site.first.replace(site.model("b"), draft_model=site.model("a")))
+    shutil.rmtree(site.model("a"))
+    site.last.power_on()
+
+    assert site.serve() == chosen
+    assert site.do(site.first.set(kv_disk_gb=1)) == chosen | {"kv_disk_gb": 1}
+    for box, backup in zip(site.boxes, backups, strict=True):
+        box.restore(backup)
+    assert site.serve() == chosen | {"kv_disk_gb": 1}
+
+
+def test_a_reboot_leaves_a_change_that_is_under_way(site: Site) -> None:
+    site.serve()
+    site.begin(site.last.replace(site.model("b")))
+
+    assert site.serve()["model"] == "b"
+
+
+def test_a_change_by_flags_that_was_cancelled_is_not_asked_for_again(site: Site) -> None:
+    before = site.serve()
+    site.start(model=site.model("b"), kv_disk_gb=1.0)
+
+    assert site.do(site.last.cancel()) == site.serve() == before
+
+
+def test_the_earlier_command_withdraws_a_change(site: Site) -> None:
+    before = site.serve()
+    site.start(kv_disk_gb=1.0)
+
+    assert site.serve(kv_disk_gb=20.0) == before and len(site.sealed.catalog.pools) == 2
+
+
+def test_a_model_that_was_removed_stays_so_until_another_is_named(site: Site) -> None:
+    site.serve()
+    site.do(site.last.models.add(ServeModel(name="small", model=str(site.model("b")), wait=False)))
+    site.do(site.last.models.remove(NameModel(name=NAME, wait=False)))
+
+    site.serve(speculation="off")
+    assert [pool.names for pool in site.sealed.catalog.current.values()] == [("small",)]
+    site.serve(model=site.model("c"))
+    assert [pool.names for pool in site.sealed.catalog.current.values()] == [("small",), (NAME,)]
+
+
+@on_one_gateway
+def test_there_is_a_way_back_from_a_model_that_is_lost(site: Site) -> None:
+    site.serve()
+    site.do(site.first.replace(lost := site.model("b")))
+    shutil.rmtree(lost)
+    with pytest.raises(UserError, match=f"{lost}, which has changed or gone"):
+        site.serve()
+
+    site.first.folder.serve_command.unlink()
+
+    assert site.serve()["model"] == "a"

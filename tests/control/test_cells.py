@@ -94,7 +94,7 @@ def test_the_machines_of_a_replaced_model_keep_their_cells():
     old, new = cells(roster), Pool(Phase.SWITCHING, 2, "5bed", ("toy",))
     catalog = roster.catalog.merge(Catalog({new.id: new}))
 
-    catalog = catalog.merge(opening(catalog, new.id)).merge(catalog.advance(old, Phase.CLOSED))
+    catalog = catalog.merge(opening(catalog, new.id, Shape(4))).merge(catalog.advance(old, Phase.CLOSED))
 
     assert [*members_of(roster.merge(Roster(catalog=catalog)), new.id).values()] == [*old.values()]
 

@@ -1,5 +1,6 @@
 """A change of pools ends with every model served, whoever dies meanwhile, and cuts no stream."""
 
+import dataclasses
 from functools import reduce
 from itertools import permutations
 
@@ -7,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.control.changes.staffing import Loss, staff
+from relay.control.changes.steps import Steps
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from tests.control.pool_world import FIRST, TICK_S, World, needs
 
@@ -89,6 +91,27 @@ def test_a_change_that_has_stopped_the_service_does_not_await_machines_that_woul
     world.run_for(210)
 
     assert world.served() == {"main": "a"} and "worker.log" in world.catalog.pools[pool].failure
+
+
+def test_a_change_whose_files_no_gateway_can_send_is_given_up():
+    world = World(0, [2] * 4, needs(2))
+    pool = world.ask("g-0", "b", needs(2))
+    sight = dataclasses.replace(world.sight_of("g-0"), unsound={"b": "model.gguf is corrupted"})
+
+    ended = Steps().decide(sight, 0)[pool].change.pools[pool]
+
+    assert (ended.phase, ended.failure) == (Phase.CANCELLED, "model.gguf is corrupted")
+
+
+@pytest.mark.parametrize("spec", "cdef")  # Ties would fall by the pools' ids.
+def test_a_step_that_a_paused_gateway_records_late_takes_no_machine_from_a_later_change(spec):
+    catalog = Catalog({FIRST.id: FIRST, REPLACEMENT.id: REPLACEMENT})
+    late, later = catalog.post(["w-0"], REPLACEMENT.id), Pool(Phase.STARTING, 9, spec, ("main",))
+    catalog = catalog.merge(Catalog({later.id: later}))
+
+    catalog = catalog.merge(catalog.post(["w-0"], later.id)).merge(late)
+
+    assert catalog.pool_of("w-0") == later.id
 
 
 def test_a_pool_that_one_gateway_opened_and_another_gave_up_is_served():
@@ -228,3 +251,75 @@ def test_replacements_refuse_no_request_whatever_befalls_gateways_and_moving_mac
             assert world.now_s < 3600
 
     assert (world.refused, world.cut) == (0, 0)
+
+
+def sizes(world: World, name: str) -> list[int]:
+    sight = world.sight_of("g-0")
+    return [len(sight.posted_to(id)) for id, pool in world.catalog.current.items() if name in pool.names]
+
+
+@pytest.mark.parametrize(
+    ("first", "added", "expected"),
+    [
+        (needs(2), needs(2), (8, 2)),
+        (needs(2), needs(2, rings=3), (4, 6)),
+        (needs(2), needs(2, standby=True), (6, 4)),
+        (needs(2), needs(2, rings=9), (2, 8)),
+        (needs(2, rings=3), needs(2, rings=3), (6, 4)),
+    ],
+)
+def test_a_later_model_gets_the_rings_that_it_asks_for_but_none_that_another_did(first, added, expected):
+    world = World(0, [2] * 10, first)
+    world.ask("g-0", "b", added, "more")
+    world.run_for(90)
+    settled = world.catalog
+
+    world.run_for(30)
+
+    assert (*sizes(world, "main"), *sizes(world, "more")) == expected
+    assert world.catalog == settled and world.cut == world.refused == 0
+
+
+def in_cells(world: World, pool: Pool, machines: list[str], count: int) -> None:
+    founded = Catalog({pool.id + (f".{number}" if number else ""): pool for number in range(count)})
+    postings = (world.catalog.post(machines[at::count], id) for at, id in enumerate(founded.pools))
+    catalog = reduce(Catalog.merge, postings, world.catalog.merge(founded))
+    for gateway in world.gateways.values():
+        gateway.catalog = gateway.ordered = catalog
+        gateway.specs.add(pool.spec)
+    for name in machines:
+        world.workers[name].pool = world.workers[name].wanted = catalog.pool_of(name)
+    world.run_for(15)
+
+
+@pytest.mark.parametrize(("rings", "cells"), [(24, 1), (48, 2), (None, 4)])
+def test_a_model_that_is_given_fewer_rings_keeps_only_the_cells_that_they_need(rings, cells):
+    world = World(0, [2] * 12, needs(1), gateways=1)
+    in_cells(world, FIRST, list(world.workers), 4)
+
+    world.ask("g-0", "b", needs(1, rings=rings))
+    world.run_for(90)
+
+    assert len(sizes(world, "main")) == len(world.catalog.live) == cells
+    assert min(sizes(world, "main")) >= 3 and world.cut == 0
+
+
+def test_the_machines_of_a_removed_model_do_not_all_come_to_one_cell():
+    world = World(0, [2] * 75, needs(1), gateways=1)
+    world.planning["b"] = needs(1)
+    in_cells(world, replace(ADDITION, phase=Phase.OPEN), list(world.workers)[1:], 3)
+
+    world.remove("g-0", "more")
+    world.run_for(45)
+
+    assert len(sizes(world, "main")) == 3 and max(sizes(world, "main")) < 28
+    assert max(each.member.peer.incarnation for each in world.workers.values()) == 1
+
+
+def test_a_cell_that_is_founded_as_its_model_is_removed_does_not_keep_it_served():
+    added = replace(ADDITION, phase=Phase.OPEN)
+    catalog, cell = Catalog({FIRST.id: FIRST, added.id: added}), Catalog({f"{added.id}.1": added})
+
+    for phase in (Phase.REMOVED, Phase.CLOSED):
+        merged = catalog.merge(catalog.advance([added.id], phase)).merge(cell)
+        assert list(merged.current) == [FIRST.id] and cell.pools.keys() <= merged.retiring.keys()

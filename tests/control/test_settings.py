@@ -9,25 +9,28 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from relay.control.changes.config import read_settings
-from relay.control.joining.settings import DEFAULTS, Settings
+from relay.control.changes.precedence import live_change
+from relay.control.joining.catalog import Catalog
+from relay.control.joining.roster import next_stamp
+from relay.control.joining.settings import DEFAULTS, Settings, choice_of
 from relay.errors import UserError
 from relay.options import LiveOptions
 
 
-def served(settings: Settings, now_ms: int, **flags: float) -> Settings:
-    return settings.merge(settings.serve_with(LiveOptions(**flags), now_ms))
+def served(settings: Settings, **flags: float) -> Settings:
+    return settings.merge(live_change(LiveOptions(**flags), Catalog(settings=settings)))
 
 
 def chosen(settings: Settings, now_ms: int, **values: float) -> Settings:
-    return settings.merge(settings.choose(values, now_ms))
+    return settings.merge(choice_of(values, next_stamp(settings.last_stamp, now_ms / 1000)))
 
 
 def test_a_reboot_undoes_no_command_and_a_changed_flag_only_its_own():
-    settings = chosen(served(Settings(), 1, stall_s=5, max_queue_s=6), 2, stall_s=7, max_queue_s=8)
+    settings = chosen(served(Settings(), stall_s=5, max_queue_s=6), 2, stall_s=7, max_queue_s=8)
 
-    assert served(settings, 3, stall_s=5, max_queue_s=6) == settings
-    assert served(settings, 3, stall_s=5, max_queue_s=9).options == LiveOptions(stall_s=7, max_queue_s=9)
-    assert served(settings, 3, stall_s=5).options == LiveOptions(stall_s=7)
+    assert served(settings, stall_s=5, max_queue_s=6).chosen == settings.chosen
+    assert served(settings, stall_s=5, max_queue_s=9).options == LiveOptions(stall_s=7, max_queue_s=9)
+    assert served(settings, stall_s=5).options == LiveOptions(stall_s=7)
 
 
 def test_a_choice_holds_though_the_clock_of_the_last_was_ahead():
@@ -40,21 +43,21 @@ def test_a_choice_holds_though_the_clock_of_the_last_was_ahead():
     st.lists(st.tuples(st.sampled_from(sorted(DEFAULTS)), st.integers(0, 3), st.integers(1, 3))), st.randoms()
 )
 def test_gateways_that_chose_apart_agree_in_whatever_order_they_meet(choices, chance):
-    changes = [Settings().choose({name: value}, now_ms) for name, value, now_ms in choices]
+    changes = [choice_of({name: value}, now_ms) for name, value, now_ms in choices]
     shuffled = chance.sample(changes * 2, 2 * len(changes))
     assert reduce(Settings.merge, changes, Settings()) == reduce(Settings.merge, shuffled, Settings())
 
 
 def test_a_later_releases_setting_is_passed_on():
-    merged = Settings().merge(Settings().choose({"novelty": 1}, 1))
+    merged = Settings().merge(choice_of({"novelty": 1}, 1))
     assert merged.options == LiveOptions() and "novelty" in merged.chosen
 
 
 def test_no_number_makes_a_roster_that_cannot_be_read_again():
-    settings = served(Settings(), 1, stall_s=math.inf)
+    settings = served(Settings(), stall_s=math.inf)
     assert msgspec.json.decode(msgspec.json.encode(settings), type=Settings).options.stall_s > 1e8
     with pytest.raises(UserError, match="stall-s must be a number"):
-        served(settings, 2, stall_s=math.nan)
+        served(settings, stall_s=math.nan)
 
 
 def test_a_setting_is_read_as_its_flag_is():

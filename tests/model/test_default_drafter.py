@@ -10,18 +10,16 @@ from rich.console import Console
 
 from relay.agent import draft_choice
 from relay.agent.draft_choice import fetch_sibling, with_draft_model
-from relay.agent.startup import must_keep_its_spec
-from relay.agent.state_folder import StateFolder
+from relay.agent.serve_plan import must_keep_its_spec
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.messages import Layout
 from relay.control.joining.roster import Roster
 from relay.control.planner.footprint import footprint_of
 from relay.model import relatives
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.model.relatives import Published, relative_beside
-from relay.options import NO_DRAFT_MODEL, NodeOptions, ServingOptions
+from relay.options import NO_DRAFT_MODEL, ServingOptions
 from relay.speculation.drafters.distilled.file import default_path
 from relay.terminal import Terminal
 from tests.model.hub_server import REPOSITORY, Hub
@@ -111,11 +109,10 @@ def test_a_new_sibling_does_not_make_a_reboot_end_other_gateways_streams(model):
 
 
 @pytest.mark.parametrize("is_from_serve", [True, False])
-def test_nor_undo_a_change_that_was_made_by_command(tmp_path, is_from_serve):
+def test_nor_undo_a_change_that_was_made_by_command(is_from_serve):
     pool = Pool(Phase.OPEN, 1, "", ("m",), is_from_serve=is_from_serve)
-    StateFolder(tmp_path).save_roster(Roster(catalog=Catalog({pool.id: pool})))
 
-    assert must_keep_its_spec(Layout(1, None, (), 8000, ()), NodeOptions(state_dir=tmp_path)) != is_from_serve
+    assert must_keep_its_spec(Roster(catalog=Catalog({pool.id: pool}))) != is_from_serve
 
 
 @pytest.mark.parametrize("memory_mb", range(420, 700, 40))

@@ -6,6 +6,7 @@ import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, AsyncExitStack, closing, suppress
+from functools import partial
 from typing import TYPE_CHECKING
 
 import uvloop
@@ -18,7 +19,7 @@ from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
 from relay.agent.polling import NewsPoller
 from relay.agent.posted_worker import DRAIN_LIMIT_S, PostedWorker
-from relay.agent.served import until_decided
+from relay.agent.state_folder import no_room
 from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.control.orders import CANNOT_OPEN
@@ -30,6 +31,7 @@ from relay.transport.tcp import is_loopback
 
 if TYPE_CHECKING:
     from relay.agent.gateway_services import GatewayServices
+    from relay.agent.served import Served
 
 # For a core to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of that.
 GATEWAY_GRACE_S = 8.0
@@ -57,9 +59,7 @@ def run_agent(set_up: Callable[[ProcessGroup], AbstractContextManager["Agent"]])
         if ours is None or others:
             raise
         if isinstance(error := first_of(ours), OSError):
-            error = UserError(
-                f"this start must write in the state folder ({error.strerror}); make room there"
-            )
+            error = no_room(error)
         raise error from None
 
 
@@ -75,13 +75,14 @@ class Agent:
         terminal: Terminal,
         group: ProcessGroup,
         invite: Callable[[], None] = lambda: None,
+        served: "Served | None" = None,
     ) -> None:
         self.machine, self._model_files, self._terminal = machine, model_files, terminal
         self._printer = StatusPrinter(terminal, _announcement(machine))
         is_gateway = machine.identity.is_gateway
         self._follower = Follower(machine.folder, model_files, terminal, self._printer)
         self._witness = None if is_gateway or machine.identity.is_front else Witness(machine.folder)
-        self._poller = NewsPoller(machine, self._follower, self._witness, self._printer)
+        self._poller = NewsPoller(machine, self._follower, self._witness, self._printer, self._lag_s)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self._front = Child("front", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
@@ -94,13 +95,16 @@ class Agent:
             )
         self._drain, self._stop = asyncio.Event(), asyncio.Event()
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._invite = invite
+        self._invite, self._served = invite, served
 
     @property
     def children(self) -> dict[str, Child]:
         gateways = {"gateway": self._gateway, "etcd": self.services.etcd} if self.services else {}
         fronts = {"front": self._front} if self.machine.api else {}
         return ({"worker": self._worker} if self.machine.compute else {}) | gateways | fronts
+
+    def _lag_s(self) -> float:
+        return self.services.gossiper.lag_s if self.services else 0
 
     def stop(self) -> None:
         """Any thread may call this."""
@@ -119,11 +123,13 @@ class Agent:
             if self.services:
                 chores = await self.services.begin(stack, self._persist)
                 self._follower.own_core = self.machine.listeners.from_here(self.services.ports.core)
+                if self._served:
+                    chores.append(partial(self._served.run, self.services.gossiper))
             else:
                 chores = [self._witness.run] if self._witness else []
             self._invite()
             on_listening()
-            chores += [self._poller.run, self._follower.run, self._keep_nodes, self._drain_when_asked]
+            chores += [self._poller.run, self._follow, self._keep_nodes, self._drain_when_asked]
             chores += [credentials.keep_fresh for credentials in self.machine.nodes_credentials]
             for chore in chores:
                 stack.callback(tasks.create_task(self._persist(chore)).cancel)
@@ -137,6 +143,13 @@ class Agent:
             except* OSError as errors:
                 self._terminal.say(f"This machine goes on as it was, and will try again: {first_of(errors)}")
             await asyncio.sleep(RETRY_S)
+
+    async def _follow(self) -> None:
+        """No node starts with a model that this `relay serve` is about to replace."""
+        if self._served and self.services and self._served.expects_change:
+            await self._served.has_asked.wait()
+            await self._follower.until_told_of(self.services.gossiper.roster.catalog.version)
+        await self._follower.run()
 
     async def _keep_nodes(self) -> None:
         machine = self.machine
@@ -164,8 +177,8 @@ class Agent:
         self._printer.on_gateway_event(event)
 
     async def _keep_front(self, api: HttpApi) -> None:
-        if self.services:
-            await until_decided(self.machine.folder, self.services.steward, self.services.gossiper)
+        if self._served and self.services:
+            await self._served.until_decided(self.services.steward, self.services.gossiper)
         while not self._follower.has_every_model:  # noqa: ASYNC110
             await asyncio.sleep(EVERY_S)
         command = self.machine.front_command(api, self.services.ports if self.services else None)

@@ -16,6 +16,7 @@ from typing import Any
 
 import psutil
 
+from relay.control.orders import STAY
 from relay.logs import PULSE, WATCHED, LogFile
 from relay.placement.timing import HeartbeatTimer
 from relay.processes import Process, ProcessGroup, describe_exit
@@ -114,6 +115,12 @@ class Child:
             process.terminate()
             while process.poll() is None:  # noqa: ASYNC110
                 await asyncio.sleep(POLL_S)
+
+    def undrain(self) -> None:
+        """For a worker."""
+        self.is_wanted = True
+        if self.process:
+            self.process.send_signal(STAY)
 
 
 class _Output:

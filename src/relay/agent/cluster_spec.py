@@ -9,6 +9,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from relay.agent.state_folder import StateFolder
+from relay.control.changes.recipes import Recipe, recipe_of
+from relay.control.joining.catalog import Catalog
 from relay.control.joining.manifest import File, Range, describe_file
 from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
@@ -27,7 +30,7 @@ Ranges = Mapping[Path, list[Range]]
 def write_spec(
     checkpoint: Checkpoint, serving: ServingOptions, layout: Layout, last_stamp: int, terminal: Terminal
 ) -> Replica:
-    """Returns the spec in a replica that points at the original files, which are not copied."""
+    """Returns the spec in a replica that points at the original files. See `kept_files`."""
     given = {option: value for option, value in asdict(serving).items() if isinstance(value, Path)}
     roots = {"model": checkpoint.path, **{option: path.absolute() for option, path in given.items()}}
     tensors = _by_file(checkpoint.extents(range(checkpoint.config.layers)))
@@ -60,9 +63,35 @@ def write_spec(
     return Replica(spec.identified(), places, is_whole=True, is_original=True)
 
 
+def recipe_for(replica: Replica) -> Recipe:
+    spec = replica.spec
+    places = {option: replica.original(name) for option, name in spec.file_options.items()}
+    return Recipe.of(str(replica.original(spec.model)), replica.serving, spec.layout).with_flags(places)
+
+
+def recipe_at(folder: StateFolder, spec: str, catalog: Catalog) -> Recipe | None:
+    """Or as this machine's own record has it, for a pool of Relay 0.5."""
+    return recipe_of(spec, catalog) or (recipe_for(held) if (held := folder.replica_of(spec)) else None)
+
+
+def with_options(replica: Replica, recipe: Recipe, stamp: int) -> Replica:
+    """Another spec of the same files."""
+    spec = replace(replica.spec, stamp=stamp, options=recipe.options, layout=recipe.layout)
+    return replace(replica, spec=spec.identified())
+
+
+def with_origins(replica: Replica, held: Iterable[Replica]) -> Replica:
+    """For a spec that was written of files, some of which this machine keeps for other specs."""
+    kept = {path: (each, name) for each in held for name, path in each.paths.items()}
+    found = {name: kept[path] for name, path in replica.paths.items() if path in kept}
+    origins = {name: str(each.original(there)) for name, (each, there) in found.items()}
+    owner, _ = found.get(replica.spec.model, (replica, ""))
+    return replace(replica, origins=origins, is_original=owner.is_original)
+
+
 def with_new_drafter(replica: Replica) -> Replica:
     """The replica with a new spec if the drafter's file has appeared, changed or gone."""
-    spec, path = replica.spec, replica.path(replica.spec.drafter)
+    spec, path = replica.spec, replica.original(replica.spec.drafter)
     files = {name: file for name, file in spec.files.items() if name != spec.drafter}
     if path.exists():
         files[spec.drafter] = describe_file(path, (), (), lambda _: None)

@@ -1,12 +1,9 @@
 """`relay config`, as a registrar does it. A command changes all the settings that it names, or none."""
 
 import asyncio
-import time
 from collections.abc import Mapping
 from dataclasses import asdict
 from typing import Any
-
-from msgspec import structs
 
 from relay.agent import following
 from relay.agent.commands import Commands
@@ -24,6 +21,7 @@ from relay.control.changes.config import (
 )
 from relay.control.joining.catalog import Catalog
 from relay.control.joining.roster import Roster
+from relay.control.joining.settings import choice_of
 from relay.disk import LOOK_EVERY_S
 from relay.errors import UserError
 
@@ -49,9 +47,8 @@ class Config:
     def every_setting(self) -> list[Setting]:
         found = _shown(asdict(self._catalog.settings.options))
         for pool in dict.fromkeys(self._catalog.current.values()):
-            if replica := self._files.record_of(pool.spec):
-                values = asdict(replica.serving) | structs.asdict(replica.spec.layout)
-                found += _shown({name: values[name] for name in OF_POOL}, pool.names[0])
+            if recipe := self._files.recipe_of(pool.spec, self._catalog):
+                found += _shown({name: recipe.flags[name] for name in OF_POOL}, pool.names[0])
         return found
 
     async def change(self, asked: SetConfig) -> ConfigChange:
@@ -61,12 +58,13 @@ class Config:
             raise UserError(f"{dashed(min(live))} is the whole cluster's, so set it without --model")
         if values:
             model = asked.model or self._only_model(min(values))
-            pool = await self._models.change_options(model, values, allow_downtime=asked.allow_downtime)
-        if live:
-            change = self._catalog.settings.choose(live, int(time.time() * 1000))
+            pool = await self._models.change_options(model, values, live, allow_downtime=asked.allow_downtime)
+        else:
+            change = choice_of(live, self._models.next_stamp())
             await self._commands.confirm(Roster(catalog=Catalog(settings=change)))
-            await asyncio.sleep(TAKING_UP_S)
         outcome = await self._models.outcome(pool, wait=asked.wait) if pool else None
+        if live:
+            await asyncio.sleep(TAKING_UP_S)
         return ConfigChange(_shown(live) + _shown(values, model), outcome)
 
     def _only_model(self, setting: str) -> str:

@@ -51,12 +51,16 @@ def with_draft_model(
     fetched: Future[Path] | None = None,
     *,
     must_keep_its_spec: bool = False,
+    is_repeated: bool = False,
 ) -> Serving:
-    """`served` has the last start's paths."""
+    """`served` and `is_repeated` are as for `find_model`."""
     if serving.draft_model == NO_DRAFT_MODEL:
         return replace(serving, draft_model=None, draft_choice="declined")
     if serving.draft_model:
-        return replace(serving, draft_model=find_draft_model(serving.draft_model, terminal, served))
+        return replace(
+            serving,
+            draft_model=find_draft_model(serving.draft_model, terminal, served, is_repeated=is_repeated),
+        )
     has_its_own = checkpoint.has_head or checkpoint.path == TOY or default_path(checkpoint).exists()
     if has_its_own or not _is_ours_to_choose(serving, stages):
         return serving

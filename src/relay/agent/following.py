@@ -23,6 +23,7 @@ EVERY_S = 0.25
 RETRY_S = 5.0  # After something could not be done.
 # A gateway that is behind may be answering for a moment. After this long, its older duties are the cluster's.
 PATIENCE_S = 10.0
+MISSED_AFTER_S = 3.0  # With no news for so long, a command may have ended without waiting for this machine.
 
 
 class Follower:
@@ -35,6 +36,7 @@ class Follower:
         self.orders, self.has_ordered = Orders(), asyncio.Event()
         self._duties = Duties()
         self._behind_since_s = math.inf  # Since when all news has been older than our duties.
+        self._as_of_s, self._was_away = 0.0, False
         self._doubted: set[str] = set()
         self._failed: set[str] = set()
         self._tidied: object = None  # What was wanted, and what awaited, when the rest was last deleted.
@@ -54,15 +56,22 @@ class Follower:
             id in self._duties.sources or self._folder.record_of(id).exists() for id in lacking - self._failed
         )
 
-    def on_news(self, news: News) -> None:
+    def on_news(self, news: News, as_of_s: float) -> None:
+        """`as_of_s` is a time at which the cluster had confirmed nothing that this news lacks."""
         now_s = time.monotonic()
         self._behind_since_s = min(self._behind_since_s, now_s)
         if not news.duties.is_older_than(self._duties) or now_s - self._behind_since_s >= PATIENCE_S:
             self._duties, self._behind_since_s = news.duties, math.inf
+            self._was_away |= as_of_s - self._as_of_s > MISSED_AFTER_S
+            self._as_of_s = as_of_s
+
+    async def until_told_of(self, version: int) -> None:
+        while self._duties.version < version:  # noqa: ASYNC110
+            await asyncio.sleep(EVERY_S)
 
     def on_failure(self) -> None:
         """A node has given up, perhaps because a file has been deleted or damaged."""
-        self._doubted |= {id for id, each in self._files.replicas.items() if not each.is_original}
+        self._doubted |= self._files.replicas.keys()
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""
@@ -137,9 +146,11 @@ class Follower:
 
     def _give_orders(self) -> None:
         held = [each for each in self._duties.pools if each.spec in self._files.replicas]
-        # Until the files of a pool that has taken over a name are here, the last pool keeps that name.
+        # Until the files of a pool that has taken over a name are here, the last pool keeps that name, and
+        # the command waits for us. If it may not have, the name has no pool meanwhile.
         awaited = {name for each in self._duties.pools if each not in held for name in each.names}
-        kept_names = {each.id: each.names for each in self.orders.pools if awaited.intersection(each.names)}
+        last, self._was_away = () if self._was_away else self.orders.pools, False
+        kept_names = {each.id: each.names for each in last if awaited.intersection(each.names)}
         pools = tuple(self._order(each, each.names or kept_names.get(each.id, ())) for each in held)
         if pools:
             names = dict.fromkeys(name for each in self._duties.pools for name in each.names)
@@ -147,6 +158,7 @@ class Follower:
             try:
                 if self.orders != self._folder.orders():
                     self._folder.orders.write(self.orders)
+                self._folder.orders.date(self._as_of_s)
             finally:
                 if self._folder.orders().pools:  # On a full disk, last time's will do.
                     self.has_ordered.set()

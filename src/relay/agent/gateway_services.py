@@ -19,6 +19,7 @@ from relay.agent.etcd_member import EtcdMember
 from relay.agent.etcd_tunnel import tunnel
 from relay.agent.first_keys import is_stray
 from relay.agent.gossip import Gossiper
+from relay.agent.lost_specs import keep_specs
 from relay.agent.machine import GatewayPorts, HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.pool_status import PoolStatus
@@ -160,6 +161,7 @@ class GatewayServices:
             self._readiness.watch,
             self.steward.run,
             self._cell_keeper.run,
+            partial(keep_specs, folder, self.gossiper, self._model_files),
             registrar.news_desk.watch,
             folder.registrar.keep_fresh,
             partial(self._etcd_in_use.run, partial(self._own_member, peer_port), persist),

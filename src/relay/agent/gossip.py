@@ -139,6 +139,15 @@ class Gossiper:
         heard = {self.name, *(each.standing.name for each in self.answering.values())}
         return sorted(self.roster.current_gateways.keys() - heard)
 
+    @property
+    def lag_s(self) -> float:
+        """How long ago this gateway last had all that most gateways had."""
+        heard, as_of_s = {self.name}, (now_s := time.monotonic())
+        for asked_s, standing in sorted(self._synced.values(), key=lambda each: -each[0]):
+            if not self.roster.are_most(heard):
+                heard, as_of_s = heard | {standing.name}, asked_s
+        return now_s - as_of_s if self.roster.are_most(heard) else math.inf
+
     def merge(self, roster: Roster) -> None:
         """It is on disk by the time this returns. If that raises OSError, it holds all the same."""
         before, saved = self.roster, self._saved

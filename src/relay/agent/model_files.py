@@ -5,22 +5,24 @@ use is changed. A folder goes only once no record names it.
 """
 
 import asyncio
-import hashlib
 from collections import Counter
-from collections.abc import Set
-from contextlib import closing, suppress
+from collections.abc import Iterator, Set
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import get_args, get_type_hints
 
-import msgspec
+from msgspec.structs import replace
 
-from relay.agent.cluster_spec import with_new_drafter
+from relay.agent.cluster_spec import recipe_at, with_new_drafter
+from relay.agent.kept_files import keep, link, paths_in, root_of
 from relay.agent.state_folder import StateFolder
+from relay.control.changes.recipes import Recipe
+from relay.control.joining.catalog import Catalog
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.manifest import File
 from relay.control.joining.messages import ClusterSpec
-from relay.control.joining.replica import Fetcher, Replica
+from relay.control.joining.replica import Fetcher, NoSoundCopyError, Replica
 from relay.disk import inside, remove_digests
 from relay.errors import UserError
 from relay.options import ServingOptions
@@ -36,6 +38,7 @@ class ModelFiles:
         self._folder, self._own_copy, self._is_copy_new = folder, own_copy, is_copy_new
         self.replicas: dict[str, Replica] = {}  # By spec. These have been checked since the agent started.
         self.unannounced: set[str] = set()  # Specs that were written here, and have yet to be in any news.
+        self.unsound: dict[str, str] = {}  # By spec, why no gateway could give us its files.
         self._drafters_written_ns: dict[str, int | None] = {}
         self._roots: dict[str, Path] = {}  # By spec, from when its fetch begins.
         self._fetching = Counter[str]()
@@ -48,29 +51,68 @@ class ModelFiles:
     def record_of(self, spec: str) -> Replica | None:
         return self._folder.replica_of(spec)
 
-    def announce(self, replica: Replica) -> None:
-        """For a spec that has just been written. Raises OSError."""
+    def records(self) -> list[Replica]:
+        """The latest is first."""
+        return self._folder.replicas()[::-1]
+
+    def recipe_of(self, spec: str, catalog: Catalog) -> Recipe | None:
+        return recipe_at(self._folder, spec, catalog)
+
+    async def announce(self, replica: Replica) -> None:
+        """For a spec that has just been written. Raises OSError or UserError."""
         self.unannounced.add(replica.spec.id)
-        self.use(replica)
+        with self._writing(replica.spec):
+            self.use(await asyncio.to_thread(keep, self._folder, replica))
 
     async def adopt(self, spec: ClusterSpec, terminal: Terminal, *, has_source: bool = True) -> None:
         """Check a spec's files, and fetch what they lack. Raises UserError, and then nothing has changed."""
-        last = self._folder.replica_of(spec.id)
-        if last and last.is_original and last.spec == spec:
-            if await asyncio.to_thread(last.is_intact):
-                return self.use(last)
-            if not has_source:
-                raise UserError(f"{last.path(spec.model)} has changed or gone, and no other gateway has it")
-        self._roots[spec.id] = _root_of(self._folder, spec)
+        try:
+            with self._writing(spec):
+                self.use(await self._gather(spec, terminal, has_source=has_source))
+            self.unsound.pop(spec.id, None)
+        except NoSoundCopyError as error:
+            self.unsound[spec.id] = str(error)
+            raise
+        finally:
+            self._is_copy_new = False
+
+    @contextmanager
+    def _writing(self, spec: ClusterSpec) -> Iterator[None]:
+        self._roots[spec.id] = root_of(self._folder, spec)
         self._fetching[spec.id] += 1
         try:
-            if self._own_copy and (self._is_copy_new or not self._has_fetched_weights(spec)):
-                with suppress(UserError):  # It is a copy of another model.
-                    return self.use(await copy_files(self._folder, spec, self._own_copy, terminal))
-            return self.use(await copy_files(self._folder, spec, None, terminal))
+            yield
         finally:
             self._fetching -= Counter([spec.id])
-            self._is_copy_new = False
+
+    async def _gather(self, spec: ClusterSpec, terminal: Terminal, *, has_source: bool) -> Replica:
+        if given := self._given(spec):
+            if found := await asyncio.to_thread(self._if_intact, given):
+                return found
+            if not has_source or len(self._folder.roster.current_gateways) == 1:
+                model = given.original(spec.model)
+                raise UserError(f"{model} has changed or gone, and no other gateway has it")
+        if self._own_copy and (self._is_copy_new or not self._has_fetched_weights(spec)):
+            with suppress(UserError):  # It is a copy of another model.
+                return await copy_files(self._folder, spec, self._own_copy, terminal)
+        return await copy_files(self._folder, spec, None, terminal)
+
+    def _given(self, spec: ClusterSpec) -> Replica | None:
+        """If the operator gave this machine its files, be it for another spec."""
+        for held in (self._folder.replica_of(spec.id), *reversed(self._folder.replicas())):
+            if held and held.is_original and held.spec.lasting_files == spec.lasting_files:
+                _check_options(spec)
+                paths = {name: str(path) for name, path in paths_in(self._folder, spec).items()}
+                return replace(held, spec=spec, paths=paths | held.paths)
+        return None
+
+    def _if_intact(self, given: Replica) -> Replica | None:
+        try:
+            with suppress(OSError):  # With no room for copies, it goes on as it was.
+                given = keep(self._folder, given)
+        except UserError:
+            return None
+        return given if given.is_intact() else None
 
     def _has_fetched_weights(self, spec: ClusterSpec) -> bool:
         paths = (inside(self._roots[spec.id], name) for name, file in spec.files.items() if file.has_tensors)
@@ -78,16 +120,19 @@ class ModelFiles:
 
     async def look_for_new_drafters(self) -> None:
         for id, replica in self.replicas.items():
-            path = replica.path(replica.spec.drafter)
+            path = replica.original(replica.spec.drafter)
             written_ns = path.stat().st_mtime_ns if replica.is_original and path.exists() else None
             if replica.is_original and written_ns != self._drafters_written_ns.get(id, 0):
                 revised = await asyncio.to_thread(with_new_drafter, replica)
                 if self.replicas.get(id) is replica:
+                    if (kept := replica.path(replica.spec.drafter)) != path:
+                        link(kept, path if written_ns is not None else None)
                     self.use(revised)
                     self._drafters_written_ns[id] = written_ns
 
     def keep_only(self, specs: Set[str]) -> bool:
         """False if it is too soon. Other whole specs stay until these are here, as they may share files."""
+        self.unsound = {id: why for id, why in self.unsound.items() if id in specs}
         awaited = specs - self.replicas.keys()
         if awaited - self._roots.keys() or self._fetching.keys() - specs:
             return False
@@ -171,21 +216,13 @@ def _check_options(spec: ClusterSpec) -> None:
         )
 
 
-def _root_of(folder: StateFolder, spec: ClusterSpec) -> Path:
-    lasting = {name: file for name, file in spec.files.items() if name != spec.drafter}
-    return folder.files / hashlib.sha256(msgspec.json.encode(lasting, order="sorted")).hexdigest()[:16]
-
-
 def _place(folder: StateFolder, spec: ClusterSpec, own_copy: Path | None) -> Replica:
     """Decide where each file goes, and put there those that this machine already has."""
     is_gateway = folder.node_authority.exists()
-    root = _root_of(folder, spec)
-    names = (*spec.files, spec.model, spec.drafter, *spec.file_options.values())
-    paths = {name: inside(root, name) for name in names}
-    held = _held_files(folder)
+    paths, held = paths_in(folder, spec), _held_files(folder)
     for name, file in spec.files.items():
         if file.has_tensors:
-            _link(paths[name], own_copy and _counterpart(own_copy.absolute(), spec, name))
+            link(paths[name], own_copy and _counterpart(own_copy.absolute(), spec, name))
         if file in held:
             _carry_over(held[file], paths[name], folder)
     if spec.drafter not in spec.files:
@@ -214,13 +251,3 @@ def _counterpart(own_copy: Path, spec: ClusterSpec, name: str) -> Path:
     if not path.is_file() or path.stat().st_size != spec.files[name].size_bytes:
         raise UserError(f"{path} is not a copy of the cluster's {name}; leave out --model")
     return path
-
-
-def _link(path: Path, original: Path | None) -> None:
-    if path.is_symlink() and path.readlink() == original:  # A full disk might not take it back.
-        return
-    if original or path.is_symlink():
-        path.unlink(missing_ok=True)
-    if original:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.symlink_to(original)

@@ -6,23 +6,27 @@ Nothing here carries a change out. Once it is recorded, every gateway's `Steward
 import asyncio
 import dataclasses
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import PurePosixPath
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from relay.agent.cluster_spec import recipe_for, with_options
 from relay.agent.commands import Commands
 from relay.agent.gossip import Gossiper
 from relay.agent.new_spec import check_options, spec_for
 from relay.agent.steward import Steward, planning_of
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
-from relay.control.changes.config import OF_LAYOUT
+from relay.control.changes.precedence import OF_MODEL, commanded, overruling
+from relay.control.changes.recipes import Recipe, note_recipe
 from relay.control.changes.staffing import Loss, Staffing, staff
 from relay.control.changes.steps import LIMITS_S
 from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, next_stamp
+from relay.control.joining.settings import choice_of
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from relay.options import listed
@@ -32,6 +36,13 @@ MAX_WAIT_S = 600.0
 MAX_MODELS = 64  # Every gateway holds each, and every front its tokenizer.
 SETTLING_S = 120.0  # How long a change waits for the machines that an earlier one is about to free.
 RESTART_S, FETCHED_BYTES_PER_S = 15, 10**8  # For the estimate of downtime. See journal/pools.md.
+
+
+class _Change(NamedTuple):
+    replica: Replica
+    recipe: Recipe
+    flags: Collection[str]  # Those of `relay serve` that it overrules.
+    live: Mapping[str, float]  # Settings of the same command.
 
 
 class Models:
@@ -57,13 +68,18 @@ class Models:
             raise UserError("--name must be printable text, with commas between several names")
         if not self._catalog.current:  # Gateways of Relay 0.5 could each remove one of the last two.
             raise UserError("every model has been removed; start `relay serve` again, with the one to serve")
-        base = self._replica_of(next(iter(self._catalog.current.values())))
-        replica, notes = await asyncio.to_thread(spec_for, asked, names, base, is_added=True)
+        base = self._recipe_of(next(iter(self._catalog.current.values())))
+        replica, notes = await asyncio.to_thread(
+            spec_for, asked, names, base, self.next_stamp(), is_added=True
+        )
         async with self._commands.exclusively():
-            id = await self._repeated(replica) or await self._add(replica, names)
+            id = await self._add(replica, names)
         return replace(await self.outcome(id, wait=asked.wait), notes=notes)
 
     async def _add(self, replica: Replica, names: tuple[str, ...]) -> str:
+        change = _Change(replica, recipe_for(replica), OF_MODEL, {})
+        if id := self._pending(replica):
+            return await self._record(self._catalog.pools[id], change)
         wanted = self._catalog.wanted.values()
         if taken := [name for pool in wanted for name in pool.names if name in names]:
             raise ApiError(
@@ -73,45 +89,49 @@ class Models:
             )
         if len({pool.lineage for pool in wanted}) >= MAX_MODELS:
             raise UserError(f"a cluster serves at most {MAX_MODELS} models; remove one first")
-        stamp = self._next_stamp()
-        return await self._begin(Pool(Phase.STARTING, stamp, replica.spec.id, names, lineage=stamp), replica)
+        stamp = self.next_stamp()
+        return await self._begin(Pool(Phase.STARTING, stamp, replica.spec.id, names, lineage=stamp), change)
 
     async def replace(self, asked: ServeModel) -> PoolInfo:
-        old = self._named(asked.name)
+        base = self._recipe_of(old := self._named(asked.name))
         replica, notes = await asyncio.to_thread(
-            spec_for, asked, old.names, self._replica_of(old), is_added=False
+            spec_for, asked, old.names, base, self.next_stamp(), is_added=False
         )
+        sets_stages = asked.stages or replica.spec.layout.stages != base.layout.stages
+        change = _Change(replica, recipe_for(replica), (*OF_MODEL, "stages") if sets_stages else OF_MODEL, {})
         async with self._commands.exclusively():
-            id = await self._replace(asked.name, old, replica, allow_downtime=asked.allow_downtime)
+            id = await self._replace(asked.name, old, change, allow_downtime=asked.allow_downtime)
         return replace(await self.outcome(id, wait=asked.wait), notes=notes)
 
-    async def change_options(self, name: str, options: Mapping[str, object], *, allow_downtime: bool) -> str:
+    async def change_options(
+        self, name: str, options: Mapping[str, object], live: Mapping[str, float], *, allow_downtime: bool
+    ) -> str:
         """Replace a model by one of the same files. Returns the pool whose `outcome` tells how that goes."""
-        replica = self._replica_of(old := self._named(name))
-        layout = replace(replica.spec.layout, **{key: options[key] for key in OF_LAYOUT if key in options})
-        rest = replica.spec.options | {key: value for key, value in options.items() if key not in OF_LAYOUT}
-        spec = replace(replica.spec, stamp=self._next_stamp(), options=rest, layout=layout)
-        await asyncio.to_thread(check_options, replica := replace(replica, spec=spec.identified()))
+        if not (held := self._files.record_of((old := self._named(name)).spec)):
+            why = "this gateway has yet to fetch what is served; if none has it, run `relay model replace`"
+            raise ApiError(503, "catching_up", f"nothing has changed: {why}")
+        recipe = self._recipe_of(old).with_flags(options)
+        await asyncio.to_thread(check_options, replica := with_options(held, recipe, self.next_stamp()))
         async with self._commands.exclusively():
             if self._starting_in(old.lineage) and not self._pending(replica):  # This would cancel it.
                 why = f"a change of {name} is under way; wait for it, or run `relay model cancel`"
                 raise ApiError(409, "conflict", f"nothing has changed: {why}")
-            return await self._replace(name, old, replica, allow_downtime=allow_downtime)
+            change = _Change(replica, recipe, options.keys(), live)
+            return await self._replace(name, old, change, allow_downtime=allow_downtime)
 
-    async def _replace(self, name: str, old: Pool, replica: Replica, *, allow_downtime: bool) -> str:
-        """The replica has inherited from `old`, perhaps before a long download."""
-        pools, spec = self._catalog.open, replica.spec.id
-        sure = [id for id, each in pools.items() if (each.lineage, each.phase) == (old.lineage, Phase.OPEN)]
-        if sure and pools[sure[-1]].spec == spec:
-            await self._abandon(self._starting_in(old.lineage))
-            return sure[-1]
-        if id := await self._repeated(replica):
-            return id
+    async def _replace(self, name: str, old: Pool, change: _Change, *, allow_downtime: bool) -> str:
+        """The change has inherited from `old`, perhaps before a long download."""
+        pools, spec = self._catalog.open.values(), change.replica.spec.id
+        sure = [each for each in pools if (each.lineage, each.phase) == (old.lineage, Phase.OPEN)]
+        if sure and sure[-1].spec == spec:
+            return await self._record(sure[-1], change, instead_of=self._starting_in(old.lineage))
+        if id := self._pending(change.replica):
+            return await self._record(self._catalog.pools[id], change)
         if ((now := self._named(name)).lineage, now.spec) != (old.lineage, old.spec):
             why = f"another command changed {name} meanwhile; give this one again"
             raise ApiError(409, "conflict", f"nothing has changed: {why}")
-        pool = Pool(Phase.STARTING, self._next_stamp(), spec, old.names, old.lineage, allow_downtime)
-        return await self._begin(pool, replica)
+        pool = Pool(Phase.STARTING, self.next_stamp(), spec, old.names, old.lineage, allow_downtime)
+        return await self._begin(pool, change)
 
     async def remove(self, asked: NameModel) -> PoolInfo:
         async with self._commands.exclusively():
@@ -131,7 +151,7 @@ class Models:
                 raise ApiError(
                     404, "no_such_change", f"no change of {asked.name} is under way; see `relay model list`"
                 )
-            await self._abandon(ids)
+            await self._commands.confirm(Roster(catalog=self._abandoning(ids)))
             await self._gossiper.spread()
         if ids[0] in self._catalog.current:
             raise ApiError(409, "too_late", f"the new {asked.name} has just begun to serve")
@@ -140,16 +160,15 @@ class Models:
     def _starting_in(self, lineage: int) -> list[str]:
         return [id for id, pool in self._catalog.unconfirmed.items() if pool.lineage == lineage]
 
-    async def _abandon(self, ids: list[str]) -> None:
-        await self._commands.confirm(Roster(catalog=self._catalog.advance(ids, Phase.CANCELLED)))
-
-    async def _repeated(self, replica: Replica) -> str | None:
-        """So a command that was cut off, or not confirmed, may simply be given again."""
-        if id := self._pending(replica):
-            await self._commands.confirm()
-        return id
+    def _abandoning(self, ids: Collection[str]) -> Catalog:
+        catalog = self._catalog
+        change = catalog.advance(ids, Phase.CANCELLED)
+        for pool in (catalog.pools[id] for id in ids if catalog.pools[id].is_from_serve):
+            change = change.merge(Catalog(settings=overruling(pool, catalog, self.next_stamp())))
+        return change
 
     def _pending(self, replica: Replica) -> str | None:
+        """So a command that was cut off, or not confirmed, may simply be given again."""
         return next(
             (id for id, pool in self._catalog.unconfirmed.items() if pool.spec == replica.spec.id), None
         )
@@ -164,20 +183,22 @@ class Models:
             404, "model_not_found", f"no model called {name} is served; there is {known or 'none'}"
         )
 
-    def _replica_of(self, pool: Pool) -> Replica:
-        """Its record is enough, so a model whose files have been deleted can still be replaced."""
-        if not (replica := self._files.record_of(pool.spec)):
-            raise ApiError(
-                503, "catching_up", "nothing has changed: this gateway has yet to fetch what is served"
-            )
-        return replica
+    def _recipe_of(self, pool: Pool) -> Recipe:
+        """A model can be replaced though its files are lost, and even if all record of them is."""
+        if recipe := self._files.recipe_of(pool.spec, self._catalog):
+            return recipe
+        is_held_elsewhere = any(pool.spec in each.specs for each in self._gossiper.answering.values())
+        if is_held_elsewhere or not (records := self._files.records()):
+            why = "this gateway has yet to fetch what is served"
+            raise ApiError(503, "catching_up", f"nothing has changed: {why}")
+        return recipe_for(records[0])
 
-    def _next_stamp(self) -> int:
-        return next_stamp(max(pool.stamp for pool in self._catalog.pools.values()), time.time())
+    def next_stamp(self) -> int:
+        return next_stamp(self._catalog.last_stamp, time.time())
 
-    async def _begin(self, pool: Pool, replica: Replica) -> str:
+    async def _begin(self, pool: Pool, change: _Change) -> str:
         try:
-            found = await self._staffing(pool, replica)
+            found = await self._staffing(pool, change.replica)
         except EtcdError as error:
             raise ApiError(503, "not_confirmed", f"nothing has changed: {error}") from None
         if not pool.is_addition:
@@ -185,10 +206,21 @@ class Models:
         if found.lack:
             raise ApiError(409, "does_not_fit", f"nothing has changed: {found.lack}")
         if found.loss is Loss.SERVICE and not pool.may_interrupt:
-            raise ApiError(409, DOWNTIME, _about_downtime(replica))
-        pool = replace(pool, may_interrupt=found.loss is Loss.SERVICE)
-        self._files.announce(replica)
-        await asyncio.shield(self._commands.confirm(Roster(catalog=Catalog({pool.id: pool}))))
+            raise ApiError(409, DOWNTIME, _about_downtime(change.replica))
+        return await self._record(replace(pool, may_interrupt=found.loss is Loss.SERVICE), change)
+
+    async def _record(self, pool: Pool, change: _Change, instead_of: Collection[str] = ()) -> str:
+        """In one write. The pool may be known already, and then its files may have moved."""
+        try:
+            await self._files.announce(change.replica)
+        except OSError as error:
+            why = f"this gateway cannot save the change ({error.strerror}); make room on its disk"
+            raise ApiError(503, "not_confirmed", f"nothing has changed: {why}") from None
+        stamp = self.next_stamp()
+        settings = choice_of(change.live, stamp).merge(commanded(change.flags, pool.lineage, stamp))
+        settings = settings.awaiting(pool.id).merge(note_recipe(pool.spec, change.recipe, self._catalog))
+        catalog = Catalog({pool.id: pool}, settings=settings).merge(self._abandoning(instead_of))
+        await asyncio.shield(self._commands.confirm(Roster(catalog=catalog)))
         return pool.id
 
     async def _staffing(self, pool: Pool, replica: Replica) -> Staffing:

@@ -9,31 +9,20 @@ from relay.agent.cluster_spec import write_spec
 from relay.agent.draft_choice import fetch_sibling, with_draft_model
 from relay.agent.preflight import check_serving, find_model
 from relay.control.changes.commands import ServeModel
+from relay.control.changes.recipes import Recipe
 from relay.control.joining.replica import Replica
 from relay.disk import is_in_a_fetched_model
 from relay.errors import UserError
 from relay.model.errors import CheckpointError
-from relay.terminal import Terminal
-
-
-class _Notes(Terminal):
-    def __init__(self) -> None:
-        super().__init__()
-        self.lines: list[str] = []
-
-    def say(self, news: str) -> None:
-        self.lines.append(news)
-
-    def wait(self, what: str | None, done_bytes: int = 0, total_bytes: int = 0) -> None:
-        """The gateway's own terminal is not the operator's."""
+from relay.terminal import Notes, Terminal
 
 
 def spec_for(
-    asked: ServeModel, names: tuple[str, ...], base: Replica, *, is_added: bool
+    asked: ServeModel, names: tuple[str, ...], base: Recipe, stamp: int, *, is_added: bool
 ) -> tuple[Replica, tuple[str, ...]]:
     """With notes for the operator. Settings that suit any model are the `base`'s. Raises UserError."""
     try:
-        return _write(asked, names, base, notes := _Notes(), is_added=is_added), tuple(notes.lines)
+        return _write(asked, names, base, stamp, notes := Notes(), is_added=is_added), tuple(notes.lines)
     except (CheckpointError, OSError) as error:
         raise UserError(str(error)) from None
 
@@ -42,15 +31,16 @@ def check_options(replica: Replica) -> None:
     """Blocks. Raises UserError."""
     try:
         if replica.is_original and not replica.is_intact():  # The new pool would give other tokens, or none.
-            model = replica.path(replica.spec.model)
+            model = replica.original(replica.spec.model)
             raise UserError(f"{model} has changed or gone; put it back, or run `relay model replace`")
-        check_serving(replica.open(), replica.serving, replica.spec.layout.stages, lambda _: None)
+        serving = replace(replica.serving, draft_model=None, drafter=None)  # These may have gone.
+        check_serving(replica.open(), serving, replica.spec.layout.stages, lambda _: None)
     except (CheckpointError, OSError) as error:
         raise UserError(str(error)) from None
 
 
 def _write(
-    asked: ServeModel, names: tuple[str, ...], base: Replica, notes: Terminal, *, is_added: bool
+    asked: ServeModel, names: tuple[str, ...], base: Recipe, stamp: int, notes: Terminal, *, is_added: bool
 ) -> Replica:
     draft_model, template = (
         Path(each) if each else None for each in (asked.draft_model, asked.chat_template)
@@ -58,8 +48,8 @@ def _write(
     for path in filter(None, [Path(asked.model), draft_model, template]):
         if is_in_a_fetched_model(path):
             raise UserError(f"{path} is Relay's own copy, which it may delete; copy it out")
-    checkpoint, _ = find_model(asked.model, notes)
-    layout, serving = base.spec.layout, base.serving
+    checkpoint, _ = find_model(asked.model, notes, base.places.values())
+    layout, serving = base.layout, base.serving
     if is_added:
         layout, serving = (
             structs.replace(layout, stages=1, rings=None, sites=()),
@@ -81,6 +71,6 @@ def _write(
         override_generation_config=None,
     )
     sibling = fetch_sibling(asked.model, serving, layout.stages)
-    serving = with_draft_model(serving, checkpoint, layout.stages, notes, fetched=sibling)
+    serving = with_draft_model(serving, checkpoint, layout.stages, notes, base.places.values(), sibling)
     check_serving(checkpoint, serving, layout.stages, notes.say)
-    return write_spec(checkpoint, serving, layout, base.spec.stamp, notes)
+    return write_spec(checkpoint, serving, layout, stamp, notes)

@@ -7,6 +7,7 @@ Certificates are renewed here too. While no gateway answers, the nodes go on as 
 import asyncio
 import math
 import time
+from collections.abc import Callable
 from contextlib import aclosing, suppress
 
 from relay.agent import enrolment
@@ -32,8 +33,15 @@ OTHER_EDITION = (
 
 class NewsPoller:
     def __init__(
-        self, machine: Machine, follower: Follower, witness: Witness | None, printer: StatusPrinter
+        self,
+        machine: Machine,
+        follower: Follower,
+        witness: Witness | None,
+        printer: StatusPrinter,
+        lag_s: Callable[[], float],
     ) -> None:
+        """`lag_s` says how far behind the others this machine's own gateway may be."""
+        self._lag_s = lag_s
         self._machine, self._follower, self._printer = machine, follower, printer
         self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
         self._witness, self._renewed_s = witness, -math.inf
@@ -45,7 +53,8 @@ class NewsPoller:
             while True:
                 began_s = time.monotonic()
                 try:
-                    self._take(*await self._ask(source))
+                    as_of_s = max(0, time.time() - self._lag_s())
+                    self._take(*await self._ask(source), as_of_s)
                 except NoAnswerError as error:
                     self._printer.on_news(f"no gateway answers this machine ({error})")
                     if self._witness:
@@ -76,11 +85,11 @@ class NewsPoller:
                 enrolment.renew(self._credentials)
                 self._renewed_s = time.monotonic()
 
-    def _take(self, source: str, news: News) -> None:
+    def _take(self, source: str, news: News, as_of_s: float) -> None:
         if self._witness:
             self._witness.on_news(source, news)
         self._printer.on_news(news.problem if news.edition == EDITION else OTHER_EDITION)
-        self._follower.on_news(news)
+        self._follower.on_news(news, as_of_s)
         for credentials in self._machine.nodes_credentials:
             credentials.removed.add(news.removed)  # So a gateway that is behind cannot let a node back in.
         if not self._is_gateway:

@@ -1,7 +1,8 @@
 """Keeps a machine's worker in the pool that it is posted to. To move, it drains and starts again."""
 
 import asyncio
-from contextlib import suppress
+import time
+from collections.abc import Callable
 
 from relay.agent.child import Child, Event
 from relay.agent.following import EVERY_S, Follower
@@ -30,22 +31,34 @@ class PostedWorker:
         while not leaving.is_set():
             if posting := self._follower.posting:
                 self._child.is_wanted = True
-                await self._serve_in(*posting)
+                await self._serve_in(*posting, leaving)
             else:
                 await asyncio.sleep(EVERY_S)
 
-    async def _serve_in(self, pool: str, replica: Replica) -> None:
+    async def _serve_in(self, pool: str, replica: Replica, leaving: asyncio.Event) -> None:
         self._follower.workers_spec = replica.spec.id
         command = self._machine.worker_command(pool, replica, self._compute)
         async with asyncio.TaskGroup() as group:
             kept = group.create_task(self._child.keep(command, self._on_event, self._follower.on_failure))
-            while self._is_retired or self._belongs_in(pool, replica):  # noqa: ASYNC110
-                await asyncio.sleep(EVERY_S)
-            self._printer.on_moving()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(DRAIN_LIMIT_S):
-                    await self._child.drain()
+            while not kept.done():
+                if self._is_retired or self._belongs_in(pool, replica):
+                    await asyncio.sleep(EVERY_S)
+                elif await self._leave(lambda: self._belongs_in(pool, replica) and not leaving.is_set()):
+                    break
             kept.cancel()
+
+    async def _leave(self, is_called_back: Callable[[], bool]) -> bool:
+        """False if the change was given up first. Its ring then serves on, and keeps its streams."""
+        self._printer.on_moving()
+        draining, deadline_s = asyncio.create_task(self._child.drain()), time.monotonic() + DRAIN_LIMIT_S
+        try:
+            while not (await asyncio.wait([draining], timeout=EVERY_S))[0] and time.monotonic() < deadline_s:
+                if is_called_back():
+                    self._child.undrain()
+                    return False
+            return True
+        finally:
+            draining.cancel()
 
     def _belongs_in(self, pool: str, replica: Replica) -> bool:
         """Until the next pool's files are here, it does."""

@@ -30,8 +30,13 @@ _IF_IT_FITS = (
 )
 
 
-def find_model(model: str, terminal: Terminal, served: Collection[str] = ()) -> tuple[Checkpoint, str | None]:
-    """And its Hub id without a revision, if that is how it was named. `served` has the last start's paths."""
+def find_model(
+    model: str, terminal: Terminal, served: Collection[str] = (), *, is_repeated: bool = False
+) -> tuple[Checkpoint, str | None]:
+    """And its Hub id without a revision, if that is how it was named.
+
+    `served` has the last start's paths, and `is_repeated` says whether that named it in the same words.
+    """
     if model == "toy":
         return open_checkpoint(), None
     if not (found := hub_id_of(model)):
@@ -39,21 +44,23 @@ def find_model(model: str, terminal: Terminal, served: Collection[str] = ()) -> 
     from relay.model.hub import open_from_hub
 
     terminal.wait(f"Fetching what the cache lacks of {model} from the Hub")
-    checkpoint = open_from_hub(_as_last_served(found, served, terminal), terminal.say)
+    checkpoint = open_from_hub(_as_last_served(found, served, terminal, is_repeated), terminal.say)
     terminal.say(f"Model: {checkpoint.path}")
     if (last := found.commit_among(served)) not in (None, found.commit_among([str(checkpoint.path)])):
         terminal.say(f"The last start served the commit {last}. Its streams must not be resumed here.")
     return checkpoint, found.name
 
 
-def find_draft_model(path: Path, terminal: Terminal, served: Collection[str] = ()) -> Path:
+def find_draft_model(
+    path: Path, terminal: Terminal, served: Collection[str] = (), *, is_repeated: bool = False
+) -> Path:
     """The path itself, unless it is a Hub id."""
     if not (found := hub_id_of(str(path))):
         return path
     from relay.model.hub import fetch_from_hub
 
     terminal.wait(f"Fetching what the cache lacks of {path} from the Hub")
-    return fetch_from_hub(_as_last_served(found, served, terminal))
+    return fetch_from_hub(_as_last_served(found, served, terminal, is_repeated))
 
 
 def hub_id_of(name: str) -> "HubId | None":
@@ -69,13 +76,15 @@ def may_draft(serving: ServingOptions, stages: int) -> bool:
     return stages > 1 and SpeculationConfig.parse(serving.speculation).mode == "adaptive"
 
 
-def _as_last_served(model: "HubId", served: Collection[str], terminal: Terminal) -> "HubId":
+def _as_last_served(
+    model: "HubId", served: Collection[str], terminal: Terminal, is_repeated: bool
+) -> "HubId":
     """Or a mere reboot could end the other gateways' streams, and resume them with other weights."""
-    if model.revision or not (commit := model.commit_among(served)):
+    commit = model.commit_among(served)
+    if not commit or (model.revision and (commit.startswith(model.revision) or not is_repeated)):
         return model
-    terminal.say(
-        f"{model.name} stays at the commit that it had. For the latest, serve {model.name}@main once."
-    )
+    advice = "run `relay model replace`" if model.revision else f"serve {model.name}@main once"
+    terminal.say(f"{model.name} stays at the commit that it had. For the latest, {advice}.")
     return model._replace(revision=commit)
 
 

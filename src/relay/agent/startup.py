@@ -10,27 +10,23 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from relay.agent import enrolment, polling
 from relay.agent.admin import new_token
 from relay.agent.agent import Agent
+from relay.agent.cluster_spec import recipe_at
 from relay.agent.etcd_in_use import choice_of
 from relay.agent.first_keys import make_first_keys, migrate
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
-from relay.agent.served import (
-    OVERRULED,
-    ask_for,
-    choose_settings,
-    migrate_record,
-    note_command,
-    spec_to_serve,
-)
-from relay.agent.state_folder import Identity, StateFolder, claimed_folder, first_folder
+from relay.agent.old_specs import migrate_record
+from relay.agent.state_folder import Identity, StateFolder, claimed_folder
 from relay.agent.witness import Witness
+from relay.control.changes.recipes import Recipe
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
@@ -38,41 +34,20 @@ from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.token import Token
 from relay.disk import is_in_a_fetched_model
 from relay.errors import UserError
-from relay.model.checkpoint import Checkpoint
-from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
+from relay.options import ApiOptions, ComputeOptions, NodeOptions
 from relay.processes import LOOPBACK, ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.certificates import time_left
 from relay.transport.tcp import is_loopback, join_address, listen_on, split_address
 from relay.transport.tls import Credentials, Role
 
-
-def folder_of_serve(layout: Layout, node: NodeOptions) -> StateFolder:
-    return first_folder(node.state_dir, _kind_of_serve(layout))
-
-
-def last_served(layout: Layout, node: NodeOptions) -> list[str]:
-    """The paths of the files that this `serve` had at its last start."""
-    last = Replica.found_at(folder_of_serve(layout, node).served)
-    return [*last.paths.values()] if last else []
-
-
-def must_keep_its_spec(layout: Layout, node: NodeOptions) -> bool:
-    """Whether a change that nobody asked for would disturb other gateways, or undo an operator's command."""
-    roster = folder_of_serve(layout, node).roster
-    is_overruled = not all(pool.is_from_serve for pool in roster.catalog.current.values())
-    return is_overruled or len(roster.current_gateways) > 1
-
-
-def _kind_of_serve(layout: Layout) -> str:
-    return f"serve-{layout.port}"
+if TYPE_CHECKING:
+    from relay.agent.serve_command import ServeCommand
 
 
 @contextmanager
 def serve(
-    checkpoint: Checkpoint | None,
-    layout: Layout,
-    serving: ServingOptions,
+    command: "ServeCommand",
     api: ApiOptions,
     node: NodeOptions,
     compute: ComputeOptions | None,
@@ -81,14 +56,14 @@ def serve(
     group: ProcessGroup,
     *,
     invites: bool = True,
-    command: bytes = b"",
 ) -> Iterator[Agent]:
-    """With no `checkpoint`, it asks for no model, and goes on with those that the cluster has."""
+    from relay.agent.served import Served  # Other agents do without the libraries that it brings.
+
+    layout, own_workers = command.layout, 1 if compute else 0
     with ExitStack() as stack:
-        wanted = layout.stages * (layout.rings or 1) * (2 if serving.standby else 1) - (1 if compute else 0)
-        listeners = Listeners(node.advertise or (own_host() if wanted else LOOPBACK), stack)
+        listeners = Listeners(node.advertise or LOOPBACK, stack)
         hold_api_port(listeners, api.host, layout.port)
-        folder = stack.enter_context(claimed_folder(node.state_dir, _kind_of_serve(layout)))
+        folder = stack.enter_context(claimed_folder(node.state_dir, f"serve-{layout.port}"))
         identity = folder.identity
         if identity and not identity.is_gateway:
             raise UserError(
@@ -96,22 +71,19 @@ def serve(
             )
         _check_site(identity, node.site, folder)
         migrate(folder, api.api_keys, terminal.say)
+        migrate_record(folder, is_serve=True)
+        served = Served(command, folder, files := ModelFiles(folder), terminal)
+        if (wanted := served.expected.machines - own_workers) and not node.advertise:
+            listeners.offer(own_host())
         if (wanted or _is_known_to_others(folder)) and not node.advertise:
             is_needed = wanted > 0 or len(folder.roster.current_gateways) > 1
             _await_network(folder, listeners, own_host, terminal, is_needed=is_needed)
-        migrate_record(folder, is_serve=True)
-        replica = spec_to_serve(folder, checkpoint, serving, layout, terminal) if checkpoint else None
         is_new = identity is None
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
         _renew_as_gateway(folder, identity.name, listeners.advertise)
         _choose_etcd(folder, layout, etcd_credentials)
-        choose_settings(folder, serving, int(time.time() * 1000), terminal.say)
-        files = ModelFiles(folder)
-        if replica and checkpoint:
-            ask_for(replica, replica.names(checkpoint), folder, files, terminal)
-            note_command(folder, command)
-        else:
-            terminal.say(OVERRULED)
+        if is_new:
+            served.found()
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)
@@ -119,10 +91,12 @@ def serve(
         make_first_keys(folder, api, terminal.say)  # No joiner does, or it would lock every gateway.
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         folder.save_port(node.node_port, worker_port)
-        expects_others = wanted > 0 or len(folder.worker.gateways()) > 1
+        expects_others = (
+            _needs_others(served.expected, own_workers, folder) or len(folder.worker.gateways()) > 1
+        )
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, expects_others)
         invite = partial(_invite, folder, wanted if invites else 0, terminal)
-        yield Agent(machine, files, terminal, group, invite)
+        yield Agent(machine, files, terminal, group, invite, served)
 
 
 @contextmanager
@@ -169,8 +143,20 @@ def join(
             port = port or listeners.claim(spec.layout.port, api.host)
             own_api = _own_api(api, port, folder, terminal) if identity.is_gateway else HttpApi(api, port)
         is_new, has_lost_roster = identity != before, len(folder.roster.gateways) < 2
-        machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, has_lost_roster)
+        catalog = folder.roster.catalog
+        recipes = filter(None, (recipe_at(folder, each.spec, catalog) for each in catalog.current.values()))
+        expects_others = has_lost_roster or any(
+            _needs_others(each, bool(compute), folder) for each in recipes
+        )
+        machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, expects_others)
         yield Agent(machine, files, terminal, group)
+
+
+def _needs_others(recipe: Recipe, own_workers: int, folder: StateFolder) -> bool:
+    """For one ring; or for the rest of its rings, unless the cluster has been doing without them."""
+    roster = folder.roster
+    has_others = len(roster.machines.keys() - roster.removed) > 1
+    return (recipe.machines if has_others else recipe.layout.stages) > own_workers
 
 
 def _is_known_to_others(folder: StateFolder) -> bool:

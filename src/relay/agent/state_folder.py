@@ -53,8 +53,8 @@ class StateFolder:
         self.registrar_authority = self.secrets / "registrars"  # Signs nothing that a worker holds.
         self.outside_etcd = Credentials(self.secrets / "etcd")
         self.etcd = path / "etcd"
-        self.served = path / "replica.json"  # What `relay serve` was last given here.
-        self.serve_command = path / "serve-command.json"  # And the words by which it was given that.
+        self.served = path / "replica.json"  # The last spec of `relay serve`, up to Relay 0.5.
+        self.serve_command = path / "serve-command.json"  # What `relay serve` was last given here.
         self.roster_file = path / "roster.json"
         self.keys_folder = path / "keys"  # A file for each shard.
         self.accounts = path / "accounts"  # Usage, and the records of requests.
@@ -100,7 +100,8 @@ class StateFolder:
         return sorted(found, key=lambda each: each.spec.stamp)
 
     def save_replica(self, replica: Replica) -> None:
-        write_whole(self.record_of(replica.spec.id), msgspec.json.encode(replica))
+        if self.replica_of(replica.spec.id) != replica:  # An earlier release's may differ only in form.
+            write_whole(self.record_of(replica.spec.id), msgspec.json.encode(replica))
 
     def has_checked(self, own_copy: Path) -> bool:
         """Whether that is what --model named last time."""
@@ -169,9 +170,8 @@ def _read_shard(path: Path) -> Shard | None:
         return None
 
 
-def first_folder(state_dir: Path | None, kind: str) -> StateFolder:
-    """The first that `claimed_folder` will try. It is neither made nor locked."""
-    return StateFolder(state_dir or state_home() / f"{kind}-1")
+def no_room(error: OSError) -> UserError:
+    return UserError(f"this start must write in the state folder ({error.strerror}); make room there")
 
 
 @contextmanager

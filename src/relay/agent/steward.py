@@ -71,7 +71,8 @@ class Steward:
         return sum(each.standing.name < self._gossiper.name for each in self._gossiper.answering.values())
 
     def _has_a_turn(self) -> bool:
-        return self.rank < LOOKING_GATEWAYS or time.monotonic() - self._watched_s < STALE_S
+        is_watched = time.monotonic() - self._watched_s < STALE_S
+        return self.rank < LOOKING_GATEWAYS or is_watched or bool(self.files.unsound)
 
     async def look(self) -> Sight:
         """Raises EtcdError."""
@@ -86,7 +87,9 @@ class Steward:
         holdings = {each.standing.name: each.specs.keys() for each in self._gossiper.answering.values()}
         holders = {id: gateways_of(roster, id) for id in pools}
         own = {self._gossiper.name: planning.keys()}
-        return Sight(roster.catalog, roster.workers, views, planning, holdings | own, holders)
+        return Sight(
+            roster.catalog, roster.workers, views, planning, holdings | own, holders, dict(self.files.unsound)
+        )
 
     async def view(self, pool: str) -> View:
         """Raises EtcdError."""

@@ -10,7 +10,7 @@ from relay.cli.admin import Cluster
 from relay.cli.groups import with_groups
 from relay.cli.model import Yes, await_service, with_consent
 from relay.cli.tables import AsJson, json_text, table
-from relay.control.changes.config import ConfigChange, SetConfig, Setting, Value
+from relay.control.changes.config import ConfigChange, SetConfig, Setting, Value, typed
 from relay.errors import UserError
 
 config = typer.Typer(no_args_is_help=True, help="Show and change the cluster's settings, while it serves.")
@@ -48,12 +48,5 @@ def set_settings(
 def _table(found: Sequence[Setting]) -> str:
     return table(
         ("setting", "value", "model"),
-        ((each.name, _typed(each.value), each.model or "all") for each in found),
+        ((each.name, typed(each.value), each.model or "all") for each in found),
     )
-
-
-def _typed(value: Value) -> str:
-    """As it would be given."""
-    if isinstance(value, bool):
-        return str(value).lower()
-    return f"{value:g}" if isinstance(value, float) else "" if value is None else str(value)

@@ -1,6 +1,5 @@
 """`relay serve`: start a cluster on this machine, for others to join."""
 
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -45,33 +44,15 @@ def serve(
         terminal.wait(f"Opening {model}")
         from relay.agent import startup
         from relay.agent.agent import run_agent
-        from relay.agent.draft_choice import fetch_sibling, with_draft_model
-        from relay.agent.preflight import check_api, check_serving, find_model
-        from relay.agent.served import command_of, is_overruled
+        from relay.agent.preflight import check_api
+        from relay.agent.serve_command import ServeCommand
         from relay.control.joining.messages import Layout
         from relay.transport.tls import Credentials
 
         named = tuple(site.strip() for site in sites.split(",") if site and options.check_site(site.strip()))
         layout = Layout(stages or len(named) or 1, rings, named, port, tuple(filter(None, etcd.split(","))))
         check_api(api)
-        command, checkpoint = command_of(model, serving, layout), None
-        if not is_overruled(startup.folder_of_serve(layout, node), command):
-            last_paths = startup.last_served(layout, node)
-            sibling = fetch_sibling(model, serving, layout.stages)
-            checkpoint, hub_id = find_model(model, terminal, last_paths)
-            serving = replace(serving, served_model_name=serving.served_model_name or hub_id)
-            must_keep = startup.must_keep_its_spec(layout, node)
-            serving = with_draft_model(
-                serving,
-                checkpoint,
-                layout.stages,
-                terminal,
-                last_paths,
-                sibling,
-                must_keep_its_spec=must_keep,
-            )
-            check_serving(checkpoint, serving, layout.stages, terminal.say)
         credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
         work = None if no_worker else compute
-        start = partial(startup.serve, checkpoint, layout, serving, command=command)
+        start = partial(startup.serve, ServeCommand(model, serving, layout))
         run_agent(partial(start, api, node, work, credentials, terminal))

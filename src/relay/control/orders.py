@@ -4,6 +4,9 @@ It is always whole, so a node that misses one change has lost nothing.
 """
 
 import asyncio
+import math
+import os
+import signal
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
@@ -14,6 +17,7 @@ from relay.disk import LOOK_EVERY_S, Watched, write_whole
 from relay.options import LiveOptions
 
 CANNOT_OPEN = "cannot open a pool"  # When a node logs this, its agent checks the files again.
+STAY = signal.SIGUSR2  # To a worker, it takes SIGTERM back.
 
 
 class PoolOrder(Struct, frozen=True):
@@ -38,12 +42,24 @@ class OrdersFile(Watched[Orders]):
 
     def __init__(self, path: Path) -> None:
         super().__init__(path, _parse)
-        self.path = path
+        self.path, self._dated = path, path.with_suffix(".date")
 
     def write(self, orders: Orders) -> None:
         """Raises OSError, and the nodes then go on with the last."""
         write_whole(self.path, msgspec.json.format(msgspec.json.encode(orders)))
         self.look_again()
+
+    def date(self, as_of_s: float) -> None:
+        """Say when they were last known to be the cluster's. That takes no room. Raises OSError."""
+        os.close(os.open(self._dated, os.O_CREAT, 0o600))
+        os.utime(self._dated, (as_of_s, as_of_s))
+
+    def as_of_s(self) -> float:
+        """By the wall clock, which runs on while a machine is suspended. Orders with no date never age."""
+        try:
+            return self._dated.stat().st_mtime
+        except OSError:
+            return math.inf
 
     async def changes(self) -> AsyncIterator[Orders]:
         """The present orders, and then each new one. Any number of tasks may follow them."""

@@ -24,7 +24,7 @@ from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
 from relay.control.joining.replica import open_replica
 from relay.control.membership import Membership
-from relay.control.orders import OrdersFile
+from relay.control.orders import STAY, OrdersFile
 from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import footprint_of
 from relay.grammar.constraint import Clocks, Constraints
@@ -178,7 +178,7 @@ class Worker:
         start_disk: StartDisk,
         make_engine: Callable[..., Engine] = Engine,
     ) -> None:
-        self._host, self.runner, self._departure = host, runner, Departure(timing)
+        self._host, self.runner, self._timing = host, runner, timing
         self._survey_is_outdated = asyncio.Event()
         self._shard: Shard | None = None  # What it should hold.
         self._assignments = Assignments(me, footprints, timing)
@@ -199,26 +199,31 @@ class Worker:
         chores: tuple[Chore, ...] = (self.engine.run, self.membership.run, self._heartbeat, surveying)
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(chore()) for chore in (*chores, *more_chores)]
-            await stopping.wait()
-            await self._drain()
+            while not await self._drain(stopping):
+                log.info("staying")
+                self.membership.publish(draining=False)
             for task in tasks:
                 task.cancel()
         server.close()
         await self.membership.leave()
 
     def _told_to_stop(self) -> asyncio.Event:
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, (told := asyncio.Event()).set)
+        loop, told = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_signal_handler(STAY, told.clear)
+        loop.add_signal_handler(signal.SIGTERM, told.set)
         return told
 
-    async def _drain(self) -> None:
-        """Keep working until the planner has given our stage to another, or no stream can need it."""
+    async def _drain(self, stopping: asyncio.Event) -> bool:
+        """Keep working until another has our stage, or no stream can need it. False if told to stay."""
+        await stopping.wait()
         log.info("draining")
         self.membership.publish(draining=True, can_stay=False)
-        deadline_s = self._host.now_s() + DRAIN_LIMIT_S
-        while (now_s := self._host.now_s()) < deadline_s:
-            if self._departure.is_due(self._dispatcher.outlook(has_etcd=self.membership.is_in_touch), now_s):
-                return
+        deadline_s, departure = self._host.now_s() + DRAIN_LIMIT_S, Departure(self._timing)
+        while stopping.is_set() and (now_s := self._host.now_s()) < deadline_s:
+            if departure.is_due(self._dispatcher.outlook(has_etcd=self.membership.is_in_touch), now_s):
+                break
             await asyncio.sleep(HEARTBEAT_S)
+        return stopping.is_set()
 
     async def _heartbeat(self) -> None:
         non_finite_steps, heartbeats_loaded = 0, 0

@@ -49,6 +49,15 @@ def dashed(name: str) -> str:
     return name.replace("_", "-")
 
 
+def typed(value: Value | tuple[str, ...]) -> str:
+    """As it would be given."""
+    if isinstance(value, tuple):
+        return ",".join(value)
+    if isinstance(value, bool):
+        return str(value).lower()
+    return f"{value:g}" if isinstance(value, float) else "" if value is None else str(value)
+
+
 def read_settings(given: Mapping[str, Value]) -> dict[str, Any]:
     """By their fields' names, each read and checked as its flag is. Raises UserError."""
     if not given:

@@ -3,10 +3,12 @@
 from collections.abc import Mapping, Sequence, Set
 from functools import reduce
 
+from relay.control.changes.sight import Sight
 from relay.control.joining.catalog import Catalog, Phase, suffix_of
 from relay.control.joining.cell_gateways import share_out
 from relay.control.joining.cells import (
     CELL_RINGS,
+    Members,
     Shape,
     cell_for_joiner,
     in_order_of_need,
@@ -26,19 +28,39 @@ def admission(roster: Roster, machine: str, shape: Shape, newcomers: Sequence[st
     """
     if (first := roster.catalog.pool_of(machine)) is None:
         return Catalog()
-    catalog, members = roster.catalog, dict(members_of(roster, first))
-    cell = cell_for_joiner(members, machine, shape.sites)
-    members[cell], turns = (
-        [*members[cell], machine],
-        {each: at for at, each in enumerate([*newcomers, machine])},
-    )
-    in_turn = {id: sorted(own, key=lambda each: turns.get(each, -1)) for id, own in members.items()}
-    # Others may be down, or in rings, so it is for `regrouping` to move them.
-    up = {id: within_quota(shape, id, own, but_for=turns) for id, own in in_turn.items()}
-    moves = share_surplus(shape, members, up, catalog.pools) if _is_settled(catalog, first) else {}
-    if cell != first and not any(machine in each for each in moves.values()):
-        moves[cell] = [*moves.get(cell, ()), machine]
-    return _moving(catalog, first, moves)
+    moves = _seats(roster.catalog, members_of(roster, first), shape, [machine], newcomers)
+    moves[first] = [each for each in moves.get(first, ()) if each != machine]  # It is there unless posted.
+    return _moving(roster.catalog, first, moves)
+
+
+def bequest(id: str, machines: Sequence[str], sight: Sight) -> Catalog:
+    """Sends on a retiring pool's machines: to the cell that replaces it, or else as joiners would go."""
+    catalog = sight.catalog
+    if (heir := catalog.heir_of(id)) is None:
+        return Catalog()
+    is_of_its_model = catalog.pools[heir].lineage == catalog.pools[id].lineage
+    if (is_of_its_model and suffix_of(heir) == suffix_of(id)) or not (shape := sight.shape_of(heir)):
+        return catalog.post(machines, heir)
+    members = {cell: sight.posted_to(cell) for cell in catalog.cells_of(heir)}
+    return _moving(catalog, heir, _seats(catalog, members, shape, machines, newcomers=()))
+
+
+def _seats(
+    catalog: Catalog, cells: Members, shape: Shape, joiners: Sequence[str], newcomers: Sequence[str]
+) -> dict[str, list[str]]:
+    """The joiners, and any newcomers that move, by the cell that they go to, which may be new."""
+    members, seats = {id: list(own) for id, own in cells.items()}, dict[str, str]()
+    for machine in joiners:
+        seats[machine] = cell_for_joiner(members, machine, shape.sites)
+        members[seats[machine]].append(machine)
+    if _is_settled(catalog, next(iter(members))):
+        turns = {each: at for at, each in enumerate([*newcomers, *joiners])}
+        in_turn = {id: sorted(own, key=lambda each: turns.get(each, -1)) for id, own in members.items()}
+        # Others may be down, or in rings, so it is for `regrouping` to move them.
+        up = {id: within_quota(shape, id, own, but_for=turns) for id, own in in_turn.items()}
+        for id, moved in share_surplus(shape, members, up, catalog.pools).items():
+            seats |= dict.fromkeys(moved, id)
+    return {id: [each for each in seats if seats[each] == id] for id in dict.fromkeys(seats.values())}
 
 
 def _is_settled(catalog: Catalog, pool: str) -> bool:
@@ -53,11 +75,16 @@ def _moving(catalog: Catalog, pool: str, moves: Mapping[str, Sequence[str]]) -> 
     return reduce(Catalog.merge, (catalog.post(machines, id) for id, machines in moves.items()), founded)
 
 
-def opening(catalog: Catalog, pool: str) -> Catalog:
-    """With a cell for each of the pool that it replaces, so that their machines do not all come to one."""
+def opening(catalog: Catalog, pool: str, shape: Shape) -> Catalog:
+    """With a cell for each of the pool that it replaces, so that their machines do not all come to one.
+
+    But no two have the same share of `--rings`, or there would be more rings than were asked for.
+    """
     old = (id for id, each in catalog.retiring.items() if each.lineage == catalog.pools[pool].lineage)
     opened = catalog.advance([pool], Phase.OPEN).pools[pool]
-    return Catalog(dict.fromkeys([pool, *(opened.id + suffix_of(id) for id in old)], opened))
+    cells = [pool, *(opened.id + suffix_of(id) for id in old)]
+    by_share = {shape.share_of(id): id for id in reversed(cells)}
+    return Catalog(dict.fromkeys(by_share.values(), opened))
 
 
 def may_regroup(roster: Roster, pool: str, shape: Shape) -> bool:

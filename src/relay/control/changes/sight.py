@@ -1,10 +1,11 @@
 """All that one gateway goes by when it carries a change of pools forward."""
 
 from collections.abc import Collection, Mapping, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from relay.control.joining.catalog import Catalog
+from relay.control.joining.cells import Shape
 from relay.control.joining.roster import machine_of
 from relay.control.plan import Member, Plan, View
 from relay.control.planner.settings import Settings
@@ -18,6 +19,7 @@ class Sight:
     planning: Mapping[str, Settings]  # Of each spec whose files this gateway has.
     holdings: Mapping[str, Collection[str]]  # The specs of this gateway, and of each other that answers.
     gateways_of: Mapping[str, Collection[str]]  # By pool, the machines whose cores should hold it.
+    unsound: Mapping[str, str] = field(default_factory=dict)  # By spec, why nobody could give us its files.
 
     @cached_property
     def present(self) -> dict[str, Member]:
@@ -34,6 +36,11 @@ class Sight:
 
     def posted_to(self, pool: str) -> list[str]:
         return self._posted.get(pool, [])
+
+    def shape_of(self, pool: str) -> Shape | None:
+        """None while this gateway lacks its files."""
+        needs = self.planning.get(self.catalog.pools[pool].spec)
+        return Shape(needs.stages, needs.rings, needs.sites, needs.standby) if needs else None
 
     def arrived_in(self, pool: str) -> list[Member]:
         """Those that it can use."""

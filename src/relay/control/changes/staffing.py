@@ -1,4 +1,4 @@
-"""Which machines a pool that has no ring may take from the others, and which a retiring pool can let go.
+"""Which machines a pool that lacks a ring may take from the others, and which a retiring pool can let go.
 
 What must always hold: no pool gives up its last ring, unless it is being replaced and the operator agrees.
 """
@@ -9,6 +9,7 @@ from enum import IntEnum
 from itertools import chain
 from typing import NamedTuple
 
+from relay.control.changes.growth import bequest
 from relay.control.changes.sight import Sight
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.plan import Member
@@ -37,10 +38,17 @@ class Staffing(NamedTuple):
     lack: str | None = None  # Why no ring can be had.
 
 
-def staff(id: str, pool: Pool, own: Sequence[Member], sight: Sight, most_loss: Loss) -> Staffing:
+def staff(
+    id: str,
+    pool: Pool,
+    own: Sequence[Member],
+    sight: Sight,
+    most_loss: Loss,
+    among: Sequence[str] | None = None,
+) -> Staffing:
     """The cheapest way for a pool that has its `own` workers to get enough for one ring."""
     needs, candidates = sight.planning[pool.spec], list[Member]()
-    donors = (each for each in sight.catalog.live if each != id)
+    donors = (each for each in (sight.catalog.live if among is None else among) if each != id)
     offers = sorted(chain.from_iterable(_offers(each, pool, sight) for each in donors), key=lambda o: o[:2])
     for offer in [Offer(Loss.NOTHING, False, list(own)), *offers]:
         if offer.loss <= most_loss:
@@ -55,19 +63,41 @@ def release(id: str, sight: Sight) -> Catalog:
     catalog, view, rings = sight.catalog, sight.views[id], sight.sound_rings(id)
     plans = [plan for plan in view.plans.values() if plan.stages]
     may_get_requests = any(each.is_partly_named or not each.is_unnamed for each in view.gateways)
-    if may_get_requests or sight.missing_cores(id) or not rings or len(rings) < len(plans):
+    heir = catalog.heir_of(id)
+    if may_get_requests or sight.missing_cores(id) or not (heir and rings) or len(rings) < len(plans):
         return Catalog()
     busy = [plan for plan in rings if not all(plan.generation in each.idle for each in view.gateways)]
     stages = [spec for plan in busy or rings[:1] for spec in plan.stages]
     staged, partners = {spec.worker for spec in stages}, {spec.partner for spec in stages}
-    closed, change = catalog.merge(catalog.advance([id], Phase.CLOSED)), Catalog()
-    for peer in (each.peer for each in sight.arrived_in(id) if each.peer not in staged):
-        if (heir := closed.pool_of(peer.name)) and heir in catalog.current:
-            # The heir has all the new requests, so until it has spares of its own, it needs these more.
-            needs = sight.planning.get(catalog.pools[heir].spec)
-            if peer not in partners or (needs and len(sight.posted_to(heir)) < 2 * needs.stages):
-                change = change.merge(catalog.post([peer.name], heir))
-    return change
+    # The heir has all the new requests, so until it has spares of its own, it needs these more.
+    shape = sight.shape_of(heir)
+    kept = staged if shape and len(sight.posted_to(heir)) < 2 * shape.stages else staged | partners
+    return bequest(id, [each.peer.name for each in sight.arrived_in(id) if each.peer not in kept], sight)
+
+
+def enlarge(id: str, pool: Pool, sight: Sight) -> list[str]:
+    """Machines for one more of the rings that a model was asked to have, from one that has more than its."""
+    catalog, needs = sight.catalog, sight.planning[pool.spec]
+    posted = sum(len(sight.posted_to(cell)) for cell in catalog.cells_of(id))
+    if posted >= _asked_for(needs) or catalog.unconfirmed or catalog.retiring:
+        return []
+    is_smallest = id == min(catalog.cells_of(id), key=lambda cell: len(sight.posted_to(cell)))
+    wanted = needs.stages - len(sight.posted_to(id)) % needs.stages
+    spares = [each for each in sight.arrived_in(id) if not sight.views[id].generation_of(each.peer)]
+    donors = [each for each in catalog.current if _excess(each, sight) >= wanted]
+    recruits = staff(id, pool, spares[: needs.stages - wanted], sight, Loss.RING, donors).recruits
+    return recruits if is_smallest and len(recruits) == wanted else []
+
+
+def _asked_for(needs: Settings) -> int:
+    """In machines, over all its cells."""
+    return (needs.rings or 1) * (1 + needs.standby) * needs.stages
+
+
+def _excess(id: str, sight: Sight) -> int:
+    needs = sight.planning.get(sight.catalog.pools[id].spec)
+    arrived = sum(len(sight.arrived_in(cell)) for cell in sight.catalog.cells_of(id))
+    return arrived - _asked_for(needs) if needs else 0
 
 
 def _offers(id: str, taker: Pool, sight: Sight) -> Iterator[Offer]:

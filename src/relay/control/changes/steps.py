@@ -15,9 +15,9 @@ long things have lasted. So any gateway can take over at any moment, and two tha
 from collections import defaultdict
 from typing import Literal, NamedTuple
 
-from relay.control.changes.growth import opening
+from relay.control.changes.growth import bequest, opening
 from relay.control.changes.sight import Sight
-from relay.control.changes.staffing import Loss, release, staff
+from relay.control.changes.staffing import Loss, enlarge, release, staff
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.plan import Member
 from relay.control.stopwatch import Stopwatch
@@ -121,6 +121,8 @@ class Steps:
 
     def _await_files(self, id: str, pool: Pool) -> Step | None:
         """No machine moves until then, so the pools that give them up lack them for the least time."""
+        if failure := self._sight.unsound.get(pool.spec):
+            return self._abandon(id, failure)
         holdings = self._sight.holdings
         fetching = sorted(name for name, specs in holdings.items() if pool.spec not in specs)
         if len(fetching) == len(holdings):
@@ -213,14 +215,16 @@ class Steps:
         sight, cores = self._sight, self._sight.views[id].gateways
         switched = sum(each.is_partly_named or not each.is_unnamed for each in cores)
         have_most = 2 * switched > len(cores) + len(sight.missing_cores(id))
-        change = opening(sight.catalog, id) if self._has_lasted("ready", id, have_most) else None
-        return Step("new requests go to it", change)
+        is_due, shape = self._has_lasted("ready", id, have_most), sight.shape_of(id)
+        return Step("new requests go to it", opening(sight.catalog, id, shape) if is_due and shape else None)
 
     def _keep(self, id: str, pool: Pool) -> Step | None:
-        """Spares are the whole cluster's, so a pool that has lost its only ring takes another's."""
+        """Spares are the whole cluster's, so a pool that lacks any of its rings takes another's."""
         sight = self._sight
-        if sight.sound_rings(id) or pool.spec not in sight.planning:
+        if not (needs := sight.planning.get(pool.spec)):
             return None
+        if sight.sound_rings(id):
+            return self._post(enlarge(id, pool, sight), id) if needs.rings or needs.standby else None
         own, moving = self._workers_of(id)
         return None if moving else self._post(staff(id, pool, own, sight, Loss.RING).recruits, id)
 
@@ -235,8 +239,17 @@ class Steps:
         busy += [each for each in restarting if not self._has_lasted("absent", f"{id} {each} core")]
         end = sight.catalog.advance([id], Phase.ABANDONED if is_cancelled else Phase.CLOSED, pool.failure)
         if self._has_lasted("busy", id) | self._has_lasted("quiet", id, not busy):
-            return Step("it is closed, and its machines move on", end)
+            return Step(
+                "it is closed, and its machines move on", end if is_cancelled else self._leaving(id, end)
+            )
         if not is_cancelled and (freed := release(id, sight)).postings:
             return Step(f"it lets {len(freed.postings)} of its machines go", freed)
         has_streams = not is_cancelled and any(each.has_streams for each in sight.views[id].gateways)
         return (self._keep(id, pool) if has_streams else None) or Step("it is finishing its streams")
+
+    def _leaving(self, id: str, end: Catalog) -> Catalog:
+        """Ending a pool sends all its machines to one other. They are posted only if that will not do."""
+        sight = self._sight
+        ended, moves = sight.catalog.merge(end), bequest(id, sight.posted_to(id), sight)
+        will_do = all(ended.pool_of(machine) == each.pool for machine, each in moves.postings.items())
+        return end if will_do else end.merge(moves)

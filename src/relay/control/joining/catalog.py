@@ -80,12 +80,18 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
     def merge(self, other: "Catalog") -> "Catalog":
         if other == Catalog():
             return self
+        pools, settings = greatest(self.pools, other.pools), self.settings.merge(other.settings)
+        due = settings.due({id for id, pool in pools.items() if pool.phase is Phase.OPEN})
         return Catalog(
-            greatest(self.pools, other.pools),
+            pools,
             greatest(self.postings, other.postings),
-            self.settings.merge(other.settings),
+            settings.merge(due),
             greatest(self.holders, other.holders),
         )
+
+    @cached_property
+    def last_stamp(self) -> int:
+        return max([self.settings.last_stamp, *(pool.stamp for pool in self.pools.values())])
 
     @cached_property
     def version(self) -> int:
@@ -117,10 +123,14 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
 
     @cached_property
     def current(self) -> dict[str, Pool]:
-        """Those that new requests go to: of each lineage, the latest to have opened."""
+        """Those that new requests go to: of each lineage, the latest to have opened.
+
+        A cell that was founded as its model was being removed goes with the first.
+        """
         latest = {pool.lineage: pool.id for pool in self.open.values() if pool.phase is not Phase.CANCELLED}
         named = ((id, pool) for id, pool in self.open.items() if pool.phase in (Phase.SWITCHING, Phase.OPEN))
-        return {id: pool for id, pool in named if pool.id == latest[pool.lineage]}
+        kept = ((id, pool) for id, pool in named if self.pools.get(pool.id, pool).phase < Phase.REMOVED)
+        return {id: pool for id, pool in kept if pool.id == latest[pool.lineage]}
 
     @property
     def wanted(self) -> dict[str, Pool]:
@@ -171,11 +181,18 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         heirs = (id for id, pool in self.open.items() if last and pool.lineage == last.lineage)
         return min(heirs, key=lambda id: suffix_of(id) != like, default=self._oldest)
 
+    def heir_of(self, id: str) -> str | None:
+        """The current pool that a retiring one's machines are for, if possible the cell of its number."""
+        kin = (at for at, pool in self.current.items() if pool.lineage == self.pools[id].lineage)
+        oldest = next(iter(self.current), None)
+        return min(kin, key=lambda at: suffix_of(at) != suffix_of(id), default=oldest)
+
     @cached_property
     def _oldest(self) -> str | None:
         return next(iter(self.open or self.live), None)
 
     def times_posted(self, machine: str) -> int:
+        """Or more. It rises with each posting."""
         return self.postings[machine].stamp + 1 if machine in self.postings else 0
 
     def advance(self, ids: Iterable[str], phase: Phase, failure: str = "") -> "Catalog":
@@ -183,8 +200,13 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         return Catalog({id: replace(self.pools[id], phase=phase, failure=failure) for id in ids})
 
     def post(self, machines: Iterable[str], id: str) -> "Catalog":
+        """It is stamped with how far the pools have come, so one that spreads late undoes no later one."""
+        progress = (
+            sum(1 + each.phase for id, each in self.pools.items() if not suffix_of(id)) - 1 - Phase.OPEN
+        )
+
         def posting(machine: str) -> Posting:
-            return Posting(self.times_posted(machine), id, self.pool_of(machine) or "")
+            return Posting(max(self.times_posted(machine), progress), id, self.pool_of(machine) or "")
 
         return Catalog(postings={machine: posting(machine) for machine in machines})
 

@@ -29,6 +29,10 @@ class NoAnswerError(Exception):
     """The gateway cannot be reached, or cannot help just now. Another may, or it may later."""
 
 
+class NotFoundError(NoAnswerError):
+    """The gateway has no such thing."""
+
+
 class RefusedError(UserError):
     """The cluster has said no, and will again."""
 
@@ -162,7 +166,8 @@ def _content_of(address: str, response: httpx.Response) -> bytes:
     if response.status_code == REFUSED:
         raise RefusedError(response.text)
     if not response.is_success:
-        raise NoAnswerError(f"{address}: {response.text[:200]}")
+        kind = NotFoundError if response.status_code == httpx.codes.NOT_FOUND else NoAnswerError
+        raise kind(f"{address}: {response.text[:200]}")
     return response.content
 
 

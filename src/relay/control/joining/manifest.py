@@ -56,6 +56,21 @@ class File(Struct, frozen=True, omit_defaults=True):
     def has_tensors(self) -> bool:
         return any(piece.is_tensor for piece in self.pieces)
 
+    def matches(self, content: bytes) -> bool:
+        pieces = (piece.matches(content[piece.start : piece.stop]) for piece in self.pieces)
+        return len(content) == self.size_bytes and all(pieces)
+
+    def is_at(self, path: Path, *, but_for_weights: bool = False) -> bool:
+        pieces = self.pieces
+        if but_for_weights:
+            pieces = tuple(each for each in self.without_other_weights().pieces if not each.is_tensor)
+        is_same_size = path.is_file() and path.stat().st_size == self.size_bytes
+        return is_same_size and all(piece.is_in(path) for piece in pieces)
+
+    def is_still_at(self, path: Path) -> bool:
+        """Likewise, but a large file is read only if it has been touched since the last time."""
+        return path.is_file() and remembered([path], self, bool, lambda: self.is_at(path))
+
     def within(self, start: int, stop: int) -> tuple[Piece, ...]:
         first, last = (
             bisect_left(self.pieces, edge, key=lambda piece: piece.start) for edge in (start, stop)

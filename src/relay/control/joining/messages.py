@@ -74,15 +74,24 @@ class ClusterSpec(Struct, frozen=True):
     layout: Layout
     id: SpecId = ""  # Relay 0.3 and 0.4 gave none.
 
+    @property
+    def lasting_files(self) -> dict[str, File]:
+        """Those that every revision has."""
+        return {name: file for name, file in self.files.items() if name != self.drafter}
+
+    def only_drafts(self, name: str) -> bool:
+        """Whether that file decides no token, so that a machine can do without it."""
+        return name == self.drafter or name.partition("/")[0] not in DECIDING_TOKENS
+
     def identified(self) -> "ClusterSpec":
         """With the id that stands for all that running nodes could not take up."""
         defaults, live, layout = asdict(ServingOptions()), asdict(LiveOptions()), self.layout
         given = {name: value for name, value in self.options.items() if value != defaults.get(name)}
         options = {name: value for name, value in given.items() if name not in live}
-        files = {name: file for name, file in self.files.items() if name != self.drafter}
+        files = self.lasting_files
         fixed = self.model, files, options, self.file_options, layout.stages, layout.rings, layout.sites
         of_tokens = (
-            {name: file for name, file in files.items() if name.partition("/")[0] in DECIDING_TOKENS},
+            {name: file for name, file in files.items() if not self.only_drafts(name)},
             {name: value for name, value in options.items() if name in DECIDING_TOKENS},
         )
         id = (_digest(of_tokens)[:TOKENS_DIGITS] + _digest(fixed))[:16]

@@ -22,11 +22,11 @@ import msgspec
 import structlog
 from msgspec import Struct
 
-from relay.control.joining.client import NoAnswerError, Registrars, first_to_answer
+from relay.control.joining.client import NoAnswerError, NotFoundError, Registrars, first_to_answer
 from relay.control.joining.manifest import File, Piece, Progress
 from relay.control.joining.messages import ClusterSpec
 from relay.errors import UserError
-from relay.model.checkpoint import Checkpoint, open_checkpoint
+from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.model.stored import Extent
 from relay.options import ServingOptions, listed
 from relay.transport.tls import Credentials
@@ -44,13 +44,18 @@ log = structlog.get_logger()
 Named = tuple[str, Piece]  # A piece, and its file's name.
 
 
+class NoSoundCopyError(UserError):
+    """The gateways that answer have lost a file, or have another in its place."""
+
+
 class Replica(Struct, frozen=True):
     """Where a machine keeps each file of the cluster spec. The agent saves this for its nodes to read."""
 
     spec: ClusterSpec
     paths: dict[str, str]
     is_whole: bool
-    is_original: bool = False  # These are the operator's own files, which Relay never changes.
+    is_original: bool = False  # The operator gave them to this machine, which fetches none.
+    origins: dict[str, str] = {}  # The operator's own files, where those are not the ones in `paths`.
 
     @classmethod
     def load(cls, path: Path) -> "Replica":
@@ -67,6 +72,13 @@ class Replica(Struct, frozen=True):
         return Path(self.paths[name])
 
     @property
+    def originals(self) -> dict[str, str]:
+        return self.paths | self.origins
+
+    def original(self, name: str) -> Path:
+        return Path(self.origins.get(name) or self.paths[name])
+
+    @property
     def serving(self) -> ServingOptions:
         files: dict[str, Any] = {option: self.path(name) for option, name in self.spec.file_options.items()}
         given = {option: value for option, value in self.spec.options.items() if value is not None}
@@ -76,12 +88,19 @@ class Replica(Struct, frozen=True):
         return tuple(listed(self.serving.served_model_name)) or (checkpoint.name,)
 
     def open(self) -> Checkpoint:
+        """Raises CheckpointError. Tensors are checked as they are read, and all the rest now."""
+        for name, file in self._needed:
+            if not file.is_at(self.path(name), but_for_weights=True):
+                raise CheckpointError(f"{self.original(name)} has changed or gone")
         return open_checkpoint(self.path(self.spec.model), self.spec.digests)
 
     def is_intact(self) -> bool:
-        """But for the drafter, which may change at any time. It reads every file."""
-        lasting = (name for name in self.spec.files if name != self.spec.drafter)
-        return all(_is_copy(self.path(name), self.spec.files[name]) for name in lasting)
+        """But for any drafter. It may read every file."""
+        return all(file.is_still_at(self.path(name)) for name, file in self._needed)
+
+    @property
+    def _needed(self) -> list[tuple[str, File]]:
+        return [(name, file) for name, file in self.spec.files.items() if not self.spec.only_drafts(name)]
 
 
 class Fetcher:
@@ -99,16 +118,19 @@ class Fetcher:
 
     def lay_out(self, progress: Progress) -> None:
         """Fetch all but the tensors, or all if the replica is to be whole."""
-        pieces = []
-        for name, file in self._replica.spec.files.items():
+        pieces, spec = [], self._replica.spec
+        for name, file in spec.files.items():
             if file.has_tensors:
                 _make_sparse(self._replica.path(name), file.size_bytes)
                 pieces += [
                     (name, each) for each in file.pieces if self._replica.is_whole or not each.is_tensor
                 ]
-            else:
+            elif not spec.only_drafts(name):
                 self._replace(name, file, progress)
         self._fill(pieces, self._replica.path, progress)
+        with suppress(NoSoundCopyError):  # The worker says that it does without.
+            for name in filter(spec.only_drafts, spec.files):
+                self._replace(name, spec.files[name], progress)
 
     def supply(self, extents: Iterable[Extent], progress: Progress) -> None:
         """Have these ranges of the files, which must be ranges of tensors."""
@@ -134,7 +156,7 @@ class Fetcher:
     def _replace(self, name: str, file: File, progress: Progress) -> None:
         """A running worker may be watching this file, so it changes all at once."""
         path = self._replica.path(name)
-        if not _is_copy(path, file):
+        if not file.is_at(path):
             part = path.with_name(f".{path.name}.part")
             _make_sparse(part, file.size_bytes)
             self._fill([(name, piece) for piece in file.pieces], lambda _: part, progress)
@@ -164,7 +186,9 @@ class Fetcher:
         while not self.cancelled:
             gateways, address = self._gateways(), self._choose_source()
             try:
-                content = self._registrars.send(address, f"files/{quote(name)}", headers=wanted)
+                content = b""
+                with suppress(NotFoundError):
+                    content = self._registrars.send(address, f"files/{quote(name)}", headers=wanted)
                 if content and content.count(0) == len(content) and not piece.matches(content):
                     raise NoAnswerError(f"{address} is still fetching it too")
             except NoAnswerError as error:
@@ -175,7 +199,7 @@ class Fetcher:
                 if piece.matches(content):
                     return content
                 if (bad_copies := bad_copies + 1) >= MAX_BAD_COPIES + len(gateways):
-                    raise UserError(
+                    raise NoSoundCopyError(
                         f"{name} is corrupted: bytes {piece.start} to {piece.stop} from {address} fail their "
                         "checksum, and were not kept. Restore the file on that machine"
                     )
@@ -219,11 +243,6 @@ class _LoggedProgress:
         elif time.monotonic() > self._next_s:
             self._next_s = time.monotonic() + LOG_EVERY_S
             log.info("fetching", done_bytes=done_bytes, total_bytes=total_bytes)
-
-
-def _is_copy(path: Path, file: File) -> bool:
-    is_same_size = path.is_file() and path.stat().st_size == file.size_bytes
-    return is_same_size and all(piece.is_in(path) for piece in file.pieces)
 
 
 def _make_sparse(path: Path, size_bytes: int) -> None:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import structlog
 
-from relay.control.orders import Orders
+from relay.control.orders import Orders, OrdersFile
 from relay.errors import UserError
 from relay.gateway.api.addressee import Addressee, guessed_model
 from relay.gateway.api.open_model import OpenModel
@@ -21,6 +21,7 @@ from relay.gateway.cores import Cores
 from relay.gateway.errors import model_not_found, not_serving
 from relay.gateway.interface import DRAINING, Problem
 from relay.gateway.monitoring.request_metrics import FrontMetrics
+from relay.gateway.protocol.absences import Absences
 from relay.gateway.protocol.front import NO_CORE
 from relay.placement.timing import HEARTBEAT_S
 from relay.transport.backoff import Backoff
@@ -34,7 +35,7 @@ log = structlog.get_logger()
 class Models:
     def __init__(
         self,
-        orders: Callable[[], Orders],
+        orders: OrdersFile,
         open_preprocessor: Callable[[str], Preprocessor],
         cores: Cores,
         metrics: FrontMetrics,
@@ -42,7 +43,7 @@ class Models:
         """A spec goes by the path of its replica, which is what `open_preprocessor` is given."""
         self._latest_orders, self._open_preprocessor = orders, open_preprocessor
         self.cores, self.metrics = cores, metrics
-        self._orders = Orders()
+        self._orders, self._absences = Orders(), Absences()
         self._replicas: dict[
             str, str
         ] = {}  # By the model's name. The first is for a request that gives none.
@@ -54,12 +55,18 @@ class Models:
         """For ever."""
         async with asyncio.TaskGroup() as tasks:
             while True:
-                if (orders := self._latest_orders()).pools and orders is not self._orders:  # Unless damaged.
-                    self._follow(orders)
+                self._look()
                 for replica in dict.fromkeys(pool.replica for pool in self._orders.pools):
                     if replica not in self._keepers:
                         self._keepers[replica] = tasks.create_task(self._keep(replica))
                 await asyncio.sleep(HEARTBEAT_S)
+
+    def _look(self) -> None:
+        if (as_of_s := self._latest_orders.as_of_s()) != self._absences.as_of_s:
+            self._latest_orders.look_again()
+        if (orders := self._latest_orders()).pools and orders is not self._orders:  # Unless damaged.
+            self._follow(orders)
+        self._absences.observe(as_of_s, time.time(), is_in_touch=self.first_that_is_up is not None)
 
     def _follow(self, orders: Orders) -> None:
         self._orders = orders
@@ -115,6 +122,7 @@ class Models:
 
     async def named(self, name: str | None) -> OpenModel:
         """Raises ApiError."""
+        await self._until_informed()
         await self._until(lambda: [] if self._is_ready(replica := self._replica_of(name)) else [replica])
         if self._is_ready(replica := self._replica_of(name)):
             return self._open[replica]
@@ -131,6 +139,10 @@ class Models:
     def _is_ready(self, replica: str) -> bool:
         """Its replies carry its fingerprint, part of which comes from a core."""
         return replica in self._open and self._open[replica].spec.is_settled
+
+    async def _until_informed(self) -> None:
+        while self._absences.may_have_missed_orders(time.time()):  # noqa: ASYNC110
+            await asyncio.sleep(HEARTBEAT_S)
 
     async def _until(self, awaited: Callable[[], list[str]]) -> None:
         """Each replica is awaited for `--stall-s` from when it was given a name."""
@@ -163,6 +175,7 @@ class Models:
         self, route: str, tenant: str | None, content: bytearray
     ) -> tuple[OpenModel, ParsedRequest | DirectReply]:
         """By the helpers of the model that the body is for. Raises ApiError."""
+        await self._until_informed()
         guess, lacks_one = None, not all(map(self._replicas.__contains__, self._orders.names))
         if len(self._keepers) > 1 or lacks_one or not all(map(self._is_ready, self._named_s)):
             guess = Addressee(name if (name := guessed_model(content)) in self._replicas else None)

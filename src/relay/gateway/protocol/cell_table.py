@@ -67,6 +67,12 @@ class CellTable:
                     self.wake(now_s)  # Its caches may be the largest, and so set the context.
                 if is_change and order.names and not cell.order.names:
                     cell.named_s = now_s
+                if all(each.names for each in pools):
+                    cell.lacks_spares_until_s = min(
+                        cell.lacks_spares_until_s, now_s + self.home.timing.hold_s
+                    )
+                else:
+                    cell.lacks_spares_until_s = math.inf
                 self.cells[order.id], cell.order, spec.names = cell, order, order.names or spec.names
         self.regroup()
 

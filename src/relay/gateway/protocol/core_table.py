@@ -107,7 +107,9 @@ class CoreTable:
         self.unreported = 0  # Streams that we have sent since then.
         self.lost_s = -math.inf  # When a core last closed its link, or fell silent.
         self.named_s = -math.inf  # When a change of orders gave it a name, unless it has served since.
+        self.lacks_spares_until_s = -math.inf  # A change of pools has them on the move.
         self._up_s = -math.inf  # When it last had a ring that was heard.
+        self._served_s = -math.inf  # Likewise, but it is kept when no core is ready.
         self._dialled_s = math.inf  # When we began to dial it. Minus infinity once a core has answered.
 
     @property
@@ -140,7 +142,11 @@ class CoreTable:
         return now_s - self.lost_s < self.timing.hold_s or self.is_coming_up(now_s)
 
     def is_coming_up(self, now_s: float) -> bool:
-        return now_s - self.named_s < self.timing.stall_s
+        """It has just been named, or has lost a stage while its spares are still on their way."""
+        awaits_a_spare = now_s < self.lacks_spares_until_s and not self.is_up(now_s)
+        return (
+            now_s - max(self.named_s, self._served_s if awaits_a_spare else -math.inf) < self.timing.stall_s
+        )
 
     @property
     def most_slots(self) -> int:
@@ -159,7 +165,7 @@ class CoreTable:
         if not fittest.is_ready:
             self._up_s = -math.inf
         elif all(core.fitness) and all(fittest):
-            self._up_s, self.named_s = now_s, -math.inf
+            self._up_s, self._served_s, self.named_s = now_s, now_s, -math.inf
 
     def hear(self, core: Core, now_s: float) -> None:
         core.silence.hear(now_s)

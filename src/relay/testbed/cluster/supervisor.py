@@ -29,9 +29,9 @@ from relay.agent.draft_choice import with_draft_model
 from relay.agent.first_keys import gather_keys, make_first_keys
 from relay.agent.network import Listeners
 from relay.agent.preflight import check_api, check_serving
+from relay.agent.serve_command import ServeCommand
 from relay.agent.state_folder import TOPOLOGY, StateFolder
 from relay.control.joining.messages import Layout
-from relay.control.joining.replica import Replica
 from relay.control.joining.roster import UNKNOWN_EDITION, Roster
 from relay.disk import adopt, claimed
 from relay.errors import UserError, first_of
@@ -131,9 +131,9 @@ class Supervisor:
             _part(self.options, ServingOptions),
         )
         shared = shared_among(workers, stages, serving, checkpoint.config, usable_bytes(None))
-        serve = partial(startup.serve, checkpoint, layout, shared, api)
+        serve = partial(startup.serve, ServeCommand(str(checkpoint.path), shared, layout, checkpoint), api)
         self._run(first, partial(serve, etcd_credentials=None, invites=False)).result()
-        join = partial(startup.join, new_token(origin, role="gateway"), Replica.load(origin.served))
+        join = partial(startup.join, new_token(origin, role="gateway"), origin.replicas()[-1])
         joining = [
             self._run(
                 role,

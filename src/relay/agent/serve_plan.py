@@ -1,0 +1,214 @@
+"""What a start of `relay serve` changes in its cluster, given the roster. See `precedence` for the rule."""
+
+from dataclasses import asdict
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from relay.agent.cluster_spec import recipe_at, recipe_for
+from relay.agent.kept_files import can_keep
+from relay.agent.lost_specs import make_again
+from relay.agent.old_specs import with_notes
+from relay.agent.serve_command import Inheritance, ServeCommand, last_flags, spec_of
+from relay.agent.state_folder import StateFolder
+from relay.control.changes import precedence
+from relay.control.changes.config import dashed, typed
+from relay.control.changes.precedence import OF_MODEL
+from relay.control.changes.recipes import Recipe, note_recipe
+from relay.control.joining.catalog import TOKENS_DIGITS, Catalog, Phase, Pool
+from relay.control.joining.replica import Replica
+from relay.control.joining.roster import Roster
+from relay.control.joining.settings import MOST
+from relay.errors import UserError
+from relay.model.errors import CheckpointError
+from relay.terminal import Terminal
+
+OVERRULED = (
+    "The cluster goes on with what `relay model` last chose, and not with {}, which it has had before. "
+    "To change that, run `relay model replace` or `add`."
+)
+HOLDS = "--{}={} holds, as `relay config set` last chose."
+AS_IT_WAS = "The cluster goes on with the model as it was, since {}"
+
+
+class Plan(NamedTuple):
+    catalog: Catalog  # As it is to be.
+    recipe: Recipe  # Of this command's model, as that is to be.
+    replica: Replica | None = None  # Files that have just been checked.
+    remarks: tuple[str, ...] = ()
+    is_final: bool = True  # Otherwise it awaits another change, or a spec, and must then plan again.
+
+
+class Planner:
+    """It writes nothing. Every method blocks, and raises UserError."""
+
+    def __init__(self, command: ServeCommand, folder: StateFolder, terminal: Terminal) -> None:
+        self._command, self._folder, self._terminal = command, folder, terminal
+        self._flags, self._last_flags = command.flags, last_flags(folder)
+        self._is_repeated = bool(self._last_flags) and folder.serve_command.read_bytes() == command.words
+        self._written: list[tuple[object, Replica]] = []  # Each with what it inherited.
+
+    def plan(self, roster: Roster) -> Plan:
+        catalog = with_notes(roster.catalog, self._folder, self._flags, self._last_flags)
+        catalog = catalog.merge(Catalog(settings=precedence.live_change(self._command.serving, catalog)))
+        new = set(precedence.unseen(self._flags, catalog))
+        if "model" in new or self._is_way_out(replace(roster, catalog=catalog)):
+            new.update(OF_MODEL)
+        sighting = precedence.seen({name: self._flags[name] for name in new}, catalog.last_stamp + 1)
+        roster = replace(roster, catalog=(catalog := catalog.merge(Catalog(settings=sighting))))
+        plan = self._plan_for(_own_lineage(catalog), roster)
+        live, given = asdict(catalog.settings.options), self._command.serving
+        differing = {name: value for name, value in live.items() if value != min(getattr(given, name), MOST)}
+        return plan._replace(remarks=(*plan.remarks, *_remarks(differing)))
+
+    def _is_way_out(self, roster: Roster) -> bool:
+        """A gateway that can serve no model does not start, so there no command could choose another."""
+        catalog = roster.catalog
+        if not precedence.overruled({"model": self._command.model}, [_own_lineage(catalog)], catalog):
+            return False
+        if any(self._has_files(pool, roster) for pool in catalog.wanted.values()):
+            return False
+        for pool in catalog.wanted.values() if self._last_flags.get("model") == self._command.model else ():
+            recipe = recipe_at(self._folder, pool.spec, catalog)
+            raise UserError(
+                f"`relay model` last chose {recipe.places['model'] if recipe else pool.names[0]}, which has "
+                f"changed or gone; put it back, serve another MODEL, or delete {self._folder.serve_command} "
+                "to go back to this one"
+            )
+        return True
+
+    def _plan_for(self, lineage: int, roster: Roster, *, may_move: bool = True) -> Plan:
+        catalog = roster.catalog
+        base = next((pool for pool in catalog.current.values() if pool.lineage == lineage), None)
+        recipe = recipe_at(self._folder, base.spec, catalog) if base else None
+        overruled = precedence.overruled(self._flags, [lineage], catalog)
+        theirs = {name: recipe.flags[name] for name in sorted(overruled) if recipe}
+        differing = {name: theirs.get(name) for name in overruled if self._differs(name, theirs)}
+        plan = Plan(catalog, self._command.recipe.with_flags(theirs), remarks=_remarks(differing))
+        if any(x.lineage == lineage and not x.is_from_serve for x in catalog.unconfirmed.values()):
+            return plan._replace(is_final=False)
+        held = self._folder.replica_of(base.spec) if base else None
+        if "model" in overruled and not (base and self._adds_to(recipe, overruled)):
+            return plan._replace(catalog=_withdrawing(catalog))
+        if base and not held and (overruled.intersection(OF_MODEL) or (overruled and not recipe)):
+            return plan._replace(is_final=False)
+        try:
+            replica = self._write(theirs, held, recipe, roster)
+            names = replica.names(replica.open())
+        except (UserError, CheckpointError, OSError) as error:
+            if self._is_repeated and base and self._has_files(base, roster):
+                return plan._replace(remarks=(*plan.remarks, AS_IT_WAS.format(error)))
+            raise UserError(str(error)) from None
+        namesakes = [pool.lineage for pool in catalog.wanted.values() if set(names) & set(pool.names)]
+        if may_move and namesakes and lineage not in namesakes:
+            return self._plan_for(namesakes[0], roster, may_move=False)
+        made = recipe_for(replica).with_flags({name: x for name, x in theirs.items() if isinstance(x, Path)})
+        has_same_tokens = base and replica.spec.id[:TOKENS_DIGITS] == base.spec[:TOKENS_DIGITS]
+        if has_same_tokens and recipe and _lacks_only_a_sibling(made, recipe):
+            return plan._replace(catalog=_withdrawing(catalog))
+        catalog = catalog.merge(Catalog(settings=note_recipe(replica.spec.id, made, catalog)))
+        catalog = self._asking_for(replica.spec.id, names, lineage, replace(roster, catalog=catalog))
+        return plan._replace(catalog=catalog, replica=replica)
+
+    def _differs(self, name: str, theirs: dict[str, Any]) -> bool:
+        if name in OF_MODEL:
+            return self._flags[name] is not None and str(self._flags[name]) != str(theirs.get(name))
+        return bool(self._flags[name] != theirs.get(name, self._flags[name]))
+
+    def _adds_to(self, recipe: Recipe | None, overruled: set[str]) -> bool:
+        """Whether a flag that holds may change a model which a command has chosen. A file may be edited."""
+        holding = ((name, value) for name, value in self._flags.items() if name not in overruled)
+        return any(not recipe or isinstance(x, Path) or x != recipe.flags[name] for name, x in holding)
+
+    def _write(
+        self, theirs: dict[str, Any], held: Replica | None, recipe: Recipe | None, roster: Roster
+    ) -> Replica:
+        """If nothing has changed it is the spec that we hold, so that nothing need be written."""
+        folder, catalog = self._folder, roster.catalog
+        if held:
+            names = theirs.keys() - {"model"} | ({"draft_choice"} if "draft_model" in theirs else set())
+            theirs = theirs | {name: getattr(held.serving, name, theirs.get(name)) for name in names}
+        key = theirs, recipe and recipe.places
+        if not (replica := next((each for its_key, each in self._written if its_key == key), None)):
+            records = filter(None, (*reversed(folder.replicas()), Replica.found_at(folder.served)))
+            recipes = filter(None, (recipe, *map(recipe_for, records)))
+            paths = [place for each in recipes for place in each.places.values()]
+            inherited = Inheritance(theirs, held, paths, must_keep_its_spec(roster), self._last_flags)
+            last_stamp = max([catalog.last_stamp, *(each.spec.stamp for each in folder.replicas())])
+            self._written.append(
+                (key, replica := spec_of(self._command, inherited, last_stamp, self._terminal))
+            )
+        last = folder.replica_of(replica.spec.id)
+        is_same = last and (last.spec.files, last.spec.layout) == (replica.spec.files, replica.spec.layout)
+        return replace(replica, spec=last.spec) if last and is_same else replica
+
+    def _asking_for(self, spec: str, names: tuple[str, ...], lineage: int, roster: Roster) -> Catalog:
+        """In place of that lineage's model. If that was removed, it is added."""
+        catalog = roster.catalog
+        kin = {id: pool for id, pool in catalog.live.items() if pool.lineage == lineage}
+        standing = [
+            pool for pool in kin.values() if pool.phase in (Phase.STARTING, Phase.SWITCHING, Phase.OPEN)
+        ]
+        if standing and standing[-1].spec == spec and standing[-1].id in catalog.wanted:
+            return catalog
+        catalog, stamp = _withdrawing(catalog), catalog.last_stamp + 1
+        serving = [pool for id, pool in kin.items() if id in catalog.current]
+        if any(pool.spec == spec for pool in serving):
+            return catalog
+        lineage = lineage if serving or not catalog.wanted else stamp
+        pool = Pool(Phase.STARTING, stamp, spec, names, lineage, may_interrupt=True, is_from_serve=True)
+        if pool.is_addition or any(self._could_serve(each, roster) for each in serving):
+            return catalog.merge(Catalog({pool.id: pool}))
+        closing = catalog.advance(kin, Phase.CLOSED)
+        return catalog.merge(Catalog({pool.id: replace(pool, phase=Phase.OPEN)})).merge(closing)
+
+    def _could_serve(self, pool: Pool, roster: Roster) -> bool:
+        """Whether a pool is worth keeping until its successor serves. A lone machine's has stopped."""
+        recipe = recipe_at(self._folder, pool.spec, roster.catalog)
+        has_machines = len(roster.workers) >= (recipe.layout.stages if recipe else 1)
+        return (
+            len(roster.machines.keys() - roster.removed) > 1
+            and has_machines
+            and self._has_files(pool, roster)
+        )
+
+    def _has_files(self, pool: Pool, roster: Roster) -> bool:
+        if len(roster.current_gateways) > 1:
+            return True
+        held = self._folder.replica_of(pool.spec) or make_again(self._folder, pool.spec, roster.catalog)
+        return held is not None and can_keep(self._folder, held)
+
+
+def must_keep_its_spec(roster: Roster) -> bool:
+    """Whether a change that nobody asked for would disturb other gateways, or an operator's command."""
+    is_commanded = not all(pool.is_from_serve for pool in roster.catalog.current.values())
+    return is_commanded or len(roster.current_gateways) > 1
+
+
+def _own_lineage(catalog: Catalog) -> int:
+    last = precedence.last_of_serve(catalog) or next(iter(catalog.wanted.values()), None)
+    return last.lineage if last else 0
+
+
+def _withdrawing(catalog: Catalog) -> Catalog:
+    """With no change that an earlier start asked for still under way."""
+    earlier = (id for id, pool in catalog.unconfirmed.items() if pool.is_from_serve)
+    return catalog.merge(catalog.advance(earlier, Phase.CANCELLED))
+
+
+def _lacks_only_a_sibling(made: Recipe, recipe: Recipe) -> bool:
+    """One that Relay chose has gone, or would not be chosen now. That is no reason to restart workers."""
+    without = recipe.with_flags({"draft_model": None, "draft_choice": None})
+    return recipe.serving.draft_choice == "found" and made == without
+
+
+def _remarks(differing: dict[str, Any]) -> tuple[str, ...]:
+    """Of flags that are overruled, given what holds in their place."""
+    of_model = [
+        "this MODEL" if name == "model" else f"--{dashed(name)}" for name in OF_MODEL if name in differing
+    ]
+    rest = (
+        HOLDS.format(dashed(name), typed(x)) for name, x in sorted(differing.items()) if name not in OF_MODEL
+    )
+    return *([OVERRULED.format(" and ".join(of_model))] if of_model else []), *rest

@@ -1,0 +1,54 @@
+"""Whether a lone gateway waits for another machine follows from what its cluster serves."""
+
+from contextlib import closing
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from relay.agent import startup
+from relay.agent.serve_command import ServeCommand
+from relay.agent.state_folder import StateFolder
+from relay.control.changes.precedence import commanded
+from relay.control.changes.recipes import note_recipe, recipe_of
+from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.joining.messages import Layout
+from relay.control.joining.roster import Roster
+from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
+from relay.processes import LOOPBACK, PORT_BLOCKS, Ports
+from relay.terminal import Notes
+from tools.random_model import write_random_checkpoint
+
+
+@pytest.mark.parametrize(
+    ("stages", "rings", "set_stages", "has_worker", "waits"),
+    [
+        (2, None, 1, False, False),
+        (1, None, 2, True, True),
+        (1, 2, 1, False, False),
+        (1, 2, 1, True, True),
+        (2, None, 2, False, True),
+    ],
+)
+def test_not_from_its_flags(
+    tmp_path: Path, stages: int, rings: int | None, set_stages: int, has_worker: bool, waits: bool
+) -> None:
+    def expects_others() -> bool:
+        with closing(Ports()) as ports:
+            node = NodeOptions(
+                state_dir=folder.path, advertise=LOOPBACK, node_port=ports.reserve(PORT_BLOCKS) + 1
+            )
+            with startup.serve(command, ApiOptions(), node, ComputeOptions(), None, Notes(), Mock()) as agent:
+                return agent.machine.expects_others
+
+    folder, model = StateFolder(tmp_path / "state"), write_random_checkpoint(tmp_path / "model")
+    command = ServeCommand(str(model), ServingOptions(), Layout(stages, rings, (), 0, ()))
+    expects_others()
+    catalog = folder.roster.catalog
+    [first], pool = catalog.pools.values(), Pool(Phase.OPEN, catalog.last_stamp + 1, "b", ("model",))
+    recipe = recipe_of(first.spec, catalog).with_flags({"stages": set_stages})
+    notes = commanded(["stages"], 0, pool.stamp).awaiting(pool.id).merge(note_recipe("b", recipe, catalog))
+    change = Roster({"worker": ""} if has_worker else {}, catalog=Catalog({pool.id: pool}, settings=notes))
+    folder.save_roster(folder.roster.merge(change))
+
+    assert expects_others() == waits

@@ -1,0 +1,34 @@
+"""A front that a change of models may not have waited for answers nobody until it has new orders."""
+
+import pytest
+
+from relay.gateway.protocol.absences import PATIENCE_S, Absences
+
+
+def after_running(start_s: int, stop_s: int, absences: Absences, *, as_of_s: float, is_in_touch=True) -> bool:
+    for tenth in range(10 * start_s, 10 * stop_s + 1):
+        absences.observe(as_of_s, tenth / 10, is_in_touch=is_in_touch)
+    return absences.may_have_missed_orders(stop_s)
+
+
+@pytest.fixture
+def absences() -> Absences:
+    after_running(0, 1, absences := Absences(), as_of_s=0)
+    return absences
+
+
+def test_one_that_stays_linked_serves_on_though_its_agent_hangs(absences):
+    assert not any(after_running(second, second + 1, absences, as_of_s=0) for second in range(1, 60))
+
+
+def test_one_that_wakes_waits_even_before_its_first_heartbeat(absences):
+    assert absences.may_have_missed_orders(30)
+    assert after_running(30, 31, absences, as_of_s=0, is_in_touch=False)
+    assert not after_running(31, 32, absences, as_of_s=31)
+
+
+def test_so_does_one_that_was_cut_off_but_not_for_ever(absences):
+    after_running(1, 30, absences, as_of_s=0, is_in_touch=False)
+
+    assert after_running(30, 31, absences, as_of_s=0)
+    assert not after_running(31, 31 + int(PATIENCE_S), absences, as_of_s=0)
