@@ -167,6 +167,7 @@ THOUGHT = "<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant"
 @pytest.mark.parametrize(
     ("name", "text", "expected"),
     [
+        (GPT_OSS, "<|channel|>commentary to=repo.open<|message|>{}", [("repo.open", "{}")]),
         (GPT_OSS, "<|channel|>final analysis<|message|>Yes", [("text", "Yes")]),
         (GPT_OSS, f"{THOUGHT}<|channel|>final<|message|>4 < 5", [("reasoning", "Hm."), ("text", "4 < 5")]),
         (

@@ -2,6 +2,8 @@
 
 import base64
 import json
+import re
+from itertools import zip_longest
 
 import anthropic
 import pytest
@@ -332,3 +334,46 @@ def test_anthropics_tool_runner_goes_on_without_a_thread(stream):
     fields = {"model": "toy", "max_tokens": 9, "messages": HELLO, "tools": [run_tests], "stream": stream}
 
     assert gateway.claude.beta.messages.tool_runner(**fields).until_done().content[0].text == "Done."
+
+
+def turn_for(step: str) -> dict:
+    """Capitals are calls, and a small letter is the result of one."""
+    if step.isupper():
+        return {
+            "role": "assistant",
+            "tool_calls": [{"id": n, "function": {"name": f"tool_{n}"}} for n in step],
+        }
+    if step.islower():
+        return {"role": "tool", "tool_call_id": step.upper(), "content": f"from_{step.upper()}"}
+    return HELLO[0]
+
+
+@pytest.mark.parametrize("steps", ["AB b - a", "AB b", "A B a b", "A B b", "ABC a - b c", "A - B a b"])
+@pytest.mark.parametrize("name", ["GLM-4.6", GPT_OSS])
+def test_no_result_is_shown_as_another_calls(name, steps):
+    text = prompt(model_of(name), messages=[*HELLO, *map(turn_for, steps.split())], tools=[tool()])
+
+    if name == GPT_OSS:
+        pairs = re.findall(r'tool_(.) to=assistant[^"]*"from_(.)', text)
+    else:  # It goes by the order, within each reply.
+        pairs = [
+            (call, result)
+            for reply in text.split("<|assistant|>")
+            for call, result in zip_longest(
+                re.findall(">tool_(.)", reply), re.findall(r"<tool_response>\n(?:from_(.)|\[)", reply)
+            )
+            if result
+        ]
+    assert pairs and all(call == result for call, result in pairs)
+    assert text.count("from_") == sum(map(str.islower, steps))
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        {"role": "user", "content": [{"type": "thinking", "thinking": "Zebra"}]},
+        turn_for("A") | {"function_call": {"name": "Zebra", "arguments": "{}"}},
+    ],
+)
+def test_a_users_thought_and_a_call_in_the_older_form_are_shown(message):
+    assert "Zebra" in prompt(MODEL, messages=[*HELLO, message, *HELLO])

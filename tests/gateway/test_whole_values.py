@@ -1,6 +1,7 @@
 """A value arrives as the model wrote it, or the request fails. It is not cut at a mark, nor lengthened."""
 
 import json
+import re
 
 import pytest
 
@@ -8,8 +9,9 @@ from relay.grammar.calls.formats import MARKS, CallFormat
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
 from relay.grammar.states import DeadEnd
-from tests.gateway.calls import NUMBER, TAGGED, TEXT, WITH_TAGS, XML
+from tests.gateway.calls import NUMBER, TAGGED, TEXT, WITH_TAGS, XML, tool
 from tests.gateway.calls import gateway_for as gateway_for
+from tests.gateway.conversations import HELLO, parse
 from tests.gateway.delivery import FAILS, call_of, delivered
 from tests.gateway.driving import driven
 
@@ -121,3 +123,30 @@ def test_a_call_may_lack_its_closing_mark_before_any_line_of_prose(gateway_for, 
 
 def test_prose_may_end_with_a_tag_that_names_no_tool(gateway_for):
     assert delivered(gateway_for(XML), "It begins at <function=main>", TEXT, "auto") == []
+
+
+@EACH_FORMAT
+@pytest.mark.parametrize("flaw", ["ends early", "breaks its schema"])
+def test_a_call_that_fails_streams_no_arguments_that_parse(gateway_for, form, flaw):
+    marks, call = MARKS[form], call_of(form, {"p": "@"})
+    early = marks.parameter[2] + marks.end_call if marks.parameter else '"}'
+    (gateway := gateway_for(form)).says(call.replace("@", f"a{early} b") if flaw == "ends early" else call)
+    fields = {"tools": [tool("f", True, properties={"p": TEXT | {"not": {"const": "@"}}})], "stream": True}
+    if parse(gateway.model, **fields).syntax.reasoning == "open":
+        gateway.tokens[:0] = gateway.model.encode("</think>")
+
+    reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, **fields})
+
+    error = json.loads(re.findall('data: ({"error".*)', reply.text)[0])["error"]
+    assert error["code"] == "invalid_tool_call"
+    with pytest.raises(json.JSONDecodeError):
+        json.loads(error["committed"]["tool_calls"][0]["arguments"])
+
+
+@pytest.mark.parametrize("header", ["<|channel|>final", "<|channel|>commentary ", "<|start|>assistant\n"])
+def test_text_after_a_header_that_lacks_its_last_mark_is_the_answer(gateway_for, header):
+    (gateway := gateway_for(CallFormat.HARMONY)).says(f"{header}It is in main.py")
+
+    reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, tools=[tool()])
+
+    assert reply.choices[0].message.content == "It is in main.py"

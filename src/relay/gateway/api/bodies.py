@@ -102,7 +102,9 @@ class Message(PastBody):
     @property
     def text(self) -> str:
         unseen = ["A picture"] * len(self.images) + ["A recording"] * bool(self.audio)
-        return "\n".join(filter(None, [flatten(self.content), self.refusal, *map(cannot_see, unseen)]))
+        # Templates show only the assistant's thoughts, so anyone else's are text.
+        said = [self.thought if self.role != "assistant" else "", flatten(self.content), self.refusal]
+        return "\n".join(filter(None, [*said, *map(cannot_see, unseen)]))
 
     @property
     def thought(self) -> str:
@@ -110,8 +112,9 @@ class Message(PastBody):
 
     @property
     def calls(self) -> list[ToolCall]:
-        if self.function_call and not self.tool_calls:
-            return [FunctionCall(id=self.function_call.name, function=self.function_call)]
+        """Some clients send one call in both forms."""
+        if (older := self.function_call) and older not in (each.function for each in self.tool_calls):
+            return [*self.tool_calls, FunctionCall(id=older.name, function=older)]
         return self.tool_calls
 
     @property

@@ -54,14 +54,14 @@ class Choice:
         self.job = replace(prompt.job, sampling=replace(prompt.job.sampling, seed=seed % 2**64))
         token_bytes = model.plain_token_bytes if request.options.skip_special_tokens else model.token_bytes
         self._token_bytes = model.token_bytes
-        self.output = Detokenizer(token_bytes, prompt.stop_criteria)
+        self.output = Detokenizer(token_bytes, prompt.stop_criteria, model.token_bytes)
         self.cached_tokens = self.reasoning_tokens = 0
         self.error: ApiError | None = None
         # What the client has, or is about to be sent: so many tokens, and all that they released.
         self.committed_tokens, self.committed_blocks = 0, Blocks()
         self.streamed_scores = request.scored_tokens  # Likewise, for so many of the prompt's tokens.
         self._unchecked: list[int] = []  # Finished calls that have yet to be held to their schemas.
-        self._held: list[Delta] = []  # All from the first call's `end` on, until the output has ended.
+        self._held: list[Delta] = []  # All from the first call's last brace on, until the output has ended.
         self._replayed: Sequence[Delta] = ()  # Those, if it ended among the tokens that were resumed.
         self._declined: Piece | None = None  # It has been read, and has yet to be taken.
         self._answer_schema = request.answer_schema  # Until the answer has been held to it.
@@ -166,8 +166,8 @@ class Choice:
         if self.text_tokens:
             self.text_tokens.forget_found()
         if self._unchecked:  # No call is committed as finished before it has passed its check.
-            ready = _before_any_end(piece.deltas)
-            piece, self._replayed = piece._replace(deltas=ready), piece.deltas[len(ready) :]
+            ready, self._replayed = _split_at_first_end(piece.deltas)
+            piece = piece._replace(deltas=ready)
         for delta in (*self._commit(piece).deltas, *self._replayed):
             self.lead = [*self.lead, delta] if delta.kind in ("call", "arguments") else []
 
@@ -210,10 +210,13 @@ class Choice:
 
     def _release(self, deltas: list[Delta]) -> list[Delta]:
         """A faulty call may be the rest of a value of an earlier one. So none ends unless all pass."""
-        ready = [] if self._held else _before_any_end(deltas)
-        self._held += deltas[len(ready) :]
+        self._held += deltas
         if self.finish_reason:
-            ready, self._held = ready + self._held, []
+            ready, self._held = _split_at_last_brace(self._held)
+        elif any(delta.kind == "end" for delta in self._held[:2]) and len(self._held) > len(deltas):
+            ready = []
+        else:
+            ready, self._held = _split_at_first_end(self._held)
         return ready
 
     def _judge(self, parts: Parts, deltas: list[Delta]) -> list[Delta]:
@@ -234,11 +237,24 @@ class Choice:
 
     def _reject(self, call: int, flaw: str, deltas: Sequence[Delta]) -> list[Delta]:
         self.error = invalid_tool_call(call, flaw)
-        return _before_any_end(deltas)
+        return _split_at_first_end(deltas)[0]
 
 
-def _before_any_end(deltas: Sequence[Delta]) -> list[Delta]:
-    return list(takewhile(lambda delta: delta.kind != "end", deltas))
+def _split_at_first_end(deltas: Sequence[Delta]) -> tuple[list[Delta], list[Delta]]:
+    before = list(takewhile(lambda delta: delta.kind != "end", deltas))
+    ready, brace = _split_at_last_brace(before)
+    return ready, [*brace, *deltas[len(before) :]]
+
+
+def _split_at_last_brace(deltas: list[Delta]) -> tuple[list[Delta], list[Delta]]:
+    """Some clients run a call as soon as its arguments parse, so a brace that may close them waits too."""
+    if not deltas or deltas[-1].kind != "arguments":
+        return deltas, []
+    *others, last = joined(deltas)
+    text, brace, spaces = last.text.rpartition("}")
+    if not brace or spaces.strip():
+        return deltas, []
+    return others + [last._replace(text=text)] * bool(text), [last._replace(text=brace + spaces)]
 
 
 def _offsets_in(text: str, pieces: Iterable[bytes]) -> Iterator[int]:

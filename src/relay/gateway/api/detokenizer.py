@@ -28,7 +28,12 @@ class StopCriteria(Struct, frozen=True):
 
 
 class Detokenizer:
-    def __init__(self, token_bytes: Sequence[bytes], stop_criteria: StopCriteria) -> None:
+    def __init__(
+        self, token_bytes: Sequence[bytes], stop_criteria: StopCriteria, unskipped: Sequence[bytes] = ()
+    ) -> None:
+        """`unskipped` has the bytes of special tokens too, for the stops that hold one."""
+        self._unskipped = unskipped or token_bytes
+        self._skipped: list[tuple[int, int]] = []  # Where such tokens lie in the text that is held back.
         self.tokens: list[int] = []
         self.decoded_chars = 0
         self.finish_reason: FinishReason | None = None if stop_criteria.max_tokens else "length"
@@ -59,17 +64,24 @@ class Detokenizer:
             token_bytes = token_bytes if self._stop_criteria.keep_stop and self._stop_token == token else b""
         elif len(self.tokens) == self._stop_criteria.max_tokens:
             self.finish_reason = "length"
-        return self._release(token_bytes)
+        is_skipped = not token_bytes and self.finish_reason != "stop"
+        return self._release(
+            token_bytes, self._unskipped[token].decode(errors="replace") if is_skipped else ""
+        )
 
     def cut_short(self) -> str:
         """End as if `max_tokens` had been reached. Returns the text that was being held back."""
         self.finish_reason = "length"
         return self._release(b"")
 
-    def _release(self, token_bytes: bytes) -> str:
+    def _release(self, token_bytes: bytes, skipped: str = "") -> str:
         text = self._decoder.decode(token_bytes, final=self.finish_reason is not None)
         self.decoded_chars += len(text)
         if self._stop_criteria.stops:
+            if skipped and any(skipped in each for each in self._stop_criteria.stops):
+                start = len(self._stops.held) + len(text)
+                self._skipped.append((start, start + len(skipped)))
+                text += skipped
             text = self._until_stop(text)
         self._released += text.encode()
         return text
@@ -79,8 +91,17 @@ class Detokenizer:
         before, self.stop_string, _ = self._stops.feed(text, may_match=may_stop)
         if self.stop_string is not None:
             self.finish_reason = "stop"
-            return before + self.stop_string if self._stop_criteria.keep_stop else before
-        return before + self._stops.held if self.finish_reason else before
+            return self._shown(before) + self.stop_string * self._stop_criteria.keep_stop
+        return self._shown(before + self._stops.held if self.finish_reason else before)
+
+    def _shown(self, released: str) -> str:
+        if not self._skipped:
+            return released
+        shown, size = released, len(released)
+        for start, stop in reversed(self._skipped):
+            shown = shown[:start] + shown[stop:]
+        self._skipped = [(max(start - size, 0), stop - size) for start, stop in self._skipped if stop > size]
+        return shown
 
 
 class Scanned(NamedTuple):

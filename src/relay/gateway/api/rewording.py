@@ -20,6 +20,7 @@ from relay.gateway.api.authorship import joined, own
 from relay.gateway.api.bodies import JsonObject
 from relay.gateway.api.chat_template import ChatTemplate, Turn, last_reply
 from relay.gateway.api.schema_marks import partly_shown, with_schema_described
+from relay.gateway.api.tool_results import beside_their_calls, in_order_of_calls
 from relay.gateway.errors import ApiError, bad_field
 from relay.grammar.calls.formats import CALL, END_CALL, MARKS, CallFormat, Marks
 
@@ -90,8 +91,9 @@ class Wording(NamedTuple):
     def applied(self, turns: list[Turn], tools: list[JsonObject]) -> tuple[list[Turn], list[JsonObject]]:
         """What the template is given."""
         tools = [with_schema_described(t) if at in self.partly_shown else t for at, t in enumerate(tools)]
+        turns = list(beside_their_calls(turns))
         if Fix.ONE_CALL_A_TURN not in self.fixes:
-            turns = list(_results_in_order(turns))
+            turns = list(in_order_of_calls(turns))
         if Fix.NOTES_APPENDED in self.fixes:
             turns = _with_notes_appended(turns)
         if Fix.STRAYS_TO_USER in self.fixes:
@@ -251,21 +253,6 @@ def _with_harmonys_thoughts(turns: list[Turn]) -> Iterator[Turn]:
 
 def _calls(turn: Turn) -> list[JsonObject]:
     return cast(list[JsonObject], turn.get("tool_calls", []))
-
-
-def _results_in_order(turns: list[Turn]) -> Iterator[Turn]:
-    """Clients match a result to its call by id. Most templates show no ids, so a model goes by the order."""
-    places: dict[str, int] = {}
-    for has_results, run in groupby(turns, lambda turn: turn["role"] in ("tool", "system")):
-        together = list(run)
-        results = [turn for turn in together if turn["role"] == "tool"]
-        if not has_results:
-            ids = [call["id"] for turn in together for call in _calls(turn)]
-            places = {each: at for at, each in enumerate(ids)} if len(set(ids)) == len(ids) else {}
-        elif all(turn.get("tool_call_id") in places for turn in results):
-            results.sort(key=lambda turn: places[turn["tool_call_id"]])
-        in_order = iter(results)
-        yield from (next(in_order) if turn["role"] == "tool" else turn for turn in together)
 
 
 def _with_notes_appended(turns: list[Turn]) -> list[Turn]:

@@ -11,6 +11,7 @@ from relay.grammar.calls.formats import END_MESSAGE, HEADER_MARKS, MESSAGE
 
 _RECIPIENT = re.compile(r"to=(functions\.)?([^\s<]+)")
 _UNMARKED_ANSWER = re.compile(r"<\|channel\|>final\s+([^\s<].*)", re.DOTALL)
+_HEADER = re.compile(r"^(<\|start\|>assistant)?\s*(<\|channel\|>(final|commentary|analysis))?\s*")
 _FINAL = "<|channel|>final"
 _OPENINGS = (*HEADER_MARKS, "to=")
 _ENDS = ("<|call|>", "<|return|>", END_MESSAGE)
@@ -33,6 +34,9 @@ class HarmonyReader(Reader):
             named = yield from self._recipient(header)
             if not mark and (answer := _UNMARKED_ANSWER.search(header)):
                 self._parts.text(answer[1])
+            elif not (mark or named) and self._parts.is_end_of_turn:
+                is_thought = "<|channel|>analysis" in header
+                (self._parts.reasoning if is_thought else self._parts.text)(_HEADER.sub("", header))
             elif named and self._syntax.calls:
                 yield from scanner.spaces()
                 yield from self._json_arguments(named)
@@ -47,14 +51,15 @@ class HarmonyReader(Reader):
         yield from self._rest_as_text()
 
     def _recipient(self, header: str) -> Step[str | None]:
-        """Harmony has a `python` of its own, which takes bare code. Only JSON is for a tool of that name."""
-        for prefix, name in _RECIPIENT.findall(header):
-            if not prefix and name == "python":
-                yield from self._scanner.spaces()
-                if (yield from self._scanner.peek()) != "{":
-                    continue
-            if prefix or name in self._syntax.tools:
+        """Harmony has a `python` of its own, which takes bare code. JSON is for a tool, whatever its name."""
+        found = _RECIPIENT.findall(header)
+        for prefix, name in found:
+            if prefix or (name in self._syntax.tools and name != "python"):
                 return str(name)
+        if others := [name for _, name in found if name not in ("assistant", "user", "all")]:
+            yield from self._scanner.spaces()
+            if (yield from self._scanner.peek()) == "{":
+                return str(others[0])
         return None
 
     def _message(self) -> Step[None]:
