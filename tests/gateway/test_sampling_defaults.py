@@ -119,6 +119,15 @@ def test_without_that_file_config_json_counts_where_it_differs_from_the_librarys
     assert model_with(tmp_path, None, in_config=in_config).sampling_defaults == {"temperature": 0.6}
 
 
+def test_config_json_may_have_any_setting_of_that_file(tmp_path):
+    settings = {"do_sample": False, "presence_penalty": 1.5, "min_p": 0.1, "max_new_tokens": 5}
+    models = model_with(tmp_path / "a", settings), model_with(tmp_path / "b", None, in_config=settings)
+
+    in_its_file, in_config = (job_for(model, "/v1/chat/completions", seed=1) for model in models)
+
+    assert in_config == in_its_file and (in_config.max_tokens, in_config.sampling.temperature) == (5, 0)
+
+
 def test_they_are_part_of_the_fingerprint(folder, overridden):
     models = [ServedModel(open_checkpoint()), ServedModel(open_checkpoint(folder)), overridden]
 

@@ -35,6 +35,7 @@ GENERATION = "generation_config.json"
 SMALL_FILES = ("config.json", GENERATION, *TOKENIZER_FILES, INDEX)
 # Old versions of `transformers` wrote their own defaults into `config.json`, whatever its maker meant.
 LIBRARY_DEFAULTS = {"temperature": 1, "top_k": 50, "top_p": 1, "repetition_penalty": 1}
+LATER_SETTINGS = ("min_p", "presence_penalty", "max_new_tokens")  # They wrote none of these.
 MTP_LAYER = re.compile(r"model\.layers\.(\d+)\.eh_proj\.weight")
 MAX_HEADER_BYTES = 100 * 2**20
 QUANTIZATIONS = {"fp8", "float-quantized", "mxfp4"}
@@ -70,9 +71,9 @@ def read_folder(folder: Path) -> Source:
 
 def _generation_in_config(fields: Fields) -> Fields:
     """Where it was kept before it had a file of its own."""
-    return {
-        name: fields[name] for name, usual in LIBRARY_DEFAULTS.items() if fields.get(name, usual) != usual
-    }
+    has_their_defaults = fields.get("top_k") == LIBRARY_DEFAULTS["top_k"]
+    unmeant = {**LIBRARY_DEFAULTS, **dict.fromkeys(LATER_SETTINGS), "do_sample": not has_their_defaults}
+    return {name: fields[name] for name, usual in unmeant.items() if fields.get(name, usual) != usual}
 
 
 def _all_tensors(listing: Listing, architecture: Architecture, config: Config) -> Tensors:

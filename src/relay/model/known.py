@@ -25,7 +25,7 @@ CONFIG_FIELDS: Known = {
     # Old files repeat the settings of `generation_config.json`, or stand in for it.
     **harmless("do_sample", "temperature", "top_k", "top_p", "typical_p", "*_penalty", "early_stopping"),
     **harmless("max_length", "min_length", "num_beam*", "num_return_sequences", "*no_repeat_ngram_size"),
-    **harmless("remove_invalid_values"),
+    **harmless("remove_invalid_values", "min_p", "max_new_tokens"),
     # Tokens' roles, images, and heads for drafting.
     **harmless("*_token_id", "*_token_index", "vision_config", "mm_tokens_per_image", "language_model_only"),
     **harmless("num_nextn_predict_layers", "mtp_*", "num_mtp_*", "use_mtp"),
