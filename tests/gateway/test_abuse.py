@@ -115,11 +115,12 @@ def test_unread_replies_use_up_only_their_own_tenants_share():
     [
         (b"GET /health HTTP/1.1\r\n" + b"a:b\r\n" * 1000, 431),
         (b"GET /health HTTP/1.1\r\na: " + b"b" * 50_000, 431),
+        (b"GET /health HTTP/1.1\r\na: " + b"b" * 33_000 + b"\r\n\r\n", 431),
         (b"GET /" + b"a" * 50_000, 431),
         (head("POST /tokenize", "Transfer-Encoding: chunked") + b"1\r\n \r\n0\r\na: " + b"b" * 50_000, 431),
         (head("POST /tokenize", "Transfer-Encoding: chunked") + b"1\r\n \r\n" * 17_000, 413),
     ],
-    ids=["many headers", "long header", "long path", "long trailer", "tiny chunks"],
+    ids=["many headers", "long header", "whole long head", "long path", "long trailer", "tiny chunks"],
 )
 def test_a_request_without_end_is_refused_before_it_ends(cluster, payload, refusal):
     with send(cluster, payload) as client:

@@ -1,10 +1,12 @@
 """Relay's own client passes on all of the output, or refuses the request."""
 
 import json
+import subprocess
 
 import pytest
 
 from relay.client import Client, RelayError
+from relay.processes import RELAY
 from tests.gateway.readings import PROMPT, TOKENIZER
 
 HELLO = [{"role": "user", "content": "hi"}]
@@ -61,3 +63,14 @@ def test_scores_and_usage_arrive(client):
 def test_a_list_of_prompts_is_refused(prompts):
     with Client("http://127.0.0.1:1") as client, pytest.raises(ValueError, match="one prompt"):
         client.complete(prompts)
+
+
+@pytest.mark.parametrize(
+    ("words", "advice"),
+    [(["hi", "--url=127.0.0.1:1o"], b"port"), ([b"caf\xe9", "--url=127.0.0.1:1"], b"UTF-8")],
+    ids=["port", "latin-1"],
+)
+def test_a_mistyped_command_gets_advice(words, advice):
+    said = subprocess.run([*RELAY, "complete", *words], capture_output=True).stderr
+
+    assert advice in said and b"Traceback" not in said

@@ -2,6 +2,7 @@
 
 import string
 from typing import Annotated
+from urllib.parse import urlsplit
 
 from typer import BadParameter, Option
 
@@ -13,7 +14,15 @@ DEFAULT_URL = "http://127.0.0.1:8000"
 def tidied(urls: str) -> str:
     """As people write them: perhaps with no scheme, or with the `/v1` that OpenAI's clients want."""
     bare = (url.rstrip("/").removesuffix("/v1") for url in listed(urls))
-    return ",".join(url if "://" in url else f"http://{url}" for url in bare)
+    return ",".join(_checked(url if "://" in url else f"http://{url}") for url in bare)
+
+
+def _checked(url: str) -> str:
+    try:
+        _ = urlsplit(url).port
+    except ValueError:
+        raise BadParameter(f"{url} has a malformed port or address") from None
+    return url
 
 
 def _first(urls: str) -> str:

@@ -40,11 +40,12 @@ def complete(
 
     options = _options(max_tokens, temperature, seed, speculate)
     with Client(urls.split(","), api_key, patience_s=patience_s) as client:
-        _show(
-            client.complete(
-                decoded(sys.stdin.buffer.read(), STANDARD_INPUT) if prompt is None else prompt, **options
-            )
+        text = (
+            decoded(sys.stdin.buffer.read(), STANDARD_INPUT)
+            if prompt is None
+            else _typed(prompt, "the prompt")
         )
+        _show(client.complete(text, **options))
 
 
 def chat(
@@ -61,7 +62,7 @@ def chat(
     from relay.client import Client
 
     options = _options(max_tokens, temperature, seed, speculate)
-    messages = [{"role": "system", "content": system}] if system else []
+    messages = [{"role": "system", "content": _typed(system, "--system")}] if system else []
     with Client(urls.split(","), api_key, patience_s=patience_s) as client:
         for line in _lines():
             messages.append({"role": "user", "content": line})
@@ -73,6 +74,10 @@ def _options(max_tokens: int, temperature: float, seed: int | None, speculate: b
     return {"max_tokens": max_tokens, "temperature": temperature, "seed": seed, "speculation": speculation}
 
 
+def _typed(text: str, source: str) -> str:
+    return decoded(text.encode(errors="surrogateescape"), source)
+
+
 def _lines() -> Iterator[str]:
     cast(TextIOWrapper, sys.stdin).reconfigure(errors="surrogateescape")  # So that `decoded` is the judge.
     while True:
@@ -80,7 +85,7 @@ def _lines() -> Iterator[str]:
             line = input("> " if sys.stdin.isatty() else "")
         except EOFError:
             return
-        yield decoded(line.encode(errors="surrogateescape"), STANDARD_INPUT).removesuffix("\r")
+        yield _typed(line, STANDARD_INPUT).removesuffix("\r")
 
 
 def _show(stream: Iterable["Chunk"]) -> str:

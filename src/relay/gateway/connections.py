@@ -49,14 +49,14 @@ class BoundedConnection(HttpToolsProtocol):
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
-        for start in range(0, len(data), FEED_BYTES):
-            if self.transport.is_closing():
-                return
-            piece = data[start : start + FEED_BYTES]
+        start = 0
+        while start < len(data) and not self.transport.is_closing():
+            piece = data[start : start + min(FEED_BYTES, MAX_HEAD_BYTES - self._head_bytes)]
+            start += len(piece)
             self._head_bytes += len(piece)
             if not self._is_pipelined:
                 self._feed(piece)
-            if self._head_bytes > MAX_HEAD_BYTES or len(self.headers or ()) > MAX_HEADERS:
+            if self._head_bytes >= MAX_HEAD_BYTES or len(self.headers or ()) > MAX_HEADERS:
                 limits = f"A request may have {MAX_HEADERS} headers, of {MAX_HEAD_BYTES} bytes in all."
                 self._refuse(ApiError(431, "headers_too_large", limits))
             elif self._body_pieces > MAX_BODY_PIECES:
