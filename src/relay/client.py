@@ -22,13 +22,12 @@ import httpx
 from relay.transport.http_client import client_for
 
 CONNECT_S = 3.0
-SILENCE_S = 15.0  # A live gateway sends something every five seconds, even in a stall.
+STATUS_S = 40.0  # A queued stream has its 200 within 25 s. Asking again would put it at the back.
+SILENCE_S = 15.0  # After that, a live gateway sends something every five seconds, even in a stall.
 RETRY_PAUSE_S = 1.0  # After every gateway has been tried.
 PATIENCE_S = 120.0
 
-_WORTH_RETRYING = (429, 502, 503, 504)
-# Any gateway would end the same way.
-_FINAL_CODES = ("invalid_tool_call", "invalid_output", "grammar_too_costly", "harmful")
+_WORTH_RETRYING = (429, 502, 503, 504)  # From a proxy. A gateway says so itself.
 
 
 class RelayError(Exception):
@@ -79,7 +78,7 @@ class Client:
         connect = partial(
             client_for,
             headers={"Authorization": f"Bearer {api_key}"} if api_key else {},
-            timeout=httpx.Timeout(SILENCE_S, connect=CONNECT_S),
+            timeout=httpx.Timeout(STATUS_S, connect=CONNECT_S),
             limits=httpx.Limits(max_connections=None),
             trust_env=trust_env,
             verify=verify,
@@ -142,10 +141,10 @@ class Client:
         with self._http[url].stream("POST", url + path, json=body) as response:
             if response.status_code != 200:
                 raise _refusal(response)
+            response.request.extensions["timeout"]["read"] = SILENCE_S
             for event in _events(response):
                 if "error" in event:
-                    is_final = event["error"].get("code") in _FINAL_CODES
-                    raise (RelayError if is_final else _Broken)(event["error"]["message"])
+                    raise _failure(event["error"], should_retry=True)
                 for choice in event["choices"]:
                     yield _chunk(event, choice)
                     if choice["finish_reason"]:
@@ -181,8 +180,14 @@ def _events(response: httpx.Response) -> Iterator[dict[str, Any]]:
 
 
 def _refusal(response: httpx.Response) -> Exception:
+    should_retry = response.status_code in _WORTH_RETRYING
     try:
-        message = json.loads(response.read())["error"]["message"]
+        return _failure(json.loads(response.read())["error"], should_retry)
     except (ValueError, KeyError, TypeError):  # It came from a proxy.
-        message = f"{response.status_code} {response.reason_phrase}"
-    return _Broken(message) if response.status_code in _WORTH_RETRYING else RelayError(message)
+        return _failure({"message": f"{response.status_code} {response.reason_phrase}"}, should_retry)
+
+
+def _failure(error: Mapping[str, Any], should_retry: bool) -> Exception:
+    """`should_retry` holds unless the error says otherwise."""
+    message = error["message"]
+    return _Broken(message) if error.get("should_retry", should_retry) else RelayError(message)

@@ -63,13 +63,15 @@ class ApiError(Exception):
         self.status = status
         self.code = code
         self.param = param
+        # Whether the same request, with the same seed, may succeed later or elsewhere.
+        self.should_retry = status in (408, 429, 503) or code == "internal_error"
         self.retry_after_s = RETRY_AFTER_S
         self.more_headers: dict[str, str] = {}
 
     def body(self, extra: Mapping[str, object] | None = None) -> dict[str, object]:
         kind = _TYPES.get(self.status, "invalid_request_error")
         error = {"message": str(self), "type": kind, "code": self.code, "param": self.param}
-        return {"error": {**error, **(extra or {})}}
+        return {"error": {**error, "should_retry": self.should_retry, **(extra or {})}}
 
     def anthropic_body(self, extra: Mapping[str, object] | None = None) -> dict[str, object]:
         # Anthropic's clients know other words for this.
@@ -82,11 +84,16 @@ class ApiError(Exception):
 
     @property
     def headers(self) -> dict[str, str]:
+        headers = {"x-should-retry": str(self.should_retry).lower()}  # The official SDKs obey it.
         if self.status == 401:
-            return {"WWW-Authenticate": "Bearer"}
-        return (
-            {"Retry-After": str(self.retry_after_s)} | self.more_headers if self.status in (429, 503) else {}
-        )
+            headers["WWW-Authenticate"] = "Bearer"
+        elif self.status in (429, 503):
+            headers |= {"Retry-After": str(self.retry_after_s)} | self.more_headers
+        return headers
+
+    @property
+    def depends_on_the_seed(self) -> bool:
+        return self.code in (Reason.INVALID_OUTPUT, "invalid_tool_call")
 
     def response(self) -> Response:
         return _Refusal(self)

@@ -77,6 +77,7 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     has_fingerprint: bool = False  # Its `resume` says which model it began on.
     began_under: int | None = None  # The KV cache's size as its answer began, if that could cut or end it.
     room_slots: int = 0  # As in `Terms`.
+    is_drawn_afresh: bool = False  # It has no seed and is not greedy, so each try gets another answer.
 
     def with_options(self, **changes: object) -> "ParsedRequest":
         return replace(self, options=replace(self.options, **changes))

@@ -79,6 +79,7 @@ def parse_generation(
         must_fit=must_fit,
         truncation=truncation,
         answer_schema=schema,
+        is_drawn_afresh=body.seed is None and prompts[0].job.sampling.temperature > 0,
         has_fingerprint=bool(body.resume and body.resume.system_fingerprint),
         began_under=_began_under(body),
     )

@@ -125,6 +125,9 @@ class RequestHandler(Response):
         except ExceptionGroup as failures:
             self._close_streams()
             error = self._explain(failures.exceptions[0])
+            # A stream's client has been sent a part of this answer, and could only resume it.
+            may_draw_again = self._request.is_drawn_afresh and not self._request.options.stream
+            error.should_retry |= may_draw_again and error.depends_on_the_seed
             self._outcome = error.code
             for failure in (failures, *failures.exceptions):
                 _break_cycles(failure)

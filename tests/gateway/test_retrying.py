@@ -1,0 +1,75 @@
+"""The gateway says whether an error is worth another try, and Relay's own client waits its turn."""
+
+import json
+
+import httpx
+import pytest
+
+from relay.client import SILENCE_S, Client, RelayError
+from relay.gateway.errors import error_for
+from relay.placement.record import Reason
+from relay.placement.timing import Timing
+from tests.gateway.readings import connect
+
+TWICE = {"type": "array", "items": {"const": 1}, "minItems": 2, "maxItems": 2, "uniqueItems": True}
+CHOICE = {"text": "a", "token_ids": [1], "finish_reason": "length"}
+ENDING = {"choices": [CHOICE], "seed": 1, "system_fingerprint": "f", "id": "cmpl-1"}
+
+
+def event(body: object) -> bytes:
+    return b"data: %b\n\n" % json.dumps(body).encode()
+
+
+@pytest.mark.parametrize("has_its_200", [False, True])
+@pytest.mark.parametrize("reason", Reason)
+def test_the_client_asks_again_only_if_that_may_help(monkeypatch, reason, has_its_200):
+    error = error_for(reason)
+    replies = [
+        httpx.Response(200, content=event(error.body()))
+        if has_its_200
+        else httpx.Response(error.status, headers=error.headers, json=error.body()),
+        httpx.Response(200, content=event(ENDING)),
+    ]
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda *_: replies.pop(0))
+
+    with Client("http://127.0.0.1:1") as client:
+        if reason in ("full", "unavailable", "cache_too_small", "stalled", "shutdown"):
+            assert [chunk.text for chunk in client.complete("a")] == ["a"]
+        else:
+            with pytest.raises(RelayError, match=str(error)[:20]):
+                list(client.complete("a"))
+
+
+def test_the_client_waits_longer_for_a_queued_streams_status_than_for_its_next_chunk(monkeypatch):
+    timeouts_s = []
+
+    def reply(_, request: httpx.Request) -> httpx.Response:
+        def body():
+            timeouts_s.append(request.extensions["timeout"]["read"])
+            yield event(ENDING)
+
+        timeouts_s.append(request.extensions["timeout"]["read"])
+        return httpx.Response(200, content=body())
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", reply)
+
+    with Client("http://127.0.0.1:1") as client:
+        list(client.complete("a"))
+
+    assert timeouts_s[0] > Timing().headers_s > timeouts_s[1] == SILENCE_S
+
+
+@pytest.mark.parametrize(
+    ("fields", "should_retry"), [({}, "true"), ({"seed": 1}, "false"), ({"temperature": 0}, "false")], ids=str
+)
+def test_an_sdk_is_told_to_ask_for_an_invalid_answer_again_only_if_it_would_get_another(
+    cluster, fields, should_retry
+):
+    with connect(cluster.url) as http:
+        body = {"prompt": "a", "guided_json": TWICE, "max_tokens": 200} | fields
+        reply = http.post("/v1/completions", json=body)
+
+    assert (reply.json()["error"]["code"], reply.headers["x-should-retry"]) == (
+        "invalid_output",
+        should_retry,
+    )
