@@ -73,3 +73,12 @@ def test_an_sdk_is_told_to_ask_for_an_invalid_answer_again_only_if_it_would_get_
         "invalid_output",
         should_retry,
     )
+
+
+def test_a_failed_reply_of_responses_has_its_log_probabilities(cluster):
+    text = {"format": {"type": "json_schema", "schema": TWICE}}
+    with connect(cluster.url) as http:
+        body = {"input": "hi", "top_logprobs": 1, "text": text, "temperature": 0}
+        error = http.post("/v1/responses", json=body).json()["error"]
+
+    assert "".join(each["token"] for each in error["logprobs"]) == error["committed"]["text"] != ""

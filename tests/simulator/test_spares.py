@@ -78,6 +78,20 @@ def test_a_spare_loads_no_layers_that_pass_its_memory(memory_bytes, layers):
     assert not shard or 100 * len(layers) + 16 * shard.capacity_pages <= memory_bytes
 
 
+@pytest.mark.parametrize("is_anothers_spare", [False, True])
+def test_a_machine_that_has_restarted_loads_the_layers_that_it_had(is_anothers_spare):
+    me = Member(Peer("b", 3, "here", "b"), "worker", 0, "", memory_bytes=10**6)
+    stages = (
+        StageSpec(Peer("a", 1, "here", "a"), 0, 2, Cost(0, 0), spare=me.peer if is_anothers_spare else None),
+        StageSpec(Peer("b", 2, "here", "b"), 2, 4, Cost(0, 0)),
+    )
+    assignments = Assignments(me, lambda _: Footprint(layer_bytes=(100,) * 4, stage_slot_bytes=1), Timing())
+
+    assignments.learn(Plan(0, 1, 1, stages, capacity_pages=100), now_s=0)
+
+    assert assignments.shard_to_hold(None).layers == range(2, 4)
+
+
 @pytest.mark.long
 def test_a_mended_ring_runs_no_more_sequences_than_its_smallest_stage_has_states_for(tmp_path):
     wide = {"linear_key_head_dim": 64, "linear_value_head_dim": 64}

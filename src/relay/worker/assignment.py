@@ -76,7 +76,8 @@ class Assignments:
         """The layers to keep loaded. A spare preloads those of a stage in its city, to take over sooner."""
         if self.assignment:
             return self._shard_of(self.assignment, self.assignment.plan.capacity_pages)
-        expected = self._find(lambda spec: spec.successor) or self._find(lambda spec: spec.spare)
+        vacated = self._find(lambda spec: self._me if spec.worker.name == self._me.name else None)
+        expected = vacated or self._find(lambda spec: spec.successor) or self._find(lambda spec: spec.spare)
         if expected and (shard := self._affordable(expected)):
             return shard
         stages = (

@@ -98,6 +98,12 @@ class ResponseReply(BlockReply):
             "bytes": list(spelled),
         }
 
+    def _kept_scores(self, choice: Choice) -> Json:
+        entries = (
+            [] if self._request.options.stream else [e for each in self._logprobs.values() for e in each]
+        )
+        return {"logprobs": _list_of(entries)} if entries else {}
+
     def _scores(self, block: Block) -> Json:
         return {"logprobs": _list_of(self._logprobs[block.index])} if block.kind == "text" else {}
 
