@@ -29,25 +29,49 @@ Open lines are copied whole with each page, so none needs a tombstone.
 
 ## `resume`
 
-Counting only a resumed request's new tokens would make every prompt free to a client that adds one token of `resume`. So it reports all that it tells its client, and is joined to a broken stream of the same tenant,
-model, prompt and seed, if there is one ([which one](bugs/w200-resume-joined-wrongly.md)). Tokens that were in flight at the break then count once too. Taking only the greatest would let one stream be resumed for ever, so at most one answer's length is forgiven.
-A client can still have the prompt and the resumed tokens of a stream that it broke read again at no charge, within its limits.
+**An answer has the serial of the request that began it. A resume shows that it belongs to one by its tokens.** Each line carries *marks*: hashes of some twenty prefixes of its output, salted with the prompt.
+A resume takes over an attempt only if it came later, their marks agree wherever both have one, it brings no more tokens than that had, and no other resume has taken it. Counting only a resume's new tokens would make every prompt free.
 
-Every hang-up leaves a line, so after three days a day's lines are replaced by what they came to. Lines that only a gateway which was away for longer had are then lost.
+| option | what goes wrong |
+|---|---|
+| Join by prompt, seed and the nearest length, as 0.5 did | Any text can be sent as a resume, and honest ones join wrongly: [W300](bugs/w300-forged-resumes-were-free.md) to [W303](bugs/w303-resumed-choices-counted-again.md). |
+| An id in `committed`, which the client repeats | The documented `resume` has none, so that needs matching all the same. And an id proves nothing about the tokens that come with it. |
+| Match once, at admission, and store it | The first half's gateway is often the one that has just been lost, with its last two seconds. |
+| A hash for every token | Each report and row would grow with its answer. |
+| **Marks, matched when lines are added up** | Between two marks a forger may change tokens. It gains at most what it has already paid for, once. |
 
-Two cases count more than the client saw. An answer that the gateway finished, but that never arrived, counts again if it is resumed. And a slow reader's backlog counts if its front stops, unless it resumes.
+Requests that are the same to the token cannot be told apart, and need not be: as many resumes as possible are given an attempt each, broken ones first. Taking the nearest greedily failed the property test on at least ten of twenty seeds, by billing a
+request too many. If one of two such requests was abandoned and the other finished unread, the resume is taken for the first's, and the tenant is not billed for the abandoned tokens.
+
+A choice is forgiven regenerated tokens up to its own length, and one ending. A client can still have the prompt and the resumed tokens of a stream that it broke read again at no charge, within its limits.
+
+A finished request joins its book's sum at once, and leaves a line that is marked as summed. Only those that share a prompt with a resume are ever added up. The latest 200,000 are kept.
+After three days a day's lines are replaced by what they came to, but only while every gateway answers.
+
+Lines of 0.5 have no marks, so any resume follows them, and their totals stay as they were. That was checked against 0.5's own code on 400 random sets of books. Pages keep 0.5's rows, with the rest in fields that it ignores.
+
+## Who holds unsaved usage
+
+A front keeps each report until a core says that a disk has it. A core keeps its book's last half minute in memory, and all that is unwritten, and sends that to three other gateways itself. Its own disk is just one more copy.
+`relay usage` exits with 0 while a gateway is merely down, since totals are promised then, and scripts read them. `--strict` is for bills. `relay remove --force` exists so that a gateway which was taken over cannot refuse its removal.
 
 ## The disk
 
 A reply waits for a commit in WAL mode, about 0.1 ms, and not for a sync. Another thread syncs the log every 0.2 s, so a slow sync delays no reply. Fronts report every 0.5 s, and writes gather for 0.1 s.
-In one trial, a gateway that was killed was short by 0.65 s of tokens. No real power cut was tried. Rows go to SQLite as one JSON text, since `executemany` would wait for the GIL once for each row.
+In one trial, a gateway that was killed was short by 0.65 s of tokens. No real power cut was tried. Rows go to SQLite fifty to a statement, since `executemany` would wait for the GIL once for each row.
 
-| `python -m experiments.tenants.books`, three gateways, 30 days | adding up | a copy to an empty disk | file |
-|---|---|---|---|
-| 30 tenants, 1,000 broken streams | 0.02 s | 0.06 s | 5 MB |
-| 10,000 tenants, 100,000 broken streams | 2.8 s | 14 s | 157 MB |
+| `python -m experiments.tenants.books`, three gateways, 30 days | adding up | a check | a copy to an empty disk | SQLite's files | the spare |
+|---|---|---|---|---|---|
+| 0.5: 30 tenants, 1,000 broken streams | 0.02 s | | 0.06 s | 5 MB | |
+| Now: the same | 0.07 s | 0.04 s | 0.12 s | 5 MB | under 1 MB |
+| Now: with 200,000 finished choices, the most that are kept | 0.15 s | 1.1 s | 12 s | 83 MB | 26 MB |
+| 0.5: 10,000 tenants, 100,000 broken streams | 2.8 s | | 14 s | 157 MB | |
+| Now: the same, with 200,000 finished choices | 12 s | 7.5 s | 45 s | 245 MB | 39 MB |
 
-A core whose file is damaged or replaced exits. Its fronts carry its streams and repeat their reports, which is simpler than moving open requests to a new book.
+The new times are from one run, on four cores that two clusters shared. A finished choice takes about 500 bytes on every gateway while it is kept, where it took none. The spare grows to the size of SQLite's file before it is written afresh.
+
+Each row has a checksum, and triggers keep their sum. The agent checks all at a start, and then for 1% of the time. SQLite drops a damaged log in silence, and a live copy of its files can be torn, so the agent also appends every page to
+a spare file. A snapshot by `VACUUM INTO` would write the whole file every few seconds.
 
 ## What it costs
 

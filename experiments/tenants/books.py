@@ -1,14 +1,19 @@
-"""How long the books take at size: python -m experiments.tenants.books TENANTS DAYS BROKEN_STREAMS"""
+"""How long the books take at size: python -m experiments.tenants.books TENANTS DAYS BROKEN [FINISHED]"""
 
+import itertools
+import secrets
 import sys
 import tempfile
 import time
+from collections.abc import Iterable
 from contextlib import contextmanager
 from datetime import date, timedelta
 from pathlib import Path
 
-from relay.gateway.accounts.database import Changes, Database, new_book
+from relay.gateway.accounts.database import MAX_SUMMED_LINES, Database, new_book
+from relay.gateway.accounts.spare import Spare
 from relay.gateway.accounts.totals import Counts, Heading, Row
+from relay.gateway.protocol.details import Detail, Ending, marks_of
 
 
 @contextmanager
@@ -18,24 +23,43 @@ def timed(what: str):
     print(f"{what}: {time.monotonic() - began_s:.3f} s")
 
 
-def main(folder: Path, tenants: int, days: int, broken: int) -> None:
+def main(folder: Path, tenants: int, days: int, broken: int, finished: int = MAX_SUMMED_LINES) -> None:
     ours, copy, counts = Database(folder / "ours"), Database(folder / "copy"), Counts(1, 900, 800, 200)
+    versions = itertools.count(1)
+
+    def write(book: str, rows: Iterable[Row]) -> None:
+        ours.write(book, 0, version := next(versions), [(version, row) for row in rows], {})
+
+    def line(heading: Heading, ending: Ending) -> Row:
+        marks = marks_of(range(200), 0, 200, secrets.token_bytes())
+        detail = Detail(
+            ending, 0, 900, 800, marks, False, secrets.token_bytes(8), 2**30, time.time_ns() // 10**6
+        )
+        names = f"0/{secrets.token_hex(12)}", secrets.token_hex(16)
+        return Row(heading, counts, *names, detail=detail, is_summed=ending == Ending.COMPLETE)
+
     for book in (new_book() for _ in range(3)):
         for number in range(days):
             day = str(date(2026, 1, 1) + timedelta(number))
             headings = [Heading(day, f"tenant-{n}", "toy") for n in range(tenants)]
-            ours.write(book, 1 + number, Changes(sums=dict.fromkeys(headings, counts)))
-    rows = [Row(headings[n % tenants], counts, f"0/{new_book()}", new_book()) for n in range(broken)]
-    ours.write(book, days + 1, Changes({row.line: row for row in rows}))
+            write(book, (Row(each, counts) for each in headings))
+    for ending, count in ((Ending.BROKEN, broken), (Ending.COMPLETE, finished)):
+        for start in range(0, count, 1000):
+            write(book, (line(headings[n % tenants], ending) for n in range(start, min(start + 1000, count))))
     with timed("1,000 requests' writes, one by one"):
         for number in range(1000):
-            ours.write(book, days + 2 + number, Changes(sums={headings[number % tenants]: counts}))
+            write(book, [Row(heading := headings[number % tenants], counts), line(heading, Ending.COMPLETE)])
     with timed("all usage"):
         ours.usage()
+    with timed("a check for damage"):
+        ours.check()
+    with timed("a new spare"):
+        Spare(folder / "ours").follow(ours)
     with timed("a copy to an empty disk"):
         while pages := ours.pages_for(copy.versions()):
             copy.merge(pages)
-    print(f"{sum(each.stat().st_size for each in (folder / 'ours').iterdir()) / 1e6:.0f} MB")
+    for each in sorted((folder / "ours").iterdir()):
+        print(f"{each.name}: {each.stat().st_size / 1e6:.0f} MB")
 
 
 if __name__ == "__main__":

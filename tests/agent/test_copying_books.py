@@ -1,43 +1,156 @@
-"""How often gateways copy their books, when many streams are open."""
+"""Agents copy books, hand them over, and say what a total lacks (P113, P202)."""
 
 import asyncio
+import time
 from contextlib import closing
 from pathlib import Path
-from unittest.mock import Mock
+from types import SimpleNamespace
 
 import pytest
 
-from relay.agent.accounts import Accountant
-from relay.gateway.accounts.database import Changes, Database
-from relay.gateway.accounts.totals import Counts, Heading, Row
+from relay.agent.accounts import Accountant, UsageQuery
+from relay.control.joining.client import NoAnswerError
+from relay.gateway.accounts.courier import Courier
+from relay.gateway.accounts.database import Database
+from relay.gateway.accounts.pages import Books
+from relay.gateway.accounts.totals import Counts, Heading, Row, day_of
+from relay.gateway.errors import ApiError
+from tests.gateway.billing import accounts_in, total, write
 
 STREAMS = 1500  # At each of two gateways.
+DAY = Heading("2027-01-01", "tenant", "toy")
 
 
-def open_streams(folder: Path, book: str) -> None:
-    row = Row(Heading("2027-01-01", "tenant", "toy"), Counts(1, 5, 0, 1), is_open=True)
-    lines = {f"{book}{n}": row._replace(line=f"{book}{n}") for n in range(STREAMS)}
-    with closing(Database(folder)) as database:
-        database.write(book, 1, Changes(lines))
+class Agents:
+    """Each one's address is its name. None copies anything by itself, unless a test runs it."""
+
+    def __init__(self, folder: Path, names: str) -> None:
+        self._folder, self._loop = folder, asyncio.get_running_loop()
+        gateways = {name: SimpleNamespace(address=name) for name in names}
+        roster = SimpleNamespace(gateways=gateways, current_gateways=gateways, addresses_for=lambda _: names)
+        self._gossipers = {
+            name: SimpleNamespace(name=name, roster=roster, others=names.replace(name, "")) for name in names
+        }
+        self.of = {name: Accountant(folder / name, each, self) for name, each in self._gossipers.items()}
+        self.link(names)
+
+    def link(self, names: str) -> None:
+        """Only these hear each other."""
+        for name, each in self._gossipers.items():
+            others = names.replace(name, "") if name in names else ""
+            each.answering = {
+                other: SimpleNamespace(standing=SimpleNamespace(name=other)) for other in others
+            }
+
+    def ask(self, address: str, path: str, _reply: type, request: Books):
+        if path == "pause":
+            return self.of[address].pause()
+        try:
+            return asyncio.run_coroutine_threadsafe(self.of[address].hear(request), self._loop).result()
+        except ApiError as error:
+            raise NoAnswerError(str(error)) from None
+
+    def serve(self, name: str, serial: str) -> None:
+        with closing(Database(self._folder / name)) as database:
+            write(database, name, Row(DAY, Counts(1, 5, 0, 9), f"0/{serial}", serial))
+
+    def requests_on(self, name: str) -> int:
+        with closing(Database(self._folder / name)) as database:
+            return total(database).requests
+
+
+@pytest.mark.parametrize("asked", "ab")
+def test_a_hand_over_leaves_the_usage_on_a_second_disk(tmp_path, asked):
+    async def story() -> None:
+        (agents := Agents(tmp_path, "ab")).serve("b", "last")
+        await agents.of[asked].hand_over("b")
+
+        assert agents.requests_on("a") == 1
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("asked", "ab")
+@pytest.mark.parametrize("fault", ["cut off", "no disk there", "only in memory"])
+def test_a_hand_over_that_fails_says_so(tmp_path, asked, fault):
+    async def story() -> None:
+        (agents := Agents(tmp_path, "ab")).serve("b", "last")
+        if fault == "cut off":
+            agents.link("")
+        elif fault == "no disk there":
+            (tmp_path / "a").touch()
+        else:
+            await agents.of["b"].hear(Books({}, unwritten={"b": 2}))
+
+        with pytest.raises(ApiError):
+            await agents.of[asked].hand_over("b")
+
+    asyncio.run(story())
+
+
+def test_what_a_gateway_serves_until_it_has_stopped_is_taken_over(tmp_path):
+    async def story() -> None:
+        (agents := Agents(tmp_path, "ab")).serve("b", "first")
+        has_stopped = iter([False, True])
+        agents.of["b"].pause = lambda: agents.serve("b", str(answer := next(has_stopped))) or answer
+        await agents.of["a"].take_over("b")
+
+        assert agents.requests_on("a") == 3
+
+    asyncio.run(story())
+
+
+def test_a_total_names_the_gateways_that_it_lacks(tmp_path):
+    async def story() -> None:
+        (agents := Agents(tmp_path, "abc")).serve("b", "saved")
+        whole = await agents.of["a"].usage(UsageQuery())
+        agents.link("ab")
+        await agents.of["b"].hear(Books({}, unwritten={"b": 2}))
+        short = await agents.of["a"].usage(UsageQuery())
+
+        assert not whole.gaps and [each.may_lack for each in whole.usage] == [()]
+        assert [(each.gateway, each.is_certain) for each in short.gaps] == [("c", False), ("b", True)]
+        assert [each.may_lack for each in short.usage] == [("b", "c")]
+
+    asyncio.run(story())
+
+
+def test_a_day_stays_open_for_a_gateway_that_is_away(tmp_path):
+    async def story() -> None:
+        agents = Agents(tmp_path, "ab")
+        for name in "ab":
+            agents.serve(name, f"broken at {name}")
+        for linked in ("", "ab"):
+            agents.link(linked)
+            for each in agents.of.values():
+                await each.close_days(DAY.day)
+
+        assert [agents.requests_on(name) for name in "ab"] == [2, 2]
+
+    asyncio.run(story())
 
 
 @pytest.mark.long
 def test_a_gateways_own_book_is_copied_at_once_and_anothers_is_passed_on_later(tmp_path: Path):
-    async def story() -> list[set[str]]:
-        loop, registrars, gossiper = asyncio.get_running_loop(), Mock(), Mock(answering={"c": None})
-        gossiper.roster.addresses_for.return_value = ["c"]
-        a, b, c = (Accountant(tmp_path / name, gossiper, registrars) for name in "abc")
-        registrars.ask = lambda *call: asyncio.run_coroutine_threadsafe(c.hear(call[-1]), loop).result()
-        for name in "ab":
-            open_streams(tmp_path / name, name)
-        await b.hear(await a.hear(await b.hear(None)))
-        running, seen = asyncio.create_task(b.run()), [set()]
+    def open_streams(book: str) -> list[Row]:
+        heading = DAY._replace(day=day_of(time.time()))
+        return [Row(heading, Counts(1, 5, 0, 1), f"0/{book}{n}", is_open=True) for n in range(STREAMS)]
+
+    async def story() -> None:
+        agents, core = Agents(tmp_path, "bc"), accounts_in(tmp_path / "b")
+        with closing(Database(tmp_path / "b")) as database:
+            write(database, "a", *open_streams("a"))
+        for row in open_streams("b"):
+            core.book.put(row)
+        courier = Courier(core.book, lambda: "bc", lambda address, books: agents.of[address].hear(books))
+        running, seen = asyncio.gather(agents.of["b"].run(), core.run(), courier.run()), [set()]
         async with asyncio.timeout(120):
-            while seen[-1] != {"a", "b"}:
+            while len(seen[-1]) < 2:
                 await asyncio.sleep(0.1)
-                if (books := set((await c.hear(None)).versions)) != seen[-1]:
+                if (books := set(await agents.of["c"].folder.use(Database.versions))) != seen[-1]:
                     seen.append(books)
         running.cancel()
-        return seen
 
-    assert asyncio.run(story()) == [set(), {"b"}, {"a", "b"}]
+        assert seen == [set(), {own := core.book.tail.book}, {"a", own}]
+
+    asyncio.run(story())

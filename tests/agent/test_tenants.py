@@ -269,11 +269,12 @@ def test_on_a_full_disk_serving_goes_on_with_an_alert_and_no_usage_is_lost(bille
 
     core.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     expected = sum((told(Stream(http, through, max_tokens=80).until().usage) for _ in range(3)), Counter())
-    assert is_alerting() and not billed.usage("crowded")
+    assert is_alerting()
+    billed.machines.wait_until(lambda: billed.usage("crowded") == expected, 60)
 
     core.rlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
-    billed.machines.wait_until(lambda: billed.usage("crowded") == expected, 60)
-    assert not is_alerting()
+    billed.machines.wait_until(lambda: not is_alerting(), 60)
+    assert [billed.usage("crowded", gateway) for gateway in range(3)] == [expected] * 3
 
 
 def test_a_gateway_that_is_switched_off_once_it_has_drained_takes_no_usage_with_it(billed):

@@ -105,6 +105,10 @@ class ScriptedGateway:
     async def serve(self, path: str, body: bytes, send) -> None:
         has_ended, self.out_of_time, self.has_closed_a_stream = (asyncio.Event() for _ in range(3))
 
+        async def receive() -> dict:
+            await has_ended.wait()
+            return {"type": "http.disconnect"}
+
         async def deliver(message) -> None:
             await send(message)
             if message["type"] == "http.response.body" and not message.get("more_body"):
@@ -128,7 +132,7 @@ class ScriptedGateway:
         except ApiError as error:
             handler = error.response()
         scope = {"type": "http", "method": "POST", "path": path, "headers": [], "keys": ()}
-        await Receipts(handler, self, ROUTES)(scope, has_ended.wait, deliver)
+        await Receipts(handler, self, ROUTES)(scope, receive, deliver)
 
     def _respond(self, request: httpx2.Request) -> httpx2.Response:
         sent = []

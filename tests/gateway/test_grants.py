@@ -1,7 +1,9 @@
 """A core takes another's sealed word that a stream was admitted, and never a front's alone."""
 
+import asyncio
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from relay.gateway.protocol.grants import LIFE_S, Grant
 from relay.gateway.protocol.messages import Hello, Start
 from relay.options import ApiOptions
 from relay.ring.messages import Job
+from tests.gateway.billing import report_of
 
 FRONT = Hello("", "a", "http://a:1", 0, demands_keys=True)
 KEY = "sk-0123456789abcdef0123456789abcdef"
@@ -23,10 +26,10 @@ START = Start(1, (KEY,), Job("anyone", (1, 2), 9, Sampling(1, prompt_logprobs=1)
 
 @pytest.fixture
 def desk_with(tmp_path):
-    def desk(keys: str) -> RealDesk:
+    def desk(keys: str, accounts=None) -> RealDesk:
         (path := tmp_path / "keys").write_text(f"{keys}\n")
         rings, api = SimpleNamespace(), ApiOptions(api_keys=path)
-        return RealDesk(rings, ApiKeys(api, 1), ModelLimits(100, 100), None, None, None, None, "toy")
+        return RealDesk(rings, ApiKeys(api, 1), ModelLimits(100, 100), None, None, accounts, None, "toy")
 
     return desk
 
@@ -63,3 +66,12 @@ def test_an_altered_grant_admits_nothing(desk_with, grant, changes):
 
 def test_a_grant_lapses(grant):
     assert not grant.admits(grant.serial, grant.choice, grant.job, time.time() + LIFE_S)
+
+
+@pytest.mark.parametrize("keys", [f"{KEY} renamed", f"{KEY}0 acme"], ids=["renamed", "rotated"])
+def test_a_report_is_billed_to_the_tenant_that_was_admitted(desk_with, grant, keys):
+    report = replace(report_of("serial"), keys=(KEY,), grant=grant)
+
+    asyncio.run(desk_with(keys, accounts := AsyncMock()).on_report(FRONT, report))
+
+    assert accounts.on_report.call_args.args[1].tenant == "acme"

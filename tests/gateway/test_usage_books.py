@@ -2,39 +2,43 @@
 
 import asyncio
 import shutil
-from contextlib import closing
-from functools import reduce
+import time
+from contextlib import closing, suppress
 from itertools import permutations
+from pathlib import Path
 from random import Random
+from typing import NamedTuple
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from relay.gateway.accounts.database import MAX_RECORDS, PAGE_ROWS, Changes, Database
+from relay.gateway.accounts.database import Database
+from relay.gateway.accounts.pages import PAGE_ROWS, Page
 from relay.gateway.accounts.records import Part
+from relay.gateway.accounts.schema import MAX_RECORDS
 from relay.gateway.accounts.tabs import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, Tab
-from relay.gateway.accounts.totals import Counts, Heading, Row, Usage
-from relay.gateway.protocol.bills import Label, Line, Summary
+from relay.gateway.accounts.totals import Counts, Heading, Row, Usage, day_of
+from relay.gateway.errors import ApiError
+from relay.gateway.protocol.bills import Label, Summary
 from relay.gateway.protocol.messages import Report
+from tests.gateway.billing import accounts_in, copy_some, gateways, report_of, total, write
 
 MONDAY, TUESDAY = (Heading(day, "acme", "toy") for day in ("2026-01-05", "2026-01-06"))
 ACME = Caller("acme", None, "toy", "")
 COMPLETE = Summary("/v1/completions", 200, "complete", 0, 0, 0, 0)
-
-
-def total(database: Database, *days: str) -> Counts:
-    rows = database.usage(*days)
-    return reduce(
-        Counts.plus, (Counts(*(getattr(row, name) for name in Counts._fields)) for row in rows), Counts()
-    )
-
-
-def copy_some(source: Database, target: Database) -> bool:
-    target.merge(pages := source.pages_for(target.versions()))
-    return bool(pages)
-
-
-def lines(*rows: Row) -> Changes:
-    return Changes({row.line: row for row in rows})
+# One of two gateways of Relay 0.5 left this at a power cut. Its own `relay usage` gave these, right or wrong.
+OLD_ACCOUNTS = Path(__file__).parent / "old_accounts" / "0.5.tar.xz"
+OLD_USAGE = [
+    Usage("carried", "toy", 1, 21, 0, 150),
+    Usage("choices", "toy", 3, 63, 48, 120),
+    Usage("cut", "toy", 1, 21, 0, 229),
+    Usage("forged", "toy", 1, 1, 0, 30),
+    Usage("left", "toy", 1, 21, 0, 10),
+    Usage("plain", "toy", 4, 84, 48, 30),
+    Usage("resumed", "toy", 1, 21, 21, 60),
+    Usage("unread", "toy", 2, 42, 16, 40),
+]
 
 
 @pytest.fixture
@@ -54,25 +58,25 @@ def other(tmp_path):
 def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_total_falls(seed, tmp_path):
     async def story() -> None:
         rng, folders = Random(seed), [tmp_path / name for name in "abc"]
-        copies, cores = list(map(Database, folders)), [Accounts("", folder) for folder in folders]
+        copies, cores = list(map(Database, folders)), [accounts_in(folder) for folder in folders]
         running = [asyncio.create_task(core.run()) for core in cores]
         sent, seen = Counts(), [Counts()] * 3
         for number in range(60):
             label, at, sends = Label(f"request {number}"), rng.randrange(3), 0
             counts = sorted(rng.sample(range(1, 99), 3))
             for tokens in (*counts, None):
-                line = Line(0, "alike", 0, 10, 4, tokens or counts[-1])
+                line = replace(report_of("").lines[0], output_tokens=tokens or counts[-1])
                 for _ in range(1 + (rng.random() < 0.1)):  # Its answer was lost.
                     at, sends = rng.randrange(3) if rng.random() < 0.15 else at, sends + 1
                     told = ((), COMPLETE) if tokens is None else ((line,), None)
                     await cores[at].on_report(Report(0, (), "", label, *told, sends), ACME)
                 if rng.random() < 0.05:  # It crashes.
                     running[at].cancel()
-                    cores[at] = Accounts("", folders[at])
+                    cores[at] = accounts_in(folders[at])
                     running[at] = asyncio.create_task(cores[at].run())
                 copy_some(*rng.sample(copies, 2))
                 most, before, seen = (
-                    sent.plus(Counts(1, 10, 4, line.output_tokens)),
+                    sent.plus(Counts(1, 10, 0, line.output_tokens)),
                     seen,
                     list(map(total, copies)),
                 )
@@ -86,19 +90,19 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
             copy_some(source, target)
 
         assert list(map(total, copies)) == [sent] * 3
-        kept = {row.line for page in copies[0].pages_for({}) for _, row in page.rows}
+        kept = {row.line for page in copies[0].pages_for({}) for _, row in page.entries if not row.is_summed}
         assert 1 < len(kept) < 45  # The rest are in the sums.
 
     asyncio.run(story())
 
 
 def test_a_long_book_is_copied_in_pages_and_is_never_overcounted_on_the_way(one, other):
-    one.write("book", 1, lines(Row(MONDAY, Counts(1), "0/open", is_open=True)))
+    write(one, "book", Row(MONDAY, Counts(1), "0/open", is_open=True))
     copy_some(one, other)
-    one.write("book", 2, Changes(summed=["0/open"], sums={MONDAY: Counts(1)}))
+    write(one, "book", Row(MONDAY, Counts(1), "0/open", is_summed=True), Row(MONDAY, Counts(1)))
     for version in range(3, 7):
         headings = (MONDAY._replace(tenant=f"{version} {number}") for number in range(PAGE_ROWS // 2))
-        one.write("book", version, Changes(sums=dict.fromkeys(headings, Counts(output_tokens=1))))
+        write(one, "book", *(Row(each, Counts(output_tokens=1)) for each in headings))
 
     totals = []
     while copy_some(one, other):
@@ -112,10 +116,16 @@ def test_an_old_disk_catches_up_and_takes_nothing_back(other, tmp_path):
         with closing(Database(tmp_path / "own")) as own:
             shutil.copytree(tmp_path / "own", tmp_path / "old")
             for _ in range(2):  # As after an error that came too late to undo the write.
-                own.write("book", version, Changes(sums={MONDAY: Counts(1, 5, 0, 7)}))
+                own.write(
+                    "book",
+                    0,
+                    version,
+                    [(version, Row(MONDAY, Counts(version, 5 * version, 0, 7 * version)))],
+                    {},
+                )
             copy_some(own, other)
     with closing(Database(tmp_path / "old")) as old:
-        old.write("next life", 1, Changes(sums={MONDAY: Counts(1, 1, 1, 1)}))
+        write(old, "next life", Row(MONDAY, Counts(1, 1, 1, 1)))
         copy_some(old, other)
         copy_some(other, old)
 
@@ -123,9 +133,9 @@ def test_an_old_disk_catches_up_and_takes_nothing_back(other, tmp_path):
 
 
 def test_a_stream_resumed_the_next_day_counts_once_even_after_its_day_is_closed(one, other):
-    one.write("a", 1, lines(Row(MONDAY, Counts(1, 50, 0, 30), "0/broken", "digest")))
-    other.write("b", 1, lines(Row(TUESDAY, Counts(1, 50, 48, 80), "0/resumed", "digest", 25)))
-    other.write("b", 2, lines(Row(TUESDAY, Counts(1, 9, 0, 2), "0/forged", "unknown", 1)))
+    write(one, "a", Row(MONDAY, Counts(1, 50, 0, 30), "0/broken", "digest"))
+    write(other, "b", Row(TUESDAY, Counts(1, 50, 48, 80), "0/resumed", "digest", 25))
+    write(other, "b", Row(TUESDAY, Counts(1, 9, 0, 2), "0/forged", "unknown", 1))
     copy_some(one, other)
     copy_some(other, one)
     expected = [
@@ -139,12 +149,12 @@ def test_a_stream_resumed_the_next_day_counts_once_even_after_its_day_is_closed(
         copy_some(closer, copier)
         assert one.usage(by_day=True) == other.usage(by_day=True) == expected
     assert total(one, TUESDAY.day) == Counts(1, 9, 0, 2)
-    assert not any(row.digest == "digest" for page in one.pages_for({}) for _, row in page.rows)
+    assert not any(row.digest == "digest" for page in one.pages_for({}) for _, row in page.entries)
 
 
 def test_a_stream_that_is_resumed_again_and_again_is_not_free(one):
     resumes = (Row(MONDAY, Counts(1, 5, 0, 101), f"0/{number}", "digest", 1) for number in range(50))
-    one.write("a", 1, lines(Row(MONDAY, Counts(1, 5, 0, 1), "0/broken", "digest"), *resumes))
+    write(one, "a", Row(MONDAY, Counts(1, 5, 0, 1), "0/broken", "digest"), *resumes)
 
     assert total(one).output_tokens == 1 + 50 * 100 - 101
 
@@ -159,8 +169,8 @@ def test_a_resume_joins_the_stream_that_it_follows_among_others_that_asked_the_s
         Row(MONDAY, Counts(1, 5, 0, 200), later, "digest"),
     ]
     totals = []
-    for version, row in enumerate(rows, 1):
-        one.write("a", version, lines(row))
+    for row in rows:
+        write(one, "a", row)
         totals.append(total(one).output_tokens)
 
     assert totals == [150, 300, 309, 509]
@@ -169,18 +179,16 @@ def test_a_resume_joins_the_stream_that_it_follows_among_others_that_asked_the_s
 @pytest.mark.long
 @pytest.mark.untimed
 def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_once(one, other, tmp_path):
-    def tell(core: Accounts, tenant: str, key: str | None = None):
-        report = Report(0, (), tenant, Label(tenant), (Line(0, "alike", 1, 1, 0, 2),), COMPLETE)
-        return core.on_report(report, Caller(tenant, key, "toy", ""))
+    async def tell(core: Accounts, tenant: str, key: str | None = None):
+        with suppress(ApiError):  # So many may take longer than a client waits.
+            await core.on_report(report_of(tenant), Caller(tenant, key, "toy", ""))
 
     async def story() -> None:
-        crowded, quiet = cores = [Accounts("", tmp_path / name) for name in ("one", "other")]
+        crowded, quiet = cores = [accounts_in(tmp_path / name) for name in ("one", "other")]
         running = [asyncio.create_task(core.run()) for core in cores]
         await asyncio.gather(*(tell(crowded, f"user {number}") for number in range(MAX_USERS_A_DAY + 50)))
         await asyncio.gather(tell(crowded, "acme", "key"), tell(crowded, "carried"), tell(quiet, "carried"))
-        while crowded.book.notices:  # noqa: ASYNC110
-            await asyncio.sleep(0.1)
-        await crowded.finish()
+        await asyncio.gather(*(core.finish(deadline_s=float("inf")) for core in cores))
         for task in running:
             task.cancel()
 
@@ -191,9 +199,9 @@ def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_on
     assert (len(requests), requests["acme"], requests[OTHER_USERS]) == (MAX_USERS_A_DAY + 2, 1, 51)
 
 
-@pytest.mark.parametrize("name", ["", "007", "1e3", "null", '["x"]', "é🙂'\";--"])
+@pytest.mark.parametrize("name", ["", "007", "1e3", "null", "a\0b", '["x"]', "é🙂'\";--"])
 def test_a_tenants_name_stays_text(one, other, name):
-    one.write("1e5", 1, Changes(sums={MONDAY._replace(tenant=name): Counts(1)}))
+    write(one, "1e5", Row(MONDAY._replace(tenant=name), Counts(1)))
     copy_some(one, other)
 
     assert [row.tenant for row in other.usage()] == [name] and other.versions() == {"1e5": 1}
@@ -205,8 +213,73 @@ def test_a_flood_of_refusals_pushes_out_only_older_refusals(one):
     def part(request_id: str) -> Part:
         return Part((tab := Tab(Label("serial", request_id), ACME)).since, tab.record("gateway"))
 
-    one.write("a", 1, Changes(records={"served": {"a": part("served")}, "refused": {"b": part("refused")}}))
+    one.write("a", 0, 0, [], {"served": {"a": part("served")}, "refused": {"b": part("refused")}})
     flood = dict.fromkeys(map(str, range(MAX_RECORDS["refused"])), part("flood"))
-    one.write("a", 2, Changes(records={"refused": flood}))
+    one.write("a", 0, 0, [], {"refused": flood})
 
     assert [len(one.parts(request_id, 9)) for request_id in ("served", "refused", "flood")] == [1, 0, 9]
+
+
+def test_closing_a_day_keeps_its_total_and_leaves_no_line(tmp_path):
+    async def story() -> Counts:
+        async with gateways(tmp_path) as cluster:
+            unread = await cluster.answer()
+            await cluster.answer()
+            await cluster.answer(1, resume=unread.resume(5), max_tokens=120)
+            return await cluster.bill()
+
+    assert asyncio.run(story()) == (due := Counts(2, 20, 0, 220))
+    with closing(Database(tmp_path / "0")) as database:
+        for step in (database.forget_summed, database.close_days):
+            step(day_of(time.time(), 1))
+            assert total(database) == due
+        assert not any(row.digest for page in database.pages_for({}) for _, row in page.entries)
+
+
+def test_the_accounts_of_relay_0_5_open_with_the_same_totals_and_records(tmp_path, other):
+    shutil.unpack_archive(OLD_ACCOUNTS, tmp_path)
+    with closing(Database(tmp_path / "accounts")) as old:
+        old.check()
+        copy_some(old, other)
+        assert old.usage() == other.usage() == OLD_USAGE and old.parts(None, 100)
+
+        old.close_days("9")
+        assert old.usage() == OLD_USAGE
+
+
+class OldRow(NamedTuple):
+    heading: Heading
+    counts: Counts
+    line: str
+    digest: str
+    resumed_tokens: int
+    is_open: bool
+    is_complete: bool
+
+
+class OldPage(msgspec.Struct):
+    """All that a gateway of Relay 0.5 reads, keeps and passes on."""
+
+    book: str
+    after: int
+    version: int
+    rows: list[tuple[int, OldRow]]
+
+
+def test_books_that_pass_through_a_gateway_of_relay_0_5_keep_their_totals(tmp_path, other):
+    async def story() -> Counts:
+        async with gateways(tmp_path) as cluster:
+            await cluster.answer(n=2)
+            await (broken := await cluster.ask(prompt=[301] * 5)).generate(30).end()
+            await cluster.answer(1, prompt=[301] * 5, resume=broken.resume(25))
+            await (await cluster.ask(n=2)).generate(3, 4).tell()
+            return await cluster.bill()
+
+    shutil.unpack_archive(OLD_ACCOUNTS, tmp_path)
+    (tmp_path / "accounts").rename(tmp_path / "0")
+    asyncio.run(story())
+    with closing(Database(tmp_path / "0")) as upgraded:
+        kept = msgspec.json.decode(msgspec.json.encode(upgraded.pages_for({})), type=list[OldPage])
+        other.merge(msgspec.json.decode(msgspec.json.encode(kept), type=list[Page]))
+
+        assert other.usage() == upgraded.usage() == [Usage("acme", "toy", 3, 25, 0, 307), *OLD_USAGE]

@@ -1,45 +1,45 @@
-"""An agent's part in the accounts: it copies books between gateways, answers operators, and arbitrates."""
+"""An agent's part in the accounts: it copies books between gateways, answers operators, and arbitrates.
+
+What must always hold: a total is whole, or names what it lacks. Only a periodic copy may fail in silence.
+"""
 
 import asyncio
 import random
-import sqlite3
 import time
-from collections.abc import Callable
-from contextlib import closing, suppress
-from datetime import UTC, date, datetime, timedelta
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from datetime import date
 from functools import partial
 from pathlib import Path
+from types import MappingProxyType
 from typing import Annotated, TypeVar
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
+from relay.agent.accounts_folder import AccountsFolder
 from relay.agent.gossip import Gossiper
 from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
-from relay.gateway.accounts.database import Database, Page, is_damage, set_aside, sync
+from relay.gateway.accounts.database import Database, damage_notice, sync, those_set_aside
 from relay.gateway.accounts.limiter import Limiter
+from relay.gateway.accounts.pages import COPY_EVERY_S, PARTNERS, Books, Page
 from relay.gateway.accounts.records import UNFINISHED, Part, RequestRecord, combined
-from relay.gateway.accounts.totals import Usage
+from relay.gateway.accounts.totals import OPEN_DAYS, Gap, UsageReport, day_of
 from relay.gateway.errors import ApiError
 
-COPY_EVERY_S = 2.0
-PARTNERS = 3  # The gateways that each one calls. They are at different sites, if there are any.
-# A copy of a book has a row for each open stream. Once the cluster has more than a round allows, each round
-# copies only the gateway's own book, and the others' are passed on as often as this allows.
+# A copy of a book has a row for each open stream. Each core copies its own, and the rest are passed on as
+# often as this allows.
 PASSED_ON_ROWS_PER_S = 500
-CLOSE_DAYS_EVERY_S = 3600.0
-OPEN_DAYS = 3  # A broken stream that is resumed later than this counts again.
+CLOSE_DAYS_EVERY_S = 600.0
+UNWRITTEN_S = 5 * COPY_EVERY_S  # A core that cannot write says so more often than this.
 MAX_PAGES = 10_000  # In one exchange.
 ENDING_S = 0.3  # A request's record is written within this time of its reply.
+PAUSING_S = 15.0  # For a gateway's front and core to stop.
+
+SILENT = "it does not answer, so what it had not yet copied is missing until it is back"
+UNWRITTEN = "it holds usage in memory that no disk has taken; make room on its disk"
 
 Result = TypeVar("Result")
-
-
-class Books(Struct, frozen=True):
-    """What one gateway tells another."""
-
-    versions: dict[str, int]  # Of every book that the sender has.
-    pages: list[Page] = []  # Some of what the receiver was last known to lack.
-    wants_pages: bool = True
 
 
 class UsageQuery(Struct, frozen=True, forbid_unknown_fields=True):
@@ -56,10 +56,11 @@ class RecordsQuery(Struct, frozen=True, forbid_unknown_fields=True):
 
 class Accountant:
     def __init__(self, folder: Path, gossiper: Gossiper, registrars: Registrars) -> None:
-        self._folder, self._gossiper, self._registrars = folder, gossiper, registrars
+        self._gossiper, self._registrars = gossiper, registrars
+        self.folder = AccountsFolder(folder, gossiper.name)
         self.limiter = Limiter(lambda name: gossiper.keys.tenant(name))
-        self._repairs = 0
-        self._copied: set[str] = set()  # The books that other gateways have sent, and so are not our core's.
+        self.pause: Callable[[], bool] = lambda: True  # Stops this gateway for a while. Says whether it has.
+        self._unwritten, self._unwritten_s = dict[str, int](), 0.0  # As our core last said, and until when.
 
     @property
     def arbiter(self) -> str:
@@ -74,71 +75,124 @@ class Accountant:
     async def run(self) -> None:
         """For ever. A gateway that is slow, or far behind, holds up no other's copy."""
         calls: dict[str, asyncio.Task[None]] = {}
-        closed_s = passed_on_s = time.monotonic()
+        passed_on_s = time.monotonic()
         async with asyncio.TaskGroup() as group:
+            group.create_task(self.folder.run())
+            group.create_task(self._keep_closing_days())
             while True:
                 await asyncio.sleep(COPY_EVERY_S)
                 answering = self._gossiper.answering
                 in_order = self._gossiper.roster.addresses_for(self._gossiper.name)
                 partners = [each for each in in_order if each in answering][:PARTNERS]
-                if in_full := await self._to_tell_all(partners, time.monotonic() - passed_on_s):
+                for address in await self._to_tell(partners, time.monotonic() - passed_on_s):
                     passed_on_s = time.monotonic()
-                for address in partners:
                     if address not in calls or calls[address].done():
-                        copy = self._try_exchange if address in in_full else self._give_own
-                        calls[address] = group.create_task(copy(address))
-                if time.monotonic() > closed_s + CLOSE_DAYS_EVERY_S:
-                    closed_s = time.monotonic()
-                    group.create_task(self._close_days())
+                        calls[address] = group.create_task(self._pass_on(address))
 
-    async def _to_tell_all(self, partners: list[str], since_s: float) -> list[str]:
+    async def _to_tell(self, partners: list[str], since_s: float) -> list[str]:
         pause_s = 0.0
         with suppress(ApiError):
-            pause_s = await self._with_database(Database.open_rows) / PASSED_ON_ROWS_PER_S if partners else 0
+            pause_s = await self.folder.use(Database.open_rows) / PASSED_ON_ROWS_PER_S if partners else 0
         if pause_s <= COPY_EVERY_S:
             return partners
         return [random.choice(partners)] if since_s >= pause_s else []
 
-    async def _give_own(self, address: str) -> None:
-        def lacked(theirs: Books, database: Database) -> list[Page]:
-            others = {book: version for book, version in database.versions().items() if book in self._copied}
-            return database.pages_for(theirs.versions | others)
+    async def _pass_on(self, address: str) -> None:
+        for copy in (self._fetch, self._give):  # Either disk may be full.
+            with suppress(ApiError, NoAnswerError, RefusedError):
+                await copy(address)
 
-        with suppress(ApiError):
-            theirs = await self._ask(address, "books", Books, Books({}, wants_pages=False))
-            if theirs and (pages := await self._with_database(partial(lacked, theirs))):
-                await self._ask(address, "books", Books, Books({}, pages, wants_pages=False))
+    async def _keep_closing_days(self) -> None:
+        while True:
+            await asyncio.sleep(CLOSE_DAYS_EVERY_S)
+            with suppress(ApiError):
+                await self.close_days(day_of(time.time(), -1 - OPEN_DAYS))
 
-    async def hand_over(self) -> None:
-        """After this gateway or another has drained, since it may never be back."""
-        await asyncio.gather(*map(self._try_exchange, self._gossiper.answering))
+    async def close_days(self, until: str) -> None:
+        """Not while a gateway is away, which may have lines of them. Raises ApiError, as all below do."""
+        if not await self._gather():
+            await self.folder.use(lambda database: database.close_days(until))
+        await self.folder.use(lambda database: database.forget_summed(until))
 
-    async def _close_days(self) -> None:
-        until = (datetime.now(UTC) - timedelta(OPEN_DAYS + 1)).date().isoformat()
-        with suppress(ApiError):
-            await self._with_database(lambda database: database.close_days(until))
+    async def hear(self, theirs: Books) -> Books:
+        if theirs.unwritten:
+            self._unwritten, self._unwritten_s = theirs.unwritten, time.monotonic() + UNWRITTEN_S
 
-    async def hear(self, theirs: Books | None) -> Books:
-        """Returns what to tell that gateway next. Raises ApiError, as do the next three."""
+        def answer(database: Database) -> Books:
+            versions = self._merge(database, theirs.pages)
+            pages = database.pages_for(theirs.versions) if theirs.wants_pages else []
+            return Books(versions, pages, unwritten=self._own_unwritten)
 
-        def merge(database: Database) -> Books:
-            if theirs and theirs.pages:
-                self._copied.update(database.merge(theirs.pages))
-                sync(self._folder)
-            pages = database.pages_for(theirs.versions) if theirs and theirs.wants_pages else []
-            return Books(database.versions(), pages)
+        return await self.folder.use(answer)
 
-        return await self._with_database(merge)
+    @property
+    def _own_unwritten(self) -> dict[str, int]:
+        return self._unwritten if time.monotonic() < self._unwritten_s else {}
 
-    async def usage(self, query: UsageQuery) -> list[Usage]:
-        """With all that the gateways which answer have written by now."""
-        await asyncio.gather(*map(self._exchange, self._gossiper.answering))
-        days = query.since.isoformat(), query.until.isoformat()
-        found = await self._with_database(lambda database: database.usage(*days, by_day=query.by_day))
-        return found if query.tenant is None else [each for each in found if each.tenant == query.tenant]
+    async def usage(self, query: UsageQuery) -> UsageReport:
+        """With all that the gateways which answer have saved by now."""
+        gaps, days = await self._gather(), (query.since.isoformat(), query.until.isoformat())
+        found = await self.folder.use(lambda database: database.usage(*days, by_day=query.by_day))
+        damaged = await asyncio.to_thread(those_set_aside, self.folder.path)
+        gaps += [Gap(self._gossiper.name, damage_notice(each)) for each in damaged]
+        names = tuple(sorted({each.gateway for each in gaps}))
+        wanted = (each for each in found if query.tenant in (None, each.tenant))
+        return UsageReport([replace(each, may_lack=names) for each in wanted], gaps)
+
+    async def hand_over(self, machine: str) -> None:
+        """Returns once a second gateway has saved all the usage that this machine has had."""
+        await asyncio.sleep(ENDING_S)
+        if machine == self._gossiper.name and self._gossiper.others:
+            calls = (self._give(each, self._own_unwritten) for each in self._gossiper.answering)
+            results = await asyncio.gather(*calls, return_exceptions=True)
+            why = None if None in results else "; ".join(map(str, results)) or "no other gateway answers"
+        else:
+            why = next((each.reason for each in await self._gather() if each.gateway == machine), None)
+        if why:
+            problem = f"the latest usage of {machine} is on no other gateway, and would be lost with it"
+            raise ApiError(503, "not_confirmed", f"{problem}: {why}")
+
+    async def leave(self, warn: Callable[[str], None]) -> None:
+        """After SIGTERM. It is no failure if only this disk has some usage, as when all gateways stop."""
+        try:
+            await self.hand_over(self._gossiper.name)
+        except ApiError as error:
+            warn(f"Keep this machine's disk, since {error}")
+
+    async def take_over(self, machine: str) -> None:
+        """From a gateway that runs, before it is removed. Nothing that it says afterwards is believed."""
+        await self.hand_over(machine)  # Stopping it would lose what is only in its memory.
+        address = self._gossiper.roster.gateways[machine].address
+        with suppress(NoAnswerError, RefusedError, TimeoutError):  # Protocol 10 cannot be asked to stop.
+            async with asyncio.timeout(PAUSING_S):
+                while not await self._ask(address, "pause", bool, {}):  # noqa: ASYNC110
+                    await asyncio.sleep(ENDING_S)
+        await self.hand_over(machine)
+
+    async def _gather(self) -> list[Gap]:
+        """Fetches every gateway's books. One that cannot write may have given its own to any other."""
+
+        async def fetched(address: str) -> Books | None:
+            with suppress(NoAnswerError, RefusedError):
+                return await self._fetch(address)
+            return None
+
+        answering, unwritten = self._gossiper.answering, {self._gossiper.name: self._own_unwritten}
+        for gossip, theirs in zip(
+            answering.values(), await asyncio.gather(*map(fetched, answering)), strict=True
+        ):
+            unwritten |= {gossip.standing.name: theirs.unwritten} if theirs else {}
+        ours = await self.folder.use(Database.versions)
+        if not all(_covers(ours, each) for each in unwritten.values()):  # It may have been on its way.
+            await asyncio.sleep(ENDING_S)
+            await asyncio.gather(*map(fetched, answering))
+            ours = await self.folder.use(Database.versions)
+        silent = sorted(self._gossiper.roster.current_gateways.keys() - unwritten.keys())
+        short = (name for name, versions in unwritten.items() if not _covers(ours, versions))
+        return [*(Gap(name, SILENT) for name in silent), *(Gap(name, UNWRITTEN, True) for name in short)]
 
     async def own_parts(self, query: RecordsQuery) -> list[Part]:
-        return await self._with_database(lambda database: database.parts(query.id, query.limit))
+        return await self.folder.use(lambda database: database.parts(query.id, query.limit))
 
     async def records(self, query: RecordsQuery) -> list[RequestRecord]:
         found = await self._records(query)
@@ -148,55 +202,49 @@ class Accountant:
         return found
 
     async def _records(self, query: RecordsQuery) -> list[RequestRecord]:
-        others = (self._ask(address, "records", list[Part], query) for address in self._gossiper.answering)
-        replies: list[list[Part] | None] = await asyncio.gather(self.own_parts(query), *others)
-        return combined(part for reply in replies for part in reply or ())[: query.limit]
+        async def parts_at(address: str) -> list[Part]:
+            with suppress(NoAnswerError, RefusedError):
+                return await self._ask(address, "records", list[Part], query)
+            return []
 
-    async def _try_exchange(self, address: str) -> None:
-        with suppress(ApiError):
-            await self._exchange(address)
+        replies = await asyncio.gather(self.own_parts(query), *map(parts_at, self._gossiper.answering))
+        return combined(part for reply in replies for part in reply)[: query.limit]
 
-    async def _exchange(self, address: str) -> None:
-        """Until each has what the other had as it began."""
-        first = ours = await self.hear(None)
-        wanted = None
+    async def _fetch(self, address: str) -> Books:
+        """Until we have all that it had as this began. Returns its first answer."""
+        ours = await self.folder.use(Database.versions)
+        first = theirs = await self._ask(address, "books", Books, Books(ours))
         for _ in range(MAX_PAGES):
-            if not (theirs := await self._ask(address, "books", Books, ours)):
+            if theirs.pages:
+                ours = await self.folder.use(partial(self._merge, pages=theirs.pages))
+            if _covers(ours, first.versions):
+                return first
+            theirs = await self._ask(address, "books", Books, Books(ours))
+        raise NoAnswerError(f"{address} has books without end")
+
+    async def _give(self, address: str, unwritten: Mapping[str, int] = MappingProxyType({})) -> None:
+        """Until it has all that we had as this began, and what only our core could have given it."""
+        wanted, pages = {**unwritten}, list[Page]()
+        for book, version in (await self.folder.use(Database.versions)).items():
+            wanted[book] = max(version, wanted.get(book, 0))
+        for _ in range(MAX_PAGES):
+            theirs = await self._ask(address, "books", Books, Books({}, pages, wants_pages=False))
+            if _covers(theirs.versions, wanted):
                 return
-            if theirs.versions == ours.versions:
-                return
-            ours, wanted = await self.hear(theirs), wanted or theirs
-            if _covers(ours, wanted) and _covers(theirs, first):
-                return
+            if not (pages := await self.folder.use(partial(Database.pages_for, theirs=theirs.versions))):
+                break
+        raise NoAnswerError(UNWRITTEN)
 
-    async def _ask(self, address: str, path: str, reply: type[Result], request: object) -> Result | None:
-        with suppress(NoAnswerError, RefusedError):
-            return await asyncio.to_thread(self._registrars.ask, address, path, reply, request)
-        return None
+    def _merge(self, database: Database, pages: list[Page]) -> dict[str, int]:
+        if pages:
+            database.merge(pages)
+            sync(self.folder.path)
+        return database.versions()
 
-    async def _with_database(self, work: Callable[[Database], Result]) -> Result:
-        def run() -> Result:
-            with closing(Database(self._folder)) as database:
-                return work(database)
-
-        repairs = self._repairs
-        try:
-            return await asyncio.to_thread(run)
-        except (sqlite3.Error, OSError) as error:
-            problem = f"{self._gossiper.name} cannot use {self._folder} ({error})"
-            advice = self._repair(repairs) if is_damage(error) else "make room there, or ask another gateway"
-            raise ApiError(503, "disk_failed", f"{problem}; {advice}") from None
-
-    def _repair(self, earlier_repairs: int) -> str:
-        """The core reads few pages, so it may never meet the damage. Returns what an operator should do."""
-        if not self._gossiper.answering:
-            return "no other gateway answers, so start one, or stop this one and restore that from a backup"
-        if earlier_repairs == self._repairs:  # Otherwise the damaged file has gone already.
-            self._repairs += 1
-            with suppress(OSError):
-                set_aside(self._folder)
-        return "it is being filled again from the other gateways, so try again"
+    async def _ask(self, address: str, path: str, reply: type[Result], request: object) -> Result:
+        """Raises NoAnswerError or RefusedError."""
+        return await asyncio.to_thread(self._registrars.ask, address, path, reply, request)
 
 
-def _covers(later: Books, earlier: Books) -> bool:
-    return all(later.versions.get(book, 0) >= version for book, version in earlier.versions.items())
+def _covers(later: Mapping[str, int], earlier: Mapping[str, int]) -> bool:
+    return all(later.get(book, 0) >= version for book, version in earlier.items())

@@ -17,7 +17,7 @@ import msgspec
 from aiohttp import web
 
 from relay.agent import removal
-from relay.agent.accounts import Accountant, Books, RecordsQuery, UsageQuery
+from relay.agent.accounts import Accountant, RecordsQuery, UsageQuery
 from relay.agent.commands import Commands
 from relay.agent.config import Config
 from relay.agent.draining import Drains
@@ -31,10 +31,12 @@ from relay.control.changes.config import SetConfig
 from relay.control.joining import key_commands
 from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
-from relay.control.joining.roster import Roster, machine_of
+from relay.control.joining.roster import GATEWAY_SUFFIX, Roster, machine_of
 from relay.control.joining.tenants import SetTenant
 from relay.errors import UserError
 from relay.gateway.accounts.limiter import Call
+from relay.gateway.accounts.pages import Books
+from relay.gateway.accounts.totals import UsageReport
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import MAX_ADMIN_BYTES
 from relay.transport.tls import Holder
@@ -47,6 +49,10 @@ Route = Callable[[web.Request], Awaitable[object]]  # It returns what is to be s
 
 class _Node(msgspec.Struct, forbid_unknown_fields=True):
     node: str
+
+
+class _Removal(_Node):
+    force: bool = False
 
 
 class AdminApi:
@@ -84,6 +90,7 @@ class AdminApi:
             ("GET", "config", self._list_config),
             ("POST", "config", partial(self._change, self._config.change, SetConfig)),
             ("GET", "usage", self._usage),
+            ("GET", "usage/report", self._usage_report),
             ("GET", "requests", self._requests),
             ("POST", "drain", self._drain),
             ("*", "{rest:.*}", _no_such_route),
@@ -96,6 +103,7 @@ class AdminApi:
             web.post("/remove", _handler(partial(self._remove, check_caller), check_caller)),
             web.post("/contexts", _handler(self._contexts, check_caller)),
             web.post("/books", _handler(self._books, check_caller)),
+            web.post("/pause", _handler(self._pause, check_caller)),
             web.post("/records", _handler(self._records, check_caller)),
             web.post("/limits", _handler(self._limits, check_caller)),
         ]
@@ -132,13 +140,15 @@ class AdminApi:
     async def _drain(self, request: web.Request) -> object:
         body = await _body(request, _Node)
         await self._drains.finish(body.node, await self._drains.begin(body.node))
-        await self._accountant.hand_over()
+        if body.node.endswith(GATEWAY_SUFFIX):
+            await self._accountant.hand_over(machine_of(body.node))
         return body
 
     async def _remove(self, caller_of: Callable[[web.Request], Holder], request: web.Request) -> object:
         """Not under `/admin`, since it takes a gateway's certificate, and no key."""
-        body = await _body(request, _Node)
-        await removal.remove(self._commands, self._gossiper, body.node, machine_of(caller_of(request).name))
+        body, caller = await _body(request, _Removal), machine_of(caller_of(request).name)
+        accountant = None if body.force else self._accountant
+        await removal.remove(self._commands, self._gossiper, body.node, caller, accountant)
         return body
 
     async def _list_config(self, _: web.Request) -> object:
@@ -215,6 +225,9 @@ class AdminApi:
         return [keys.tenant(each.name) for each in body]
 
     async def _usage(self, request: web.Request) -> object:
+        return (await self._usage_report(request)).usage
+
+    async def _usage_report(self, request: web.Request) -> UsageReport:
         query = _query(request, UsageQuery)
         await self._commands.sync()
         return await self._accountant.usage(query)
@@ -223,8 +236,11 @@ class AdminApi:
         return await self._accountant.records(_query(request, RecordsQuery))
 
     async def _books(self, request: web.Request) -> object:
-        """This and the next two are for gateways' own use."""
+        """This and the next three are for gateways' own use."""
         return await self._accountant.hear(await _body(request, Books))
+
+    async def _pause(self, _: web.Request) -> object:
+        return self._accountant.pause()
 
     async def _records(self, request: web.Request) -> object:
         return await self._accountant.own_parts(await _body(request, RecordsQuery))

@@ -17,6 +17,7 @@ from relay.agent.following import EVERY_S, RETRY_S, Follower
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
+from relay.agent.pausing import Pause
 from relay.agent.polling import NewsPoller
 from relay.agent.posted_worker import DRAIN_LIMIT_S, PostedWorker
 from relay.agent.state_folder import no_room
@@ -24,7 +25,7 @@ from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.control.orders import CANNOT_OPEN
 from relay.errors import UserError, first_of
-from relay.logs import log_impatiently, report
+from relay.logs import USAGE_LOST, log_impatiently, report
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
@@ -95,7 +96,7 @@ class Agent:
             )
         self._drain, self._stop = asyncio.Event(), asyncio.Event()
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._invite, self._served = invite, served
+        self._invite, self._served, self._has_lost_usage = invite, served, False
 
     @property
     def children(self) -> dict[str, Child]:
@@ -122,6 +123,8 @@ class Agent:
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             if self.services:
                 chores = await self.services.begin(stack, self._persist)
+                chores.append((pause := Pause([self._front, self._gateway])).run)
+                self.services.accountant.pause = pause.ask
                 self._follower.own_core = self.machine.listeners.from_here(self.services.ports.core)
                 if self._served:
                     chores.append(partial(self._served.run, self.services.gossiper))
@@ -134,6 +137,10 @@ class Agent:
             for chore in chores:
                 stack.callback(tasks.create_task(self._persist(chore)).cancel)
             await self._stop.wait()
+        if self.services:
+            await self.services.accountant.folder.close()
+        if self._has_lost_usage:
+            raise UserError("this machine has stopped with usage that it could not save, as is said above")
 
     async def _persist(self, chore: Chore) -> None:
         """Whatever this machine runs out of, such as disk or descriptors, its nodes go on."""
@@ -174,6 +181,7 @@ class Agent:
     def _on_gateway_event(self, event: Event) -> None:
         if event.get("event") == CANNOT_OPEN:
             self._follower.on_failure()
+        self._has_lost_usage |= event.get("event") == USAGE_LOST
         self._printer.on_gateway_event(event)
 
     async def _keep_front(self, api: HttpApi) -> None:
@@ -187,6 +195,7 @@ class Agent:
     def _on_front_event(self, event: Event) -> None:
         if event.get("event") == "model not loaded":
             self._follower.on_failure()
+        self._has_lost_usage |= event.get("event") == USAGE_LOST
         self._printer.on_front_event(event)
 
     async def _drain_when_asked(self) -> None:
@@ -197,7 +206,7 @@ class Agent:
                 await self._front.drain()
                 await self._gateway.drain()
                 if self.services:
-                    await self.services.accountant.hand_over()
+                    await self.services.accountant.leave(self._terminal.warn)
                 await self._worker.drain()
         self._stop.set()
 

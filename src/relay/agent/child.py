@@ -83,6 +83,12 @@ class Child:
             with suppress(asyncio.CancelledError):
                 await asyncio.sleep(POLL_S)
 
+    async def hold(self) -> None:
+        """End it as Ctrl-C would, and keep it down for as long as it `is_held`."""
+        if self.process:
+            await self._interrupt(self.process)
+        self.is_held = True
+
     async def _until_released(self) -> None:
         while self.is_held:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)

@@ -6,20 +6,34 @@ which may have lost its quorum with the very gateways that are to be removed.
 
 from contextlib import nullcontext
 
+from relay.agent.accounts import Accountant
 from relay.agent.commands import Commands
 from relay.agent.gossip import Gossiper
 from relay.control.joining.roster import Roster, machine_of
 from relay.errors import UserError
+from relay.gateway.errors import ApiError
 
 
-async def remove(commands: Commands, gossiper: Gossiper, node: str, caller: str) -> None:
-    """`caller` is the machine on which the command was given. Raises ApiError or UserError."""
+async def remove(
+    commands: Commands, gossiper: Gossiper, node: str, caller: str, accountant: Accountant | None = None
+) -> None:
+    """`caller` is the machine on which the command was given. Raises ApiError or UserError.
+
+    With an `accountant`, a gateway that runs must first give up its usage.
+    """
     if (name := machine_of(node)) not in gossiper.roster.everyone:
         await commands.sync()
     if name not in (roster := gossiper.roster).everyone:
         known = ", ".join(sorted(roster.everyone - roster.removed))
         raise UserError(f"no machine is called {node}; there are {known}")
-    async with commands.exclusively() if await gossiper.answers(name) else nullcontext():
+    is_running = await gossiper.answers(name)
+    async with commands.exclusively() if is_running else nullcontext():
         if caller in gossiper.roster.removed:
             raise UserError(f"nothing has changed: {caller} has just been removed")
+        if accountant and is_running and name != gossiper.name:
+            try:
+                await accountant.take_over(name)
+            except ApiError as error:
+                why = f"nothing has changed: {error}. To remove it all the same, add --force"
+                raise ApiError(error.status, error.code, why) from None
         await commands.confirm(Roster(removed=frozenset({name})))

@@ -63,7 +63,7 @@ class Cluster:
         return _send(method, registrars, path, content, {}, folder.gateway.registrar_context())
 
 
-def remove_machine(state_dir: Path | None, node: str) -> None:
+def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) -> None:
     """Returns only once that is confirmed. Otherwise it raises UserError."""
     from relay.agent.state_folder import gateways_folder
     from relay.control.joining.roster import Roster, machine_of
@@ -72,7 +72,8 @@ def remove_machine(state_dir: Path | None, node: str) -> None:
     if folder.identity and name == folder.identity.name:
         raise UserError(f"{name} is this machine; run this on another gateway's")
     others = folder.registrars(folder.roster.merge(Roster(removed=frozenset({name}))))
-    urls, body = [f"https://{address}" for address in others], msgspec.json.encode({"node": node})
+    urls = [f"https://{address}" for address in others]
+    body = msgspec.json.encode({"node": node, "force": force})
     if not (
         response := _send("POST", urls, "/remove", body, {}, folder.gateway.registrar_context())
     ).is_success:

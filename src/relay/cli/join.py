@@ -135,14 +135,19 @@ def token(
 
 
 def remove(
-    node: Annotated[str, Argument(help="As `relay status` lists it.")], state_dir: GatewaysFolder = None
+    node: Annotated[str, Argument(help="As `relay status` lists it.")],
+    state_dir: GatewaysFolder = None,
+    # Off because it can lose usage (journal/usage.md). It is for a gateway that is not to be trusted.
+    force: Annotated[
+        bool, Option("--force", help="Do not first take a running gateway's last usage.")
+    ] = False,
 ) -> None:
     """Shut a machine out of the cluster for good. A spare takes its stage."""
     from relay.cli.admin import remove_machine
 
     if not node.isprintable():
         raise UserError("a machine's name is printable text")
-    remove_machine(state_dir, node)
+    remove_machine(state_dir, node, force=force)
     typer.echo(
         f"{node} is shut out. If it still has a good token, end that with `relay token --revoke TOKEN`."
     )

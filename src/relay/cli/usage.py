@@ -4,12 +4,13 @@ from datetime import datetime
 from typing import Annotated
 from urllib.parse import urlencode
 
-from typer import Option
+from typer import Option, echo
 
-from relay.cli.admin import Cluster
+from relay.cli.admin import Cluster, RefusalError
 from relay.cli.groups import with_groups
 from relay.cli.tables import AsJson, json_text, shown, table
-from relay.gateway.accounts.totals import Usage
+from relay.errors import UserError
+from relay.gateway.accounts.totals import Usage, UsageReport
 
 DAY = ["%Y-%m-%d"]
 
@@ -22,15 +23,31 @@ def usage(
     until: Annotated[datetime | None, Option(formats=DAY, help="The last day to count.")] = None,
     # There is no gain to measure, and no journal entry. Off because a bill needs only the sums.
     by_day: Annotated[bool, Option("--by-day", help="A row for each day.")] = False,
+    # Off so that totals can be read while a gateway is down (journal/usage.md). Turn it on to make a bill.
+    strict: Annotated[bool, Option("--strict", help="Fail even if usage only may be missing.")] = False,
     as_json: AsJson = False,
 ) -> None:
     """Show requests and tokens, by tenant and model."""
     days = {"since": since and since.date(), "until": until and until.date()}
     query = {name: value for name, value in {"tenant": tenant, **days}.items() if value is not None}
-    path = f"usage?{urlencode(query | {'by_day': int(by_day)}, errors='replace')}"
-    found = cluster.call("GET", path, list[Usage])
+    found = _report(cluster, urlencode(query | {"by_day": int(by_day)}, errors="replace"))
     heading = (*["day"] * by_day, "tenant", "model", "requests", "prompt", "cached", "output")
-    print(json_text(found) if as_json else table(heading, map(_row, found)))
+    print(json_text(found.usage) if as_json else table(heading, map(_row, found.usage)))
+    for gap in found.gaps:
+        echo(
+            f"This {'lacks' if gap.is_certain else 'may lack'} usage of {gap.gateway}: {gap.reason}", err=True
+        )
+    if any(gap.is_certain or strict for gap in found.gaps):
+        raise UserError("these totals are not known to be whole")
+
+
+def _report(cluster: Cluster, query: str) -> UsageReport:
+    try:
+        return cluster.call("GET", f"usage/report?{query}", UsageReport)
+    except RefusalError as error:
+        if error.code != "not_found":
+            raise
+    return UsageReport(cluster.call("GET", f"usage?{query}", list[Usage]), [])  # It is yet to be upgraded.
 
 
 def _row(each: Usage) -> tuple[str, ...]:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from relay.control.joining.keyring import Keyring, Offer
 from relay.control.joining.messages import ACCESS_HELD_S, Access
 from relay.gateway.accounts.limiter import Call, Ruling
+from relay.gateway.accounts.pages import Books
 from relay.gateway.errors import NOT_SERVING, ApiError
 from relay.placement.record import Reason
 from relay.transport.http_client import AsyncClient
@@ -25,6 +26,7 @@ TIMEOUT_S = 10.0
 SILENT_S = 1.5 * ACCESS_HELD_S  # An agent that works has answered by then.
 ASK_ANOTHER_S = 0.2  # While it is silent.
 CONTEXTS_TIMEOUT_S = 30.0
+BOOKS_TIMEOUT_S = 4.0
 
 
 class AgentsWord:
@@ -106,6 +108,16 @@ class AgentsWord:
             reply = await self.http.post(f"{origin}/limits", content=msgspec.json.encode(call))
             return msgspec.json.decode(reply.raise_for_status().content, type=Ruling)
         except httpx.HTTPError as error:
+            raise OSError(error) from None
+
+    async def tell_books(self, address: str, books: Books) -> Books:
+        """To any gateway's agent. Raises OSError."""
+        try:
+            reply = await self.http.post(
+                f"https://{address}/books", content=msgspec.json.encode(books), timeout=BOOKS_TIMEOUT_S
+            )
+            return msgspec.json.decode(reply.raise_for_status().content, type=Books)
+        except (httpx.HTTPError, msgspec.DecodeError) as error:
             raise OSError(error) from None
 
     async def record_context(self, context: int) -> None:

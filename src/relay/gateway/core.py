@@ -13,6 +13,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 
 from relay.control.host import RealHost
 from relay.gateway.access import AgentsWord
+from relay.gateway.accounts.courier import Courier
 from relay.gateway.accounts.limits import Limits
 from relay.gateway.accounts.tabs import Accounts
 from relay.gateway.core_routes import CoreRoutes
@@ -26,7 +27,9 @@ from relay.gateway.pools import OpenPool, Pools
 from relay.gateway.switchboard import Switchboard
 
 DRAIN_POLL_S = 0.1
-LAST_REPORTS_S = 1.0  # Ctrl-C stops our front too, which then says what its clients' errors held.
+LAST_REPORTS_S = 7.0  # Ctrl-C stops our front too, which says what its clients' errors held, and then leaves.
+OTHERS_REPORTS_S = 1.0  # Any other front keeps its reports for the next core.
+SAVING_S = 10.0  # After a drain, for some disk to take the last usage.
 
 log = structlog.get_logger()
 
@@ -34,12 +37,13 @@ log = structlog.get_logger()
 async def run_core(
     host: RealHost, pools: Pools, keys: ApiKeys, word: AgentsWord, accounts: Accounts, drain_s: float
 ) -> None:
-    """Returns after SIGTERM once its streams have ended or moved, or after SIGINT within a second."""
+    """Returns after SIGTERM once its streams have ended or moved, or after SIGINT once its own front has."""
     prepare_loop()
     switchboard, registry, form_checker = Switchboard(host), CollectorRegistry(), open_form_checker()
     registry.register(PoolMetrics(pools))
     ProcessCollector(registry=registry)
     tenants_limits = Limits(word.ask_arbiter, lambda name: keys.of_cluster.tenant(name))
+    courier = Courier(accounts.book, host.credentials.gateways, word.tell_books)
     key_notices = KeyNotices(keys, registry)
     registry.register(accounts.book.gauge)
     meaning = "How late a timer ran in the core."
@@ -64,7 +68,13 @@ async def run_core(
         ]
         tasks = [group.create_task(chore) for chore in chores]
         await word.has_opened.wait()
-        chores = [watch_lag(lag.observe), key_notices.follow(), accounts.run(), tenants_limits.run()]
+        chores = [
+            watch_lag(lag.observe),
+            key_notices.follow(),
+            accounts.run(),
+            tenants_limits.run(),
+            courier.run(),
+        ]
         if keys.file:
             keys.file.look()  # It may have been edited while we waited for the cluster.
             chores.append(keys.file.follow())
@@ -72,14 +82,15 @@ async def run_core(
         settle_memory()
         async with switchboard.listening():
             log.info("listening for fronts")
-            await _until_stopped(pools, accounts, drain_s)
-        await accounts.finish()
+            deadline_s = await _until_stopped(pools, accounts, drain_s)
+        await accounts.finish(deadline_s)
         for task in tasks:
             task.cancel()
     log.info("stopped")
 
 
-async def _until_stopped(pools: Pools, accounts: Accounts, drain_s: float) -> None:
+async def _until_stopped(pools: Pools, accounts: Accounts, drain_s: float) -> float:
+    """Returns the time until which it may go on trying to save its usage."""
     told, deadlines_s, is_interrupted = asyncio.Event(), list[float](), asyncio.Event()
 
     def stop(limit_s: float) -> None:
@@ -92,7 +103,10 @@ async def _until_stopped(pools: Pools, accounts: Accounts, drain_s: float) -> No
         stop(LAST_REPORTS_S)
 
     def is_needed() -> bool:
-        return accounts.awaits_reports if is_interrupted.is_set() else not pools.are_idle
+        if not is_interrupted.is_set():
+            return not pools.are_idle
+        is_early = time.monotonic() < deadlines_s[-1] - LAST_REPORTS_S + OTHERS_REPORTS_S
+        return any(pool.fronts.has_own for pool in pools.open) or (is_early and accounts.awaits_reports)
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop, drain_s)
     asyncio.get_running_loop().add_signal_handler(signal.SIGINT, interrupt)
@@ -100,3 +114,4 @@ async def _until_stopped(pools: Pools, accounts: Accounts, drain_s: float) -> No
     pools.drain()
     while is_needed() and time.monotonic() < min(deadlines_s):  # noqa: ASYNC110
         await asyncio.sleep(DRAIN_POLL_S)
+    return 0 if is_interrupted.is_set() else time.monotonic() + SAVING_S

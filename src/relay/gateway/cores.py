@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from relay.control.host import Host
 from relay.control.orders import Orders, PoolOrder
+from relay.gateway.accounts.outbox import Outbox
 from relay.gateway.channel import FROM_CORE, Channel
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import DRAINING, Problem, Progress, StreamError
@@ -155,6 +156,7 @@ class Cores:
         self.has_a_core = asyncio.Event()  # Or has had.
         self._stopping_s, self._was_told_to_stop = math.inf, False
         self.out_of_time = asyncio.Event()  # The front is about to exit.
+        self.outbox = Outbox(self._record)
 
     @property
     def pools(self) -> list[PoolOrder]:
@@ -262,15 +264,17 @@ class Cores:
 
     async def settle(self, report: Report, bill: Bill) -> bool:
         """This and `report` implement `Bookkeeper`."""
-        try:
-            await self._ask(Question(report, bill=bill, since_s=self._host.now_s()), Recorded)
-        except ApiError:
-            return False
-        return True
+        return await self.outbox.settle(report, bill)
 
     def report(self, report: Report, bill: Bill) -> None:
-        question = Question(report, bill=bill, since_s=self._host.now_s())
-        self._perform(self.front.open(question, question.since_s))
+        if report.lines:
+            self.outbox.put(report, bill)
+        else:  # It only ends a record.
+            question = Question(report, bill=bill, since_s=self._host.now_s())
+            self._perform(self.front.open(question, question.since_s))
+
+    async def _record(self, report: Report, bill: Bill) -> Recorded:
+        return await self._ask(Question(report, bill=bill, since_s=self._host.now_s()), Recorded)
 
     async def _ask(self, question: Question, kind: type[Reply]) -> Reply:
         answered = self._questions[question] = asyncio.Event()

@@ -129,6 +129,14 @@ class Fronts:
         return {link.name: link.hello for link in self._links.values()}
 
     @property
+    def has_own(self) -> bool:
+        return self._own_front in self.present
+
+    @property
+    def _own_front(self) -> str:
+        return machine_of(self._rings.membership.member.peer.name) + FRONT_SUFFIX
+
+    @property
     def are_idle(self) -> bool:
         return not any(link.open for link in self._links.values())
 
@@ -146,9 +154,8 @@ class Fronts:
                 connection.close()
 
     async def _beat(self) -> None:
-        own_front = machine_of(self._rings.membership.member.peer.name) + FRONT_SUFFIX
         while True:
-            own = (link.hello for link in self._links.values() if link.name == own_front)
+            own = (link.hello for link in self._links.values() if link.name == self._own_front)
             self._rings.front_has_streams = not all(hello.is_drained for hello in own)
             hellos = [link.hello for link in self._links.values() if not link.differs]
             self._rings.fronts_naming = {hello.is_named for hello in hellos}

@@ -28,6 +28,10 @@ BACKLOG_CONNECTIONS = 4096
 ACCEPTS_A_PASS = 32
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 LAST_WRITES_S = 5  # For endings to reach slow readers, once the drain is over.
+LAST_REPORTS_S, DRAINED_REPORTS_S = (
+    6.5,
+    30.0,
+)  # For a core to save its usage: after SIGINT, and after a drain.
 DRAIN_POLL_S = 0.1
 # The kernel would take megabytes for a slow reader, and then have no room for an ending.
 KERNEL_UNSENT_BYTES = 256 * 2**10
@@ -80,7 +84,8 @@ async def serve(
     prepare_loop()
     cores = models.cores
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(chore) for chore in (credentials.keep_fresh(), cores.run(), models.run())]
+        chores = credentials.keep_fresh(), cores.run(), cores.outbox.run(), models.run()
+        tasks, deadlines_s = [group.create_task(chore) for chore in chores], list[float]()
         log.info("waiting for a core")
         await cores.has_a_core.wait()
         any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
@@ -91,9 +96,10 @@ async def serve(
             log.info("draining", limit_s=drain_s)
             await cores.give_notice()
             await server.replies_sent(drain_s)
-            stop()
+            stop(DRAINED_REPORTS_S)
 
-        def stop() -> None:
+        def stop(reports_s: float = LAST_REPORTS_S) -> None:
+            deadlines_s.append(time.monotonic() + reports_s)
             cores.shut_down()
             server.flush_to_kernel()
             server.should_exit = True
@@ -107,6 +113,7 @@ async def serve(
         log.info("listening")
         sockets = [listener.dup() for _ in range(ACCEPTS_A_PASS)]
         await _ended_by(stop, asyncio.create_task(server.serve(sockets)))
+        await cores.outbox.finish(lambda: time.monotonic() < min(deadlines_s, default=0))
         for task in tasks:
             task.cancel()
     log.info("stopped")

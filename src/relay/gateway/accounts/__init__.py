@@ -1,6 +1,8 @@
 """Tenants' limits, their usage, and a record of each request. See docs/tenants.md and journal/usage.md.
 
-- At a front, `api.receipts` follows each request, and reports it to a core.
-- At a core, `tabs` has the open requests. `limits` asks whether each may start, and `book` writes them down.
-- The gateway's agent shares the same `database`. It copies it to the others, and adds up the `totals`.
+- At a front, `api.receipts` follows each request, and `outbox` keeps its report until a core has saved it.
+- At a core, `tabs` has the open requests. `limits` asks whether each may start, `book` writes them down, and
+  `courier` takes that to other gateways.
+- The gateway's agent shares the same `database`, and keeps a `spare` of it. It passes books on, and adds up
+  the `totals`, in which each of the `answers` counts once.
 """

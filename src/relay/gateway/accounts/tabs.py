@@ -14,15 +14,20 @@ from functools import reduce
 from pathlib import Path
 from typing import NamedTuple
 
+import structlog
 from msgspec.structs import replace
 
 from relay.control.joining.tenants import Tenant
-from relay.gateway.accounts.book import Book
+from relay.gateway.accounts.attempts import recency
+from relay.gateway.accounts.book import RETRY_S, Book
 from relay.gateway.accounts.records import COMPLETE, Part, RequestRecord
 from relay.gateway.accounts.spans import Spans, open_spans
-from relay.gateway.accounts.totals import Counts, Heading, Row
+from relay.gateway.accounts.totals import OPEN_DAYS, Counts, Heading, Row, day_of
+from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label, Line, Summary
+from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Report, Start
+from relay.logs import USAGE_LOST
 from relay.placement.record import Record
 from relay.ring.messages import Job
 
@@ -30,6 +35,8 @@ IDLE_S = 20.0  # A tab with no stream is closed after this. Its front has been l
 SWEEP_EVERY_S = 5.0
 MAX_USERS_A_DAY = 20_000  # Without keys, clients name their own tenants. Later names are counted as...
 OTHER_USERS = "(other users)"
+
+log = structlog.get_logger()
 
 
 class Caller(NamedTuple):
@@ -40,9 +47,11 @@ class Caller(NamedTuple):
 
 
 class Tab:
-    def __init__(self, label: Label, caller: Caller) -> None:
+    def __init__(self, label: Label, caller: Caller, grant: Grant | None = None) -> None:
         self.label, self.caller, self.name = label, caller, secrets.token_hex(8)
         self.since, self.active_s = datetime.now(UTC), time.monotonic()
+        began_s = min(now_s := time.time(), grant.at_s if grant else now_s)
+        self.day = max(day_of(began_s), day_of(now_s, 1 - OPEN_DAYS))  # An earlier one may be closed.
         self.payer = caller.tenant  # Whose usage it counts as.
         self.sends = 0  # As in `Bill`: those that came here.
         self.lines: dict[int, Row] = {}  # By choice.
@@ -53,12 +62,14 @@ class Tab:
 
     def row_for(self, line: Line) -> Row:
         assert self.payer is not None
-        tenant = self.payer.replace("\0", "\ufffd")  # SQLite would end the name there.
-        heading = Heading(self.since.date().isoformat(), tenant, self.caller.model)
-        counts = Counts(int(line.choice == 0), line.prompt_tokens, line.cached_tokens, line.output_tokens)
+        detail, heading = line.detail, Heading(self.day, self.payer, self.caller.model)
+        is_first = line.choice == detail.first_choice and detail.prompt_tokens > 0
+        of_prompt = (detail.prompt_tokens, detail.cached_tokens) if is_first else (0, 0)
+        counts = Counts(int(is_first and line.choice == 0), *of_prompt, line.output_tokens)
         name = f"{line.choice}/{self.label.serial}"
         digest = hashlib.sha256(f"{line.digest}\n{self.caller.tenant}".encode()).hexdigest()[:32]
-        row = self.lines[line.choice] = Row(heading, counts, name, digest, line.resumed_tokens, True)
+        row = Row(heading, counts, name, digest, line.resumed_tokens, is_open=True, detail=detail)
+        row = self.lines[line.choice] = max(row, self.lines.get(line.choice, row), key=recency)
         return row
 
     def record(self, gateway: str) -> RequestRecord:
@@ -126,15 +137,19 @@ class Accounts:
     def awaits_reports(self) -> bool:
         return bool(self._tabs)
 
-    async def finish(self) -> None:
+    async def finish(self, deadline_s: float = 0) -> None:
         """Before the core exits."""
-        await self.book.written()
+        while not (is_saved := await self.book.saved()) and time.monotonic() < deadline_s:  # noqa: ASYNC110
+            await asyncio.sleep(RETRY_S)
+        if not is_saved:
+            log.error(USAGE_LOST, notice=f"No disk has taken this gateway's last usage: {self.book.unsaved}.")
+        await self.book.records_written()
         if self._spans:
             await asyncio.to_thread(self._spans.flush)
 
     @contextmanager
     def metering(self, start: Start, caller: Caller, tenant: Tenant) -> Iterator[MeteredStream]:
-        tab = self._tab_for(start.label, caller, has_settings=tenant != Tenant(tenant.name))
+        tab = self._tab_for(start.label, caller, start.grant, has_settings=tenant != Tenant(tenant.name))
         tab.streams.add(stream := MeteredStream(self, tab, start))
         try:
             yield stream
@@ -150,8 +165,8 @@ class Accounts:
                     self.write_record(tab)
 
     async def on_report(self, report: Report, caller: Caller) -> None:
-        """Returns once the client may be told these lines."""
-        tab = self._tab_for(report.label, caller)
+        """Returns once the client may be told these lines. Raises ApiError if no disk has them."""
+        tab = self._tab_for(report.label, caller, report.grant)
         for line in report.lines if tab.caller.tenant is not None else ():
             self.book.put(tab.row_for(line))
         if summary := report.summary:
@@ -159,8 +174,8 @@ class Accounts:
             is_alone = tab.sends == report.sends and not report.lines
             self._close(tab, is_alone=is_alone, is_complete=summary.outcome == COMPLETE)
             self.write_record(tab, summary)
-        if report.lines:
-            await self.book.written()
+        if report.lines and not await self.book.saved():
+            raise ApiError(503, "disk_failed", "No gateway can save usage just now.")
 
     def write_record(self, tab: Tab, summary: Summary | None = None) -> None:
         record = tab.record(self._gateway)
@@ -172,13 +187,15 @@ class Accounts:
                 self._spans.send(record, summary)
         self.book.record(tab.name, Part(tab.since, record), is_refusal=not (tab.prompt_tokens or tab.lines))
 
-    def _tab_for(self, label: Label, caller: Caller, *, has_settings: bool = False) -> Tab:
+    def _tab_for(
+        self, label: Label, caller: Caller, grant: Grant | None, *, has_settings: bool = False
+    ) -> Tab:
         """A request stays its first caller's if that key is revoked. No other tenant can join it."""
         tab = self._tabs.get(label.serial)
         if not label.serial or (tab and caller.tenant not in (None, tab.caller.tenant)):
             tab, label = None, replace(label, serial=secrets.token_hex(12))
         if tab is None:
-            tab = self._tabs[label.serial] = Tab(label, caller)
+            tab = self._tabs[label.serial] = Tab(label, caller, grant)
             if caller.tenant and not (caller.key or has_settings or self._has_room_for(caller.tenant, tab)):
                 tab.payer = OTHER_USERS
         tab.sends, tab.active_s = tab.sends + 1, time.monotonic()
@@ -193,8 +210,10 @@ class Accounts:
 
     def _close(self, tab: Tab, *, is_alone: bool, is_complete: bool) -> None:
         del self._tabs[tab.label.serial]
-        if is_alone and is_complete and not any(row.resumed_tokens for row in tab.lines.values()):
-            self.book.add_to_sums(tab.lines.values())
-        else:
-            for row in tab.lines.values():
-                self.book.put(row._replace(is_open=False, is_complete=is_complete))
+        is_summed = (
+            is_alone
+            and is_complete
+            and not any(row.detail and row.detail.is_resume for row in tab.lines.values())
+        )
+        for row in tab.lines.values():
+            self.book.put(row._replace(is_open=False, is_complete=is_complete, is_summed=is_summed))

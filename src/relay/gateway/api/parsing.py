@@ -80,6 +80,7 @@ def parse_generation(
         truncation=truncation,
         answer_schema=schema,
         is_drawn_afresh=body.seed is None and prompts[0].job.sampling.temperature > 0,
+        is_resume=body.resume is not None,
         has_fingerprint=bool(body.resume and body.resume.system_fingerprint),
         began_under=_began_under(body),
     )

@@ -5,9 +5,12 @@ What must always hold: every request to a route of the API is reported once it i
 
 import hashlib
 import secrets
+import socket
 import time
-from collections.abc import Container, Sequence
+import zlib
+from collections.abc import Callable, Container, Sequence
 from functools import partial
+from operator import attrgetter
 from typing import Protocol
 
 import msgspec
@@ -18,17 +21,22 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from relay.gateway.api.choice import Choice
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Reply
+from relay.gateway.errors import ApiError
 from relay.gateway.key_gate import keys_in
 from relay.gateway.protocol.bills import MAX_REQUEST_ID_CHARS, Label, Line, Summary
+from relay.gateway.protocol.details import Detail, Ending, marks_of
 from relay.gateway.protocol.errands import Bill, Item
 from relay.gateway.protocol.messages import Report
+from relay.placement.record import Reason
+
+_CLOCK = zlib.crc32(socket.gethostname().encode(errors="replace")) // 2
 
 log = structlog.get_logger()
 
 
 class Bookkeeper(Protocol):
     async def settle(self, report: Report, bill: Bill) -> bool:
-        """Whether a core has written it."""
+        """Whether a core has saved it by now. If not, one will."""
 
     def report(self, report: Report, bill: Bill) -> None:
         """Nobody waits for this one."""
@@ -48,8 +56,11 @@ class Receipt:
         self._first_token_s: float | None = None
         self._request: ParsedRequest | None = None
         self._choices: Sequence[Choice] = ()
-        self._digests: dict[int, str] = {}  # By prompt.
-        self._is_settled = False
+        self._prompts: dict[int, bytes] = {}  # The hash of each, by its first choice.
+        self.body = hashlib.sha256()
+        self.sent_tokens: Callable[[Choice], int] = attrgetter("committed_tokens")
+        self._began_ms, self._ended_ms = _now_ms(), 0
+        self._ending, self._is_settled = Ending.OPEN, False
 
     @property
     def request_id(self) -> str:
@@ -76,40 +87,67 @@ class Receipt:
 
     async def settle(self) -> None:
         """Call before the client is told its usage."""
+        self._ending = Ending.COMPLETE
         self._is_settled = await self._bookkeeper.settle(self._report(has_lines=True), self._bill)
+
+    def on_failing(self, error: ApiError) -> None:
+        """A whole reply's tokens are yet in no book, and its error may take longer than this front has."""
+        if self._request and not self._request.options.stream and self._first_token_s is not None:
+            is_retriable = error.code in (Reason.SHUTDOWN, Reason.STALLED)
+            self._ending, self._ended_ms = Ending.RETRIABLE if is_retriable else Ending.BROKEN, _now_ms()
+            self._bookkeeper.report(self._report(has_lines=True), self._bill)
 
     def close(self, path: str) -> None:
         outcome = self.outcome or ("complete" if self.status else "disconnected")
         times = self._queued_s, self._first_token_s, self._age_s
         trace = self._headers.get("traceparent", "")[:256], self._headers.get("tracestate", "")[:512]
         summary = Summary(path, self.status, outcome, *times, self._bill.carried, *trace)
-        was_served = outcome == "complete" or self._first_token_s is not None
-        report = self._report(summary, has_lines=was_served and not self._is_settled)
-        self._bookkeeper.report(report, self._bill)
+        if outcome == "complete":
+            self._ending, has_lines = Ending.COMPLETE, not self._is_settled
+        else:
+            was_told = bool(self._request and self._request.options.stream and self._bill.grant)
+            self._ending = max(self._ending, Ending.BROKEN)
+            has_lines = was_told or self._first_token_s is not None
+        self._bookkeeper.report(self._report(summary, has_lines=has_lines), self._bill)
         if self._request is None and outcome != "complete":  # Even if no core can be told.
             log.info("request refused", request_id=self.request_id, outcome=outcome)
 
     def _report(self, summary: Summary | None = None, *, has_lines: bool) -> Report:
-        lines = tuple(map(self._line, self._choices)) if has_lines else ()
+        lines = tuple(self._line(each, each.committed_tokens) for each in self._choices if has_lines)
         tenant = self._request.tenant if self._request else ""
         return Report(0, self._keys, tenant, self._bill.label, lines, summary)
 
     def _streamed(self, choice: Choice) -> Line | None:
         assert self._request
-        has_sent = self._request.options.stream and choice.committed_tokens > len(self._request.resumed)
-        return self._line(choice) if has_sent else None
+        return self._line(choice, self.sent_tokens(choice)) if self._request.options.stream else None
 
-    def _line(self, choice: Choice) -> Line:
-        """As in a reply's `usage`, each prompt counts once, as its first choice found it."""
+    def _line(self, choice: Choice, tokens: int) -> Line:
+        """As in a reply's `usage`, each prompt counts as its first choice found it."""
         assert self._request
-        job, (prompt, rank) = choice.job, divmod(choice.index, len(self._request.seeds))
-        if prompt not in self._digests:
+        job, first = choice.job, choice.index - choice.index % len(self._request.seeds)
+        if first not in self._prompts:
             asked = msgspec.msgpack.encode((self._bill.label.model, job.prompt))
-            self._digests[prompt] = hashlib.sha256(asked).hexdigest()[:24]
+            self._prompts[first] = hashlib.sha256(asked).digest()
         seed = f"{job.sampling.seed:x}" if job.sampling.temperature else ""  # A greedy `resume` needs none.
-        digest = self._digests[prompt] + seed
-        of_prompt = (0, 0) if rank else (len(job.prompt), choice.cached_tokens)
-        return Line(choice.index, digest, len(self._request.resumed), *of_prompt, choice.committed_tokens)
+        resumed = len(self._request.resumed)
+        counts = tokens > resumed or self._ending == Ending.COMPLETE
+        detail = Detail(
+            self._ending,
+            first,
+            len(job.prompt) * counts,
+            self._choices[first].cached_tokens * counts,
+            marks_of(choice.output.tokens, resumed, tokens, salt=self._prompts[first]),
+            self._request.is_resume,
+            self.body.digest()[:8],
+            _CLOCK,
+            self._began_ms,
+            self._ended_ms,
+        )
+        return Line(choice.index, self._prompts[first].hex()[:24] + seed, resumed, tokens, detail)
+
+
+def _now_ms() -> int:
+    return time.time_ns() // 1_000_000
 
 
 class Receipts:
@@ -129,8 +167,12 @@ class Receipts:
                 headers["x-request-id"] = headers["request-id"] = receipt.request_id
             await send(message)
 
+        async def receive_and_hash() -> Message:
+            receipt.body.update((message := await receive()).get("body", b""))
+            return message
+
         try:
-            await self._app({**scope, "receipt": receipt}, receive, send_with_id)
+            await self._app({**scope, "receipt": receipt}, receive_and_hash, send_with_id)
         except Exception:
             receipt.outcome = "internal_error"
             raise

@@ -89,7 +89,9 @@ class RequestHandler(Response):
             async with asyncio.TaskGroup() as tasks:
                 delivering = tasks.create_task(buffer.deliver())
                 if self._request.options.stream:
-                    await self._write(writer := EventWriter(self._reply, self._choices, buffer), buffer)
+                    writer = EventWriter(self._reply, self._choices, buffer)
+                    self._receipt.sent_tokens = writer.sent_tokens
+                    await self._write(writer, buffer)
                     hurrying = tasks.create_task(self._end_early_at_shutdown(writer, buffer))
                     await delivering
                     hurrying.cancel()
@@ -108,9 +110,12 @@ class RequestHandler(Response):
 
     async def _write(self, writer: Writer, buffer: SendBuffer) -> None:
         if error := await self._for_each_choice(self._relay(each, writer, buffer) for each in self._choices):
+            self._receipt.on_failing(error)
             await writer.fail(error)
         else:
-            await self._receipt.settle()
+            if self._request.options.stream:  # A client may leave as soon as it has the last token.
+                self._outcome = "complete"
+            await _keeping_alive(writer, self._receipt.settle())
             await self._reply.settle()
             await writer.finish()
             self._outcome = "complete"

@@ -60,6 +60,11 @@ class EventWriter:
             self._buffer.put(b": keep-alive\n\n")
             self._sent_s = time.monotonic()
 
+    def sent_tokens(self, choice: Choice) -> int:
+        """Those that no `rewind` could take back."""
+        self._forget_sent()
+        return self._checkpoints[0].choices[choice.index][1] if self._checkpoints else choice.committed_tokens
+
     def rewind(self) -> bool:
         """Drop what a slow reader has not been sent, as if it had never been committed. False if none was."""
         self._forget_sent()

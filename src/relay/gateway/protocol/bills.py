@@ -9,6 +9,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from relay.fields import Count, Name, Seconds, Text
+from relay.gateway.protocol.details import Detail
 
 MAX_REQUEST_ID_CHARS = 256
 
@@ -30,9 +31,8 @@ class Line(Struct, frozen=True, array_like=True, gc=False):
     choice: Count
     digest: Word  # Of its model, prompt and seed, which a request that resumes it repeats.
     resumed_tokens: Count
-    prompt_tokens: Count
-    cached_tokens: Count
     output_tokens: Count  # The resumed ones too.
+    detail: Detail
 
 
 class Summary(Struct, frozen=True, array_like=True, gc=False):

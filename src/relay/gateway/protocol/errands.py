@@ -43,7 +43,7 @@ class Item:
     """One choice's part of that."""
 
     bill: Bill
-    line: Callable[[], Line | None]  # None while its client has had no token.
+    line: Callable[[], Line | None]  # None if its reply is not streamed.
     choice: int = 0
     told: Line | None = None
 

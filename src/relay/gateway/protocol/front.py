@@ -150,6 +150,7 @@ class Front:
         match errand, message:
             case HeldStream() as stream, Accepted() as accepted:
                 stream.on_accepted(accepted)
+                return [*_told([stream]), stream]  # So a book knows of it before its client can resume it.
             case HeldStream() as stream, Waited(queued_s=queued_s):
                 stream.queued_s = queued_s
                 return []

@@ -1,0 +1,94 @@
+"""Which lines are one answer, and what it comes to. No I/O.
+
+An answer has the serial of the request that began it, on every core and through every resume. It counts as
+one request, with each of its prompts once.
+
+What must always hold: the result depends on the set of lines alone, and not on their order or their copies.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator
+from functools import reduce
+from typing import NamedTuple
+
+from relay.gateway.accounts.attempts import Attempt, choices_in
+from relay.gateway.accounts.totals import Counts, Heading, Row
+from relay.gateway.protocol.details import Detail, Ending
+
+RETRY_MS = 120_000  # A request that is sent again later than this is a new one.
+RETRY_SKEW_MS = 2000
+
+_Choice = list[Attempt]  # The first, and the resumes that took it over in turn.
+
+
+class Answer(NamedTuple):
+    heading: Heading  # That of its first day.
+    counts: Counts  # Beyond what is in a book's sum.
+    lines: list[str]
+
+
+def serial_of(line: str) -> str:
+    return line.partition("/")[2]
+
+
+def answers_in(lines: Iterable[Row]) -> Iterator[Answer]:
+    copies: dict[str, dict[str, list[Row]]] = defaultdict(lambda: defaultdict(list))
+    for row in lines:
+        copies[row.digest][row.line].append(row)
+    answers: dict[str, list[_Choice]] = defaultdict(list)
+    for alike in copies.values():
+        for choice in choices_in(map(Attempt, alike.values())):
+            answers[f"{_id_of(choice)} {choice[0].heading.tenant}"].append(choice)
+    for choices, replaced in _with_retries([answers[each] for each in sorted(answers)]):
+        attempts = [each for choice in choices for each in choice]
+        summed = _total([[each] for each in attempts if each.row.is_summed])
+        counts = Counts(*map(int.__sub__, _total(choices), summed))
+        names = [each.row.line for choice in (*choices, *replaced) for each in choice]
+        yield Answer(min(each.heading for each in attempts), counts, names)
+
+
+def _id_of(choice: _Choice) -> str:
+    """Relay 0.5 billed each choice that it resumed by itself, and what it has billed must not change."""
+    first, *resumes = choice
+    return first.row.line if resumes and not resumes[0].row.detail else serial_of(first.row.line)
+
+
+def _with_retries(answers: list[list[_Choice]]) -> Iterator[tuple[list[_Choice], list[_Choice]]]:
+    """Each that counts, with what it replaces: a 503 that was not resumed, but sent again as it was."""
+    failed: dict[tuple[str, bytes], deque[tuple[Detail, list[_Choice], list[_Choice]]]] = {}
+    for choices in sorted(answers, key=lambda each: each[0][0].detail.began_ms):
+        detail, replaced = choices[0][0].detail, list[_Choice]()
+        alike = failed.get(request := (choices[0][0].heading.tenant, detail.body))
+        while alike and alike[0][0].ended_ms + RETRY_MS < detail.began_ms:
+            yield alike.popleft()[1:]
+        if alike and (found := next((each for each in alike if _is_retry(detail, each[0])), None)):
+            alike.remove(found)
+            replaced = [*found[1], *found[2]]
+        if detail.ending == Ending.RETRIABLE and all(len(each) == 1 for each in choices):
+            failed.setdefault(request, deque()).append((detail, choices, replaced))
+        else:
+            yield choices, replaced
+    yield from (each[1:] for alike in failed.values() for each in alike)
+
+
+def _is_retry(later: Detail, failed: Detail) -> bool:
+    return -later.skew_ms(failed, RETRY_SKEW_MS) <= later.began_ms - failed.ended_ms <= RETRY_MS
+
+
+def _total(choices: list[_Choice]) -> Counts:
+    prompts: dict[int, Counts] = defaultdict(Counts)
+    requests = output_tokens = 0
+    for choice in choices:
+        prompt, counted = choice[0].detail.first_choice, [each for each in choice if each.counts]
+        output_tokens += _output_tokens([each.row for each in counted])
+        for each in counted:
+            requests |= 1 if each.row.detail else each.row.counts.requests
+            read = Counts(0, each.detail.prompt_tokens, each.detail.cached_tokens)
+            prompts[prompt] = prompts[prompt].at_least(read)
+    return reduce(Counts.plus, prompts.values(), Counts(requests, output_tokens=output_tokens))
+
+
+def _output_tokens(rows: list[Row]) -> int:
+    """Tokens that were on their way at a break are sent again. At most a choice's length is forgiven so."""
+    length = max((row.counts.output_tokens for row in rows), default=0)
+    return max(length, sum(row.counts.output_tokens - row.resumed_tokens for row in rows) - length)

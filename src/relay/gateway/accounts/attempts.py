@@ -1,0 +1,149 @@
+"""Which attempt at a choice each resume takes over. No I/O.
+
+A resume may take over one that came before it and really had its tokens. Each is taken over at most once.
+Attempts that are the same to the token are interchangeable, so as many resumes as can be are given one.
+"""
+
+from bisect import bisect_left, insort
+from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property, reduce
+from operator import attrgetter
+
+from relay.gateway.accounts.totals import Counts, Row
+from relay.gateway.protocol.details import Detail, Ending, by_place
+
+MAX_TRIED = 32  # On each side of a resume, of those with its prompt and seed.
+TRIES, TRIES_AN_ATTEMPT = 50_000, 10  # For all searches among those. Only forged resumes use them up.
+MAX_MOVED = 100  # Other resumes, to make room for one.
+RESUME_SKEW_MS = 300_000
+
+
+def recency(row: Row) -> tuple[bool, int, int, bool]:
+    """Of two copies of a line, the later has the greater. Its count may be less: see `EventWriter.rewind`."""
+    return row.is_summed, row.detail.ending if row.detail else 0, row.counts.output_tokens, bool(row.detail)
+
+
+class Attempt:
+    """One choice of one request, by the last that any core heard of it."""
+
+    def __init__(self, copies: list[Row]) -> None:
+        self.row = row = max(copies, key=recency)
+        self.heading = min(each.heading for each in copies)
+        self.detail = row.detail or _plain_detail(copies)
+        self.counts = bool(self.detail.prompt_tokens) or not row.detail
+        self.is_complete = self.detail.ending == Ending.COMPLETE
+        self.length = row.counts.output_tokens  # Or that of what it took over, if that is greater.
+        # It neither takes over nor is taken over: a resume that came to nothing, or an end with no marks.
+        if row.detail:
+            self.is_apart = row.detail.is_resume and row.detail.ending != Ending.OPEN and not self.counts
+        else:
+            self.is_apart = not row.resumed_tokens and any(each.is_complete for each in copies)
+
+    @cached_property
+    def order(self) -> tuple[int, int, str]:
+        return self.row.resumed_tokens, self.detail.began_ms, self.row.line
+
+    @cached_property
+    def marks(self) -> dict[int, bytes]:
+        return by_place(self.detail.marks, self.row.resumed_tokens, self.row.counts.output_tokens)
+
+    def follows(self, earlier: "Attempt") -> bool:
+        ours, theirs = self.detail, earlier.detail
+        brought, had = self.row.resumed_tokens, earlier.row.counts.output_tokens
+        is_later = not ours.began_ms or theirs.began_ms <= ours.began_ms + ours.skew_ms(
+            theirs, RESUME_SKEW_MS
+        )
+        may_have_had = (brought <= had or theirs.ending == Ending.OPEN) if brought else not had
+        if not (earlier.order < self.order and is_later and may_have_had):
+            return False
+        return all(earlier.marks.get(place, mark) == mark for place, mark in self.marks.items())
+
+
+def _plain_detail(copies: list[Row]) -> Detail:
+    """For a line that Relay 0.5 wrote, or passed on."""
+    row, counts = copies[0], reduce(Counts.at_least, (each.counts for each in copies))
+    choice, is_resume = int(row.line.partition("/")[0]), bool(row.resumed_tokens)
+    return Detail(Ending.OPEN, choice, counts.prompt_tokens, counts.cached_tokens, b"", is_resume, b"", 0, 0)
+
+
+def choices_in(attempts: Iterable[Attempt]) -> list[list[Attempt]]:
+    """They have one tenant, model, prompt and seed. A resume that follows none of them begins a choice."""
+    in_order = sorted(attempts, key=attrgetter("order"))
+    taken_over = _Takeovers([each for each in in_order if not each.is_apart]).earlier
+    choices, going_on = list[list[Attempt]](), dict[Attempt | None, tuple[list[Attempt], int]]()
+    for attempt in in_order:
+        choice, endings = going_on.get(taken_over.get(attempt), ([], 0))
+        if not choice:
+            choices.append(choice)
+        choice.append(attempt)
+        if endings + attempt.is_complete < 2:  # A client may have missed one ending, but not two.
+            going_on[attempt] = choice, endings + attempt.is_complete
+    return choices
+
+
+class _Takeovers:
+    """Broken attempts are taken over first, then finished requests, and then finished resumes."""
+
+    def __init__(self, attempts: list[Attempt]) -> None:
+        self.earlier: dict[Attempt, Attempt] = {}  # By the resume that took it over.
+        self._later: dict[Attempt, Attempt] = {}
+        self._tries = TRIES + TRIES_AN_ATTEMPT * len(attempts)
+        if not (resumes := [each for each in attempts if each.detail.is_resume]):
+            return
+        self._take_where_they_broke(attempts)
+        for most in range(3):
+            open_to = (each for each in attempts if each.is_complete * (1 + each.detail.is_resume) <= most)
+            self._all = sorted(open_to, key=_began_ms)
+            self._free = [each for each in self._all if each not in self._later]
+            for resume in [each for each in resumes if each not in self.earlier]:
+                self._find_room(resume, set())
+
+    def _take_where_they_broke(self, attempts: list[Attempt]) -> None:
+        broken: list[Attempt] = []
+        for attempt in attempts:
+            if attempt.detail.is_resume and self._take(attempt, broken, _length, attempt.row.resumed_tokens):
+                attempt.length = max(attempt.length, self.earlier[attempt].length)
+            if not attempt.is_complete:
+                insort(broken, attempt, key=_length)
+
+    def _find_room(self, resume: Attempt, moved: set[Attempt]) -> bool:
+        """It may have what another resume has, if that one can have something else."""
+        moved.add(resume)
+        if self._take(resume, self._free, _began_ms, _began_ms(resume)):
+            return True
+        for place in self._followed(resume, self._all, _began_ms, _began_ms(resume)):
+            other = self._later.get(wanted := self._all[place])
+            if other and other not in moved and len(moved) < MAX_MOVED and self._find_room(other, moved):
+                self.earlier[resume], self._later[wanted] = wanted, resume
+                return True
+        return False
+
+    def _take(self, resume: Attempt, free: list[Attempt], key: Callable[[Attempt], int], near: int) -> bool:
+        for place in self._followed(resume, free, key, near):
+            self.earlier[resume] = taken = free.pop(place)
+            self._later[taken] = resume
+            return True
+        return False
+
+    def _followed(
+        self, resume: Attempt, among: list[Attempt], key: Callable[[Attempt], int], near: int
+    ) -> Iterator[int]:
+        """The places of those that it follows, the nearest first. They are in the order of `key`."""
+        after = bisect_left(among, near, key=key)
+        places = range(max(after - MAX_TRIED, 0), min(after + MAX_TRIED, len(among)))
+        for rank, place in enumerate(
+            sorted(places, key=lambda at: (abs(key(among[at]) - near), abs(2 * (at - after) + 1)))
+        ):
+            self._tries -= 1
+            if rank and self._tries < 0:
+                return
+            if resume.follows(among[place]):
+                yield place
+
+
+def _length(attempt: Attempt) -> int:
+    return attempt.length
+
+
+def _began_ms(attempt: Attempt) -> int:
+    return attempt.detail.began_ms

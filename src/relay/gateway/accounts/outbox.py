@@ -1,0 +1,84 @@
+"""A front's reports of usage, on their way to a core's book.
+
+What must always hold: a report is kept, through any outage, until a core has said that a disk has it.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import reduce
+from itertools import islice
+
+import structlog
+
+from relay.gateway.accounts.totals import Counts
+from relay.gateway.errors import ApiError
+from relay.gateway.protocol.errands import Bill
+from relay.gateway.protocol.messages import Report
+from relay.logs import USAGE_LOST
+
+SETTLE_S = 3.0  # No client waits longer than this for its usage to be saved.
+RETRY_S, POLL_S = 0.5, 0.05
+AT_ONCE = 200  # Of those that have waited, once a core has taken one.
+MAX_WAITING = 200_000  # Only a core that serves, and can save nothing, leaves so many. It has them too.
+
+log = structlog.get_logger()
+
+
+class Outbox:
+    def __init__(self, send: Callable[[Report, Bill], Awaitable[object]]) -> None:
+        """`send` returns once a core has saved it, or raises ApiError."""
+        self._send = send
+        self._unsaved: dict[str, tuple[Report, Bill]] = {}  # The latest of each request, by its serial.
+        self._waiting: dict[str, None] = {}  # Those that are not being sent just now, the next first.
+        self._tasks: set[asyncio.Task[bool]] = set()
+
+    async def settle(self, report: Report, bill: Bill) -> bool:
+        """Whether it is saved by now. If not, it will be."""
+        sending = self.put(report, bill)
+        return bool((await asyncio.wait([sending], timeout=SETTLE_S))[0]) and sending.result()
+
+    def put(self, report: Report, bill: Bill) -> asyncio.Task[bool]:
+        self._unsaved[bill.label.serial] = report, bill
+        self._waiting.pop(bill.label.serial, None)
+        self._tasks.add(task := asyncio.create_task(self._try(report, bill)))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def run(self) -> None:
+        """For ever. While cores fail, only one report at a time asks again."""
+        while True:
+            await asyncio.sleep(RETRY_S)
+            most = 1
+            while serials := list(islice(self._waiting, most)):
+                if not all(await asyncio.gather(*(self.put(*self._unsaved[each]) for each in serials))):
+                    break
+                most = AT_ONCE
+
+    async def finish(self, has_time: Callable[[], bool]) -> None:
+        """Before the front exits."""
+        await asyncio.sleep(POLL_S)  # For requests that have just been cancelled.
+        while self._unsaved and has_time():  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+        if self._unsaved:
+            lost = reduce(Counts.plus, (_counts_in(report) for report, _ in self._unsaved.values()))
+            log.error(USAGE_LOST, notice=f"No gateway has saved this front's last usage: {lost}.")
+
+    async def _try(self, report: Report, bill: Bill) -> bool:
+        serial, is_saved = bill.label.serial, False
+        with suppress(ApiError):
+            await self._send(report, bill)
+            is_saved = True
+        if serial not in self._unsaved or self._unsaved[serial][0] is not report:
+            return is_saved
+        if is_saved or not _counts_in(report).requests or len(self._waiting) >= MAX_WAITING:
+            del self._unsaved[serial]
+        else:
+            self._waiting[serial] = None
+        return is_saved
+
+
+def _counts_in(report: Report) -> Counts:
+    lines = [each for each in report.lines if each.detail.prompt_tokens]
+    prompts = {each.detail.first_choice: each.detail.prompt_tokens for each in lines}
+    return Counts(int(bool(lines)), sum(prompts.values()), 0, sum(each.output_tokens for each in lines))

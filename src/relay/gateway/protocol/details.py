@@ -1,0 +1,67 @@
+"""What a front adds to a choice's counts, so that a later request can be shown to be the same answer. No I/O.
+
+A `resume` names its answer by that answer's own tokens. *Marks* are hashes of a few prefixes of an output.
+They show whether two outputs are the same, and tell nothing to anyone who lacks the prompt.
+"""
+
+import hashlib
+import struct
+from collections.abc import Sequence
+from enum import IntEnum
+from itertools import pairwise
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from relay.fields import Count
+
+MARK_BYTES = 4
+
+Milliseconds = Annotated[int, Meta(ge=0, lt=2**48)]  # Since 1970.
+
+
+class Ending(IntEnum):
+    """Of two reports of one choice, the one with the greater is the later."""
+
+    OPEN = 0  # Its client may have had more.
+    COMPLETE = 1
+    BROKEN = 2
+    RETRIABLE = 3  # A whole reply that the cluster failed with a 503, which proxies and SDKs send again.
+
+
+class Detail(Struct, frozen=True, array_like=True, gc=False):
+    ending: Ending
+    first_choice: Count  # Of those that share its prompt.
+    prompt_tokens: Count  # Whichever of them it is. Zero while it counts for nothing.
+    cached_tokens: Count
+    marks: Annotated[bytes, Meta(max_length=1024)]
+    is_resume: bool  # Even with no token.
+    body: Annotated[bytes, Meta(max_length=8)]  # A hash of the request, as it was sent.
+    clock: Count  # Stands for the machine that gave the next two.
+    began_ms: Milliseconds
+    ended_ms: Milliseconds = 0  # Only of a whole reply that failed.
+
+    def skew_ms(self, other: "Detail", between_machines_ms: int) -> int:
+        """By how much their times may disagree."""
+        return 0 if self.clock == other.clock else between_machines_ms
+
+
+def marks_of(tokens: Sequence[int], resumed: int, length: int, salt: bytes) -> bytes:
+    """For the first `length` of these tokens, of which a request brought the first `resumed`."""
+    running, marks = hashlib.blake2b(salt, digest_size=MARK_BYTES), bytearray()
+    for start, end in pairwise([0, *_places(resumed, length)]):
+        running.update(struct.pack(f"<{end - start}I", *tokens[start:end]))
+        marks += running.digest()
+    return bytes(marks)
+
+
+def by_place(marks: bytes, resumed: int, length: int) -> dict[int, bytes]:
+    each = (marks[start : start + MARK_BYTES] for start in range(0, len(marks), MARK_BYTES))
+    return dict(zip(_places(resumed, length), each, strict=False))
+
+
+def _places(*ends: int) -> list[int]:
+    """Round numbers, denser towards zero and each end. So ends that are close share a place close to both."""
+    steps = ((end, 1 << shift) for end in ends for shift in range(end.bit_length()))
+    places = {each for end, step in steps for each in (step, end - end % step, end - end % step - step)}
+    return sorted(places - {0})

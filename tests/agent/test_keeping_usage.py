@@ -1,0 +1,114 @@
+"""On real machines: whoever holds usage keeps it until a disk has it, or says what is lost (P201 to P204)."""
+
+import json
+import resource
+import signal
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+import httpx
+import psutil
+import pytest
+
+from relay.gateway.accounts.database import FILE
+from tests.agent.machines import is_whole, power_off
+from tests.agent.machines import machines as machines
+from tools.machines import Machine, Machines
+
+pytestmark = pytest.mark.long
+
+
+def tokens_from(machine: Machine, most: int, request_id: str = "") -> int:
+    """Those of a whole reply, or of its error."""
+    body = {"prompt": "def f(", "max_tokens": most, "ignore_eos": True}
+    url, headers = f"{machine.url}/v1/completions", {"X-Request-Id": request_id}
+    reply = httpx.post(url, json=body, headers=headers, timeout=300, trust_env=False).json()
+    return len(reply["error"]["committed"]["token_ids"]) if "error" in reply else most
+
+
+def billed(gateway: Machine) -> int | None:
+    done = gateway.operate("usage", "--json")
+    return None if done.returncode else sum(row["output_tokens"] for row in json.loads(done.stdout))
+
+
+def fill_disk(machine: Machine) -> None:
+    for each in (top := psutil.Process(machine.process.pid), *top.children(recursive=True)):
+        with suppress(psutil.Error):
+            each.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+
+
+def gateways_of(machines: Machines, count: int, *flags: str) -> list[Machine]:
+    gateways = [machines.serve("toy", "--speculation=off", "--layer-step-ms=3", *flags)]
+    token = gateways[0].token("--gateway")
+    gateways += [machines.join(f"g{number}", token, "--gateway", "--no-worker") for number in range(1, count)]
+    machines.wait_until(lambda: is_whole(gateways))
+    return gateways
+
+
+def test_a_front_keeps_its_counts_for_longer_than_it_waits_for_a_core(machines):
+    (gateway,) = gateways_of(machines, 1, "--stall-s=20")
+    front = machines.join("front", gateway.token("--front"), "--front", "--front-processes=1")
+    machines.wait_until(front.is_serving)
+    with ThreadPoolExecutor() as threads:
+        stalled = threads.submit(tokens_from, front, 8000, "stalled")
+        machines.wait_until(lambda: gateway.operate("explain", "stalled").returncode == 0)
+        power_off(machines, gateway)
+    assert httpx.get(f"{front.url}/status", timeout=300, trust_env=False).status_code == 503
+
+    machines.reboot(gateway)
+    assert stalled.result()
+    machines.wait_until(lambda: billed(gateway) == stalled.result())
+
+
+def test_a_gateway_that_is_removed_while_it_serves_first_gives_up_its_usage(machines):
+    first, second = gateways_of(machines, 2)
+    with ThreadPoolExecutor() as threads:
+        cut = threads.submit(tokens_from, second, 8000, "cut")
+        machines.wait_until(lambda: first.operate("explain", "cut").returncode == 0)
+        assert (done := first.operate("remove", second.name)).returncode == 0, done.stderr
+
+    assert billed(first) == cut.result() > 0
+
+
+def test_usage_outlives_a_gateway_whose_disk_is_full_and_whose_agent_hangs(machines):
+    first, _, third = gateways_of(machines, 3)
+    third.process.send_signal(signal.SIGSTOP)
+    fill_disk(third)
+    told = sum(tokens_from(third, 5) for _ in range(3))
+    machines.wait_until(lambda: billed(first) == told)
+    power_off(machines, third)
+
+    done = first.operate("usage", "--json", "--strict")
+    assert done.returncode == 1 and f"may lack usage of {third.name}" in done.stderr
+    assert [(row["output_tokens"], row["may_lack"]) for row in json.loads(done.stdout)] == [
+        (15, [third.name])
+    ]
+
+
+def test_a_lone_gateway_whose_disk_is_full_says_what_totals_lack_and_what_a_stop_loses(machines):
+    (only,) = gateways_of(machines, 1)
+    assert tokens_from(only, 2) == 2
+    machines.wait_until(lambda: billed(only) == 2)
+    for each in (psutil.Process(only.process.pid), only.child("gateway")):
+        each.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    assert tokens_from(only, 5) == 5
+    machines.wait_until(
+        lambda: "in memory" in (done := only.operate("usage")).stderr and done.returncode == 1
+    )
+
+    only.process.send_signal(signal.SIGINT)
+    assert only.process.wait(120) != 0
+
+
+def test_a_drain_is_not_confirmed_while_its_usage_is_on_no_other_gateway(machines):
+    first, second = gateways_of(machines, 2)
+    with closing(sqlite3.connect(first.folder.accounts / FILE, timeout=120)) as stalled:
+        stalled.execute("BEGIN IMMEDIATE")  # So no regular copy can be saved there.
+        assert tokens_from(second, 5) == 5
+        refused = second.operate("drain", f"{second.name}-gateway")
+    assert refused.returncode == 1 and "on no other gateway" in refused.stderr
+
+    machines.wait_until(lambda: second.operate("drain", f"{second.name}-gateway").returncode == 0)
+    power_off(machines, second)
+    assert billed(first) == 5

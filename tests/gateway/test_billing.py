@@ -1,0 +1,255 @@
+"""Each answer is billed once, however it is broken and resumed, and all other work is billed (P113, P206)."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from random import Random
+
+import pytest
+
+from relay.gateway.accounts.totals import Counts
+from relay.placement.record import Reason
+from tests.gateway.billing import Gateways, gateways
+
+pytestmark = pytest.mark.untimed
+
+
+@pytest.fixture
+def bill(tmp_path) -> Callable[[Callable[[Gateways], Awaitable[object]]], Counts]:
+    async def after(story) -> Counts:
+        async with gateways(tmp_path, 3) as cluster:
+            await story(cluster)
+            return await cluster.bill()
+
+    return lambda story: asyncio.run(after(story))
+
+
+@pytest.mark.parametrize("shared", [0, 190])
+@pytest.mark.parametrize("hangs_up", [False, True])
+def test_texts_that_are_sent_as_resumes_are_each_billed(bill, shared, hangs_up):
+    async def story(cluster):
+        for number in range(5):
+            text = [400] * shared + [500 + number] * (200 + number - shared)
+            request = await cluster.ask(max_tokens=len(text) + 20 + hangs_up, resume={"token_ids": text})
+            await (request.generate(20).end() if hangs_up else request.finish())
+
+    assert bill(story) == Counts(5, 50, 0, 5 * 222)
+
+
+def test_a_resume_cannot_bring_more_tokens_than_its_answer_had(bill):
+    async def story(cluster):
+        first = await cluster.answer(max_tokens=16)
+        await cluster.answer(resume={"token_ids": first.tokens() + [400] * 50})
+
+    assert bill(story) == Counts(2, 20, 0, 116)
+
+
+@pytest.mark.parametrize("is_read_on", [False, True], ids=["after its end", "while a proxy reads on"])
+def test_an_answer_that_the_gateway_finished_counts_once_with_its_resume(bill, is_read_on):
+    async def story(cluster):
+        first = (await cluster.ask()).generate(30)
+        if not is_read_on:
+            await first.finish()
+        await cluster.answer(1, resume=first.resume(20))
+        if is_read_on:
+            await first.finish()
+
+    assert bill(story) == Counts(1, 10, 0, 100)
+
+
+def test_a_finished_answer_is_sent_again_for_nothing_only_once(bill):
+    async def story(cluster):
+        first = await cluster.answer()
+        for _ in range(2):
+            await cluster.answer(resume=first.resume(20))
+
+    assert bill(story) == Counts(2, 20, 0, 200)
+
+
+def test_a_stream_that_is_broken_again_and_again_is_forgiven_only_its_own_length(bill):
+    async def story(cluster):
+        await (first := await cluster.ask()).generate(1).end()
+        for _ in range(10):
+            await (await cluster.ask(resume=first.resume())).generate(90).end()
+
+    assert bill(story) == Counts(1, 10, 0, 1 + 10 * 90 - 91)
+
+
+def test_identical_streams_whose_front_is_killed_are_each_resumed(bill):
+    async def story(cluster):
+        for first in [(await cluster.ask()).generate(2) for _ in range(8)]:
+            await cluster.answer(1, resume=first.resume())
+
+    assert bill(story) == Counts(8, 80, 0, 800)
+
+
+def test_a_hang_up_that_comes_after_a_resume_is_not_its_first_half(bill):
+    async def story(cluster):
+        known = (await cluster.ask(stream=False)).generate(50)  # No book hears of this one.
+        await cluster.answer(resume=known.resume())
+        await (await cluster.ask()).generate(60).end()
+
+    assert bill(story) == Counts(2, 20, 0, 160)
+
+
+def test_a_resume_through_a_machine_whose_clock_is_behind_counts_once(bill):
+    async def story(cluster):
+        (first := await cluster.ask()).times.update(clock=7, began_ms=60_000)
+        await first.generate(30).end()
+        await cluster.answer(1, resume=first.resume())
+
+    assert bill(story) == Counts(1, 10, 0, 100)
+
+
+@pytest.mark.parametrize("had", [(30, 20, 10), (0, 20, 0), (100, 100, 100)])
+def test_choices_that_are_resumed_one_by_one_share_their_request_and_prompt(bill, had):
+    async def story(cluster):
+        first = (await cluster.ask(n=3, temperature=1)).generate(*had)
+        await (first.finish() if min(had) == 100 else first.end())
+        for each in first.choices[::-1]:
+            await cluster.answer(1, temperature=1, seed=each.seed, resume=first.resume(25, each.index))
+
+    assert bill(story) == Counts(1, 10, 0, 300)
+
+
+def test_a_list_that_fails_is_billed_for_only_the_prompts_that_had_a_token(bill):
+    async def story(cluster):
+        prompts = [[300] * 5, [301] * 7, [302] * 11]
+        await (await cluster.ask(prompt=prompts, stream=False)).generate(0, 3, 0).fail(Reason.FULL)
+
+    assert bill(story) == Counts(1, 7, 0, 3)
+
+
+def test_a_stream_that_had_no_token_counts_for_nothing(bill):
+    async def story(cluster):
+        await cluster.ask()
+        await (await cluster.ask(prompt=[301], resume={"token_ids": [400] * 9})).fail(Reason.STALLED)
+
+    assert bill(story) == Counts()
+
+
+def test_a_backlog_that_is_dropped_is_taken_off_the_bill_on_every_core(bill):
+    async def story(cluster):
+        await (slow := await cluster.ask()).generate(90).tell()
+        slow.choices[0].committed_tokens, slow.at = 12, 1
+        await slow.fail(Reason.SHUTDOWN)
+
+    assert bill(story) == Counts(1, 10, 0, 12)
+
+
+@pytest.mark.parametrize(
+    ("reason", "again", "expected"),
+    [
+        (Reason.SHUTDOWN, {}, Counts(2, 20, 0, 200)),
+        (Reason.SHUTDOWN, {"top_k": 5}, Counts(3, 30, 0, 240)),
+        (Reason.FULL, {}, Counts(3, 30, 0, 240)),  # A client could bring that about.
+    ],
+)
+def test_a_whole_reply_that_the_cluster_failed_is_replaced_by_one_retry(bill, reason, again, expected):
+    async def story(cluster):
+        whole = {"stream": False, "temperature": 1}
+        await (await cluster.ask(**whole)).generate(40).fail(reason)
+        for _ in range(2):
+            await cluster.answer(1, **whole, **again)
+
+    assert bill(story) == expected
+
+
+def test_whole_replies_that_fail_together_are_no_retries_of_each_other(bill):
+    async def story(cluster):
+        for each in [await cluster.ask(stream=False) for _ in range(3)]:
+            await each.generate(40).fail(Reason.SHUTDOWN)
+
+    assert bill(story) == Counts(3, 30, 0, 120)
+
+
+class History:
+    """Clients that keep their own count, among cores that crash and links that repeat reports."""
+
+    def __init__(self, cluster: Gateways, rng: Random) -> None:
+        self.cluster, self.rng, self.due = cluster, rng, Counts()
+
+    def owe(self, prompt_tokens: int, output_tokens: int) -> None:
+        self.due = self.due.plus(Counts(1, prompt_tokens, 0, output_tokens))
+
+    async def ask(self, **fields):
+        request, rng = await self.cluster.ask(self.rng.randrange(3), **fields), self.rng
+
+        def cores_to_tell() -> list[int]:
+            before, request.at = request.at, rng.randrange(3) if rng.random() < 0.15 else request.at
+            return [before] * (rng.random() < 0.15) + [request.at]
+
+        request.cores_to_tell = cores_to_tell
+        return request
+
+    async def honest(self) -> AsyncIterator[None]:
+        """It has its whole answer in the end. Many ask just the same."""
+        rng = self.rng
+        fields = {"prompt": [300] * rng.choice([4, 9]), "temperature": (temperature := rng.choice([0, 1]))}
+        first = await self.ask(
+            **fields, n=(n := rng.choice([1, 1 + 2 * temperature])), seed=rng.getrandbits(40)
+        )
+        self.owe(len(fields["prompt"]), 100 * n)
+        yield
+        had = await self.broken(first, may_finish=True)
+        for choice, tokens in zip(first.choices, had, strict=False):
+            for is_last in [False] * (rng.random() < 0.4 * temperature and not choice.has_ended) + [True]:
+                yield
+                resume = await self.ask(**fields, seed=choice.seed, resume={"token_ids": tokens})
+                yield
+                if is_last:
+                    await resume.finish()
+                else:
+                    (tokens,) = await self.broken(resume, may_finish=False)
+
+    async def broken(self, request, *, may_finish: bool) -> list[list[int]]:
+        """Returns what its client has of each choice, unless it has all."""
+        rng, choices = self.rng, range(len(request.choices))
+        await request.generate(*(rng.randint(1, 20) for _ in choices)).tell()
+        request.generate(*(rng.randint(0, 5) for _ in choices))
+        had = list(map(request.tokens, choices))
+        request.generate(*(rng.randint(0, 5) for _ in choices))  # These never arrive.
+        match rng.choice(["hang-up", "error", "front killed", *["unread", "read"] * may_finish]):
+            case "hang-up":
+                await request.end()
+            case "error":
+                await request.fail(Reason.STALLED)
+            case "unread":
+                await request.finish()
+            case "read":
+                await request.finish()
+                return []
+        return had
+
+    async def quitter(self) -> AsyncIterator[None]:
+        rng = self.rng
+        request = await self.ask(temperature=1, seed=rng.randrange(2), stream=rng.random() < 0.7)
+        self.owe(10, tokens := rng.randint(1, 99))
+        yield
+        await request.generate(tokens).end()
+
+    async def forger(self) -> AsyncIterator[None]:
+        """Under the prompt of honest clients, it has a text of its own read."""
+        text = self.rng.choices(range(300, 3000), k=self.rng.randint(1, 80))
+        request = await self.ask(prompt=[300] * 4, resume={"token_ids": text})
+        self.owe(4, tokens := self.rng.choice([100, len(text) + 9]))
+        yield
+        await (request.finish() if tokens == 100 else request.generate(9).end())
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(20))
+def test_any_history_is_billed_what_its_clients_were_told(bill, seed):
+    rng, histories = Random(seed), []
+
+    async def story(cluster):
+        histories.append(history := History(cluster, rng))
+        clients = [
+            kind() for kind in rng.choices([history.honest, history.quitter, history.forger], [4, 1, 1], k=60)
+        ]
+        while clients:
+            if await anext(client := rng.choice(clients[:12]), "done") == "done":
+                clients.remove(client)
+            if rng.random() < 0.04:
+                await cluster.crash(rng.randrange(3))
+
+    assert bill(story) == histories[0].due

@@ -1,0 +1,94 @@
+"""A front keeps its usage until a disk has it, and a core says so only then (P201, P204)."""
+
+import asyncio
+from contextlib import closing
+
+import pytest
+from structlog.testing import capture_logs
+
+from relay.gateway.accounts.courier import Courier
+from relay.gateway.accounts.database import Database
+from relay.gateway.accounts.outbox import Outbox
+from relay.gateway.accounts.pages import Books
+from relay.gateway.accounts.tabs import Caller
+from relay.gateway.accounts.totals import Counts
+from relay.gateway.errors import ApiError
+from relay.gateway.protocol.errands import Bill
+from tests.gateway.billing import accounts_in, report_of, total
+
+pytestmark = pytest.mark.untimed
+
+ACME = Caller("acme", None, "toy", "")
+
+
+def test_reports_outlast_an_outage_in_which_only_one_at_a_time_asks_again():
+    async def story() -> None:
+        failures, saved = [], []
+
+        async def send(report, _bill) -> None:
+            if len(failures) < 50 + 2:
+                failures.append(report)
+                raise ApiError(503, "unavailable", "")
+            saved.append(report)
+
+        running = asyncio.create_task((outbox := Outbox(send)).run())
+        reports = [report_of(str(number)) for number in range(50)]
+        assert not any(await asyncio.gather(*(outbox.settle(each, Bill(each.label)) for each in reports)))
+        await outbox.finish(lambda: True)
+        running.cancel()
+
+        assert saved == [*reports[2:], *reports[:2]]
+
+    asyncio.run(story())
+
+
+def test_a_front_that_must_exit_says_what_no_core_has_saved():
+    async def story() -> None:
+        outbox = Outbox(lambda *_: asyncio.Event().wait())
+        outbox.put(report := report_of("lost"), Bill(report.label))
+        await outbox.finish(lambda: False)
+
+    with capture_logs() as said:
+        asyncio.run(story())
+
+    assert "1 request, with 10 prompt tokens and 7 output tokens" in said[0]["notice"]
+
+
+def test_a_core_that_cannot_write_confirms_nothing_and_says_what_it_loses(tmp_path):
+    async def story() -> None:
+        running = asyncio.create_task((core := accounts_in(tmp_path / "no such disk" / "accounts")).run())
+        with pytest.raises(ApiError):
+            await core.on_report(report_of("lost"), ACME)
+        await core.finish()
+        running.cancel()
+
+    with capture_logs() as said:
+        asyncio.run(story())
+
+    assert any("1 request, with 10 prompt tokens" in each["notice"] for each in said)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("folder", ["accounts", "no such disk/accounts"])
+def test_a_core_gets_its_book_to_another_gateway_with_neither_its_agent_nor_its_disk(tmp_path, folder):
+    async def story(other: Database) -> None:
+        async def tell(address: str, books: Books) -> Books:
+            if address != "sound":
+                raise OSError
+            other.merge(books.pages)
+            return Books(other.versions())
+
+        core = accounts_in(tmp_path / folder)
+        courier = Courier(core.book, lambda: ["own", "dead", "dead", "dead", "sound"], tell)
+        running = asyncio.gather(core.run(), courier.run())
+        await asyncio.gather(core.on_report(report_of("kept"), ACME), return_exceptions=True)
+        async with asyncio.timeout(120):
+            while not other.versions():  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
+        assert await core.book.saved()
+        running.cancel()
+
+    with closing(Database(tmp_path / "other")) as other:
+        asyncio.run(story(other))
+
+        assert total(other) == Counts(1, 10, 0, 7)

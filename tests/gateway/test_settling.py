@@ -1,0 +1,62 @@
+"""What a client sees while its usage is being saved (P28, P117)."""
+
+import asyncio
+import json
+
+import pytest
+
+from relay.gateway.accounts.outbox import SETTLE_S, Outbox
+from relay.gateway.api.writers import KEEP_ALIVE_S
+from relay.gateway.protocol.errands import Bill
+from tests.gateway.billing import PATH, model, report_of
+from tests.gateway.scripted import ScriptedGateway
+
+pytestmark = pytest.mark.untimed
+
+BODY = json.dumps({"prompt": "x", "stream": True}).encode()
+
+
+class SlowBooks(ScriptedGateway):
+    def __init__(self) -> None:
+        super().__init__(model())
+        self.says("a few words")
+        self.is_settling, self.is_saved, self.outcome = asyncio.Event(), asyncio.Event(), None
+
+    async def settle(self, report, bill) -> bool:
+        self.is_settling.set()
+        return await self.is_saved.wait()
+
+    def report(self, report, bill) -> None:
+        self.outcome = report.summary.outcome
+
+
+def test_a_client_that_leaves_at_its_finish_reason_has_had_a_complete_answer():
+    gateway = SlowBooks()
+
+    async def send(message) -> None:
+        if b'"finish_reason":"stop"' in message.get("body", b""):
+            await gateway.is_settling.wait()
+            message["more_body"] = False  # The connection ends.
+            asyncio.get_running_loop().call_later(0.1, gateway.is_saved.set)
+
+    asyncio.run(gateway.serve(PATH, BODY, send))
+
+    assert gateway.outcome == "complete"
+
+
+@pytest.mark.long
+def test_a_stream_is_kept_alive_while_its_usage_is_saved():
+    gateway = SlowBooks()
+
+    async def send(message) -> None:
+        if b": keep-alive" in message.get("body", b""):
+            gateway.is_saved.set()
+
+    asyncio.run(asyncio.wait_for(gateway.serve(PATH, BODY, send), 24 * KEEP_ALIVE_S))
+
+
+@pytest.mark.long
+def test_no_reply_waits_long_for_a_core_that_has_gone():
+    outbox, report = Outbox(lambda *_: asyncio.Event().wait()), report_of("waiting")
+
+    assert not asyncio.run(asyncio.wait_for(outbox.settle(report, Bill(report.label)), 40 * SETTLE_S))
