@@ -38,11 +38,13 @@ def test_not_from_its_flags(
             node = NodeOptions(
                 state_dir=folder.path, advertise=LOOPBACK, node_port=ports.reserve(PORT_BLOCKS) + 1
             )
+            command = ServeCommand(
+                str(model), ServingOptions(), Layout(stages, rings, (), ports.reserve(), ())
+            )
             with startup.serve(command, ApiOptions(), node, ComputeOptions(), None, Notes(), Mock()) as agent:
                 return agent.machine.expects_others
 
     folder, model = StateFolder(tmp_path / "state"), write_random_checkpoint(tmp_path / "model")
-    command = ServeCommand(str(model), ServingOptions(), Layout(stages, rings, (), 0, ()))
     expects_others()
     catalog = folder.roster.catalog
     [first], pool = catalog.pools.values(), Pool(Phase.OPEN, catalog.last_stamp + 1, "b", ("model",))

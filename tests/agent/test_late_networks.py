@@ -47,10 +47,11 @@ def test_a_serve_that_needs_no_other_machine_stays_where_those_that_it_has_can_c
     monkeypatch.setattr(startup, "own_host", Mock(side_effect=[found] * 20))
     monkeypatch.setattr(network, "MOVED_AFTER_S", 0)
     monkeypatch.setattr(startup, "Agent", agent := Mock())
-    model, layout = str(write_random_checkpoint(tmp_path / "model")), Layout(1, None, (), 0, ())
+    model = str(write_random_checkpoint(tmp_path / "model"))
 
     with closing(Ports()) as ports:
         node = NodeOptions(state_dir=tmp_path, node_port=ports.reserve(PORT_BLOCKS) + 1)
+        layout = Layout(1, None, (), ports.reserve(), ())
         options = ApiOptions(), node, ComputeOptions()
         with startup.serve(ServeCommand(model, ServingOptions(), layout), *options, None, Terminal(), Mock()):
             assert agent.call_args.args[0].listeners.advertise == host

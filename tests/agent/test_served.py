@@ -114,10 +114,13 @@ def test_a_replaced_model_may_be_deleted_with_its_template_even_if_a_backup_name
 
 def test_so_may_one_that_drafts_for_its_replacement(site: Site) -> None:
     site.serve(stages=2)
-    site.last.is_up, backups = site.last is site.first, [box.back_up() for box in site.boxes]
+    backups = [box.back_up() for box in site.boxes]
+    for box in site.boxes[1:]:
+        box.is_up = False
     chosen = site.do(site.first.replace(site.model("b"), draft_model=site.model("a")))
     shutil.rmtree(site.model("a"))
-    site.last.power_on()
+    for box in site.boxes[1:]:
+        box.power_on()
 
     assert site.serve() == chosen
     assert site.do(site.first.set(kv_disk_gb=1)) == chosen | {"kv_disk_gb": 1}
