@@ -17,6 +17,7 @@ from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.gguf_file import read_config as read_gguf_config
 from relay.model.gguf_header import read_header
 from relay.model.hugging_face import read_config
+from tests.known_issues.marks import known_issue
 from tests.model.checkpoints import (
     CONFIGS,
     CONVERTED,
@@ -262,6 +263,13 @@ def test_an_early_deepseek_file_gets_its_published_groups_and_an_unknown_one_is_
     assert (deepseek.groups, deepseek.groups_used, kimi.groups) == (8, 4, 1)
     with pytest.raises(CheckpointError, match="expert_group_count"):
         deepseek_gguf_config("expert_group")
+
+
+@known_issue("W424")
+def test_an_early_file_of_another_model_does_not_get_deepseeks_groups():
+    own = {"embedding_length": 7168, "expert_count": 256, "expert_group_count": 4}
+
+    assert deepseek_gguf_config("expert_group", **own) == deepseek_gguf_config(None, **own)
 
 
 def test_an_early_kimi_file_gets_its_published_beta():

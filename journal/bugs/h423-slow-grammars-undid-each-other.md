@@ -1,0 +1,23 @@
+# H423: Two streams with slow grammars undid each other's work for ever
+
+State: mended.
+
+## How it showed
+
+Found in the simulator, when one schema of a test was changed. Two streams of one tenant ended `stalled` on every try.
+
+## Cause
+
+A tenant that keeps too much has some of its grammars' states forgotten. One stream was forgotten each time just as it had caught up, before it got a token.
+
+## Fix
+
+Of the streams that are rebuilding, the one that has done most is spared (`grammar/constraint.py`).
+
+## Test
+
+`test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does`, in `tests/simulator/test_grammars.py`.
+
+## Cost
+
+A tenant may keep one more stream's work.

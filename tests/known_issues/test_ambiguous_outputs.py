@@ -1,0 +1,30 @@
+"""Outputs whose tokens do not show what the model meant."""
+
+import pytest
+
+from tests.gateway.calls import NUMBER, TAGGED, TEXT, XML
+from tests.gateway.calls import gateway_for as gateway_for
+from tests.gateway.delivery import FAILS, call_of, delivered
+from tests.known_issues.marks import known_issue
+
+
+@known_issue("W420")
+def test_a_call_that_an_answer_quotes_is_not_made(gateway_for):
+    answer = f"A call would look like this:\n{call_of(TAGGED, {'p': 'a'})}"
+
+    assert delivered(gateway_for(TAGGED), answer, TEXT, "auto") == []
+
+
+@known_issue("W421")
+def test_a_string_of_digits_in_tags_stays_a_string(gateway_for):
+    assert delivered(gateway_for(XML), call_of(XML, {"p": "12"}), {}, "auto") == [{"p": "12"}]
+
+
+@known_issue("W422")
+@pytest.mark.parametrize(
+    ("schema", "value"), [(NUMBER | {"maximum": 100}, 450), ({"enum": ["warning", "error"]}, "warn")]
+)
+def test_a_value_that_its_schema_does_not_allow_is_not_replaced(gateway_for, schema, value):
+    found = delivered(gateway_for(TAGGED), call_of(TAGGED, {"p": value}), schema, "required")
+
+    assert found in (FAILS, [{"p": value}])
