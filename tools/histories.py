@@ -1,4 +1,4 @@
-"""Draws histories of three gateways and some workers, and checks that nothing confirmed is lost or undone.
+"""Draws histories of up to seven gateways and some workers, and checks that nothing confirmed is undone.
 
     python -m tools.histories [FIRST_SEED] [COUNT] [PASTS]
 
@@ -10,6 +10,7 @@ that 0.4's own code reached or read, and what that code made of them all. In man
 """
 
 import gzip
+import math
 import random
 import sys
 from collections.abc import Callable, Mapping
@@ -38,8 +39,9 @@ from relay.control.joining.migration import StoredKeys
 from relay.control.joining.roster import Gateway, Roster, rumour_of
 from relay.errors import UserError
 
-GATEWAYS, WORKERS = ("g-a", "g-b", "g-c"), ("w-a", "w-b", "w-c")
+GATEWAYS, WORKERS = tuple(f"g-{each}" for each in "abcdefg"), ("w-a", "w-b", "w-c")
 STEPS = 70
+LARGE_EVERY = 8  # One history in so many has all the gateways. The rest have up to three.
 UPGRADED_MS = 1000  # After every text of Relay 0.3 in the pasts.
 SECRET = b"the authority's"
 PASTS = Path(__file__).with_name("old_keys.json.gz")
@@ -72,6 +74,8 @@ class Rules:
     covers: Callable[[Keyring, Offer], bool] = Keyring.covers
     look_up: Callable[[Keyring, str, Mapping[str, str] | None], object] = Keyring.look_up
     are_workers_witnesses: bool = True
+    may_select: Callable[[CatchUp, Roster, list[Standing]], bool] = CatchUp.may_admit
+    confirms_all_keys: bool = True  # And not only a command's own change.
     pasts: Path = PASTS
 
 
@@ -184,6 +188,8 @@ class History:
         self._tokens: dict[str, Roster] = {}  # The gateways that each names.
         self._is_ending = False
         self._machines: dict[str, Machine] = {}
+        self._is_large = seed % LARGE_EVERY == LARGE_EVERY - 1
+        self._gateways = GATEWAYS if self._is_large else GATEWAYS[:3]
         if self._draws.random() < 0.4:
             self._inherit(self._draws.choice(read_pasts(rules.pasts)))
         else:
@@ -191,10 +197,12 @@ class History:
                 GATEWAYS[0], Disk(Roster(machines={GATEWAYS[0]: ""}))
             )
             self._start(first, is_new=True)
+            for name in GATEWAYS[1:] if self._is_large else ():
+                self._admit(first, name)
 
     def _inherit(self, past: Past) -> None:
         """One gateway has the last copy. The other disks, and every backup, have any."""
-        gateways = GATEWAYS[: self._draws.randint(1, 3)]
+        gateways = GATEWAYS if self._is_large else GATEWAYS[: self._draws.randint(1, 3)]
         workers = WORKERS[: self._draws.randint(0, 2) * ("records" in past.last)]  # 0.3's kept no copy.
         records = {name: Gateway(1, name, "") for name in gateways}
         roster = Roster(machines=dict.fromkeys(gateways + workers, ""), gateways=records)
@@ -220,6 +228,9 @@ class History:
             self._join: 5,
             self._create_key: 4,
             self._revoke_key: 4,
+            self._revoke_selection: 1,
+            self._revoke_while_cut_off: 0.7,
+            self._revoke_on_full_disks: 0.7,
             self._write_file: 3,
             self._import_file: 2,
             self._make_token: 1,
@@ -281,7 +292,7 @@ class History:
         others = (self._machines[name] for name in roster.current_gateways if name != caller.name)
         return [each for each in others if each.is_up and each.side == caller.side]
 
-    def _exchange(self, caller: Machine, other: Machine) -> Standing:
+    def _exchange(self, caller: Machine, other: Machine) -> Standing | None:
         hashes = None
         for _ in self._trips(may_break=True):
             for teller, hearer in (caller, other), (other, caller):
@@ -293,7 +304,7 @@ class History:
                     hearer.horizon = min(hearer.horizon, teller.horizon)
             if hashes == caller.keys.hashes:
                 break
-        return standing
+        return standing if self._rules.covers(caller.keys, offer) else None
 
     def _hear_say(self, gateway: Machine, roster: Roster) -> None:
         before = gateway.roster
@@ -347,23 +358,33 @@ class History:
 
     def _may_admit(self, gateway: Machine, token: Roster) -> bool:
         self._hear_say(gateway, token)
-        fresh = [self._exchange(gateway, other) for other in self._reached(gateway, gateway.roster)]
+        fresh = self._sync(gateway)
         return gateway.rule.may_admit(gateway.roster, fresh)
+
+    def _sync(self, gateway: Machine) -> list[Standing]:
+        """Of those whose every key it now has."""
+        words = (self._exchange(gateway, other) for other in self._reached(gateway, gateway.roster))
+        return [each for each in words if each]
 
     def _record(
         self, gateway: Machine, changes: list[Change], roster: Roster, keys: Keyring | None = None
-    ) -> None:
-        """As `relay remove`, `relay token --revoke` and `relay keys` do."""
-        known, told = gateway.disk.roster.merge(roster), list[Machine]()
-        for _ in GATEWAYS:
+    ) -> bool:
+        """As `relay remove`, `relay token --revoke` and `relay keys` do. Returns whether it succeeds."""
+        known, told, asked = gateway.disk.roster.merge(roster), list[Machine](), None
+        if keys and self._rules.confirms_all_keys:
+            keys = gateway.keys.merge(keys.shards)
+        while asked != (asked := set(known.current_gateways)):
             told = [gateway] * gateway.is_up + self._reached(gateway, known)
             for each in told:
-                self._learn(each, roster, keys.shards if keys else None)
+                self._learn(each, roster, _differing(keys, each.keys) if keys else None)
                 known = known.merge(each.roster)
         has_listened = any(each.rule.standing(each.roster).has_listened for each in told)
-        if has_listened and 2 * sum(not each.is_full for each in told) > len(known.current_gateways):
-            for change in changes:
-                self._confirm(change)
+        must_save = not keys or bool(keys.shards)  # A gateway speaks for its keys only if it is sent some.
+        savers = (each.name for each in told if not (each.is_full and must_save))
+        is_confirmed = has_listened and known.are_most(savers)
+        for change in changes if is_confirmed else ():
+            self._confirm(change)
+        return is_confirmed
 
     def _confirm(self, change: Change | Inherited) -> None:
         self._confirmed.setdefault(change, self._now)
@@ -372,19 +393,21 @@ class History:
     # What the operator does.
 
     def _join(self, gateway: Machine) -> None:
-        names = [name for name in GATEWAYS + WORKERS if name not in self._machines]
+        names = [name for name in self._gateways + WORKERS if name not in self._machines]
         if names and gateway.is_level and not gateway.is_full and self._may_admit(gateway, Roster()):
-            name = self._draws.choice(names)
-            self._learn(gateway, Roster(machines={name: ""}))
-            disk = Disk(gateway.roster) if name in GATEWAYS else Disk()
-            joiner = self._machines[name] = Machine(name, disk, side=gateway.side)
-            self._start(joiner, is_new=True)
-            self.story.append(f"   {name} has joined")
-            if joiner.is_gateway:
-                self._exchange(joiner, gateway)
-            else:
-                answer = _seal(gateway).answer({}, is_old=False)
-                joiner.disk = joiner.memory = Disk(parts=sealing.after_answer({}, {}, answer))
+            self._admit(gateway, self._draws.choice(names))
+
+    def _admit(self, gateway: Machine, name: str) -> None:
+        self._learn(gateway, Roster(machines={name: ""}))
+        disk = Disk(gateway.roster) if name in GATEWAYS else Disk()
+        joiner = self._machines[name] = Machine(name, disk, side=gateway.side)
+        self._start(joiner, is_new=True)
+        self.story.append(f"   {name} has joined")
+        if joiner.is_gateway:
+            self._exchange(joiner, gateway)
+        else:
+            answer = _seal(gateway).answer({}, is_old=False)
+            joiner.disk = joiner.memory = Disk(parts=sealing.after_answer({}, {}, answer))
 
     def _new_key(self, tenant: str) -> str:
         self._tenants[digest := digest_of(f"key-{self._now}-{len(self._tenants)}")] = {tenant}
@@ -402,20 +425,66 @@ class History:
             self._issue(gateway, [key], key_commands.create(gateway.keys, CreateKey("a"), key, self._now))
 
     def _revoke_key(self, gateway: Machine) -> None:
-        """By its id, by the key itself, or with all that the gateway's file lacks."""
+        """By its id, or by the key itself."""
         if gateway.is_gateway and gateway.is_up and self._tenants:
             digest = self._draws.choice(list(self._tenants))
-            requests = [RevokeKeys(ids=[id_of(digest)]), RevokeKeys(sha256=[digest])] * 3
-            requests += [RevokeKeys(not_in=list(gateway.file))] if gateway.file and gateway.is_level else []
             with suppress(UserError):
-                request = self._draws.choice(requests)
-                digests = sorted(key_commands.select(gateway.keys, request))
-                is_as_asked = {*digests}.isdisjoint(request.not_in) if request.not_in else digests == [digest]
-                if not is_as_asked:
-                    raise BrokenPromiseError(f"{gateway.name} revokes {digests}, which nobody asked for")
-                self._unwanted.update(digests)
-                ended = [Change("ended", each) for each in digests]
-                self._record(gateway, ended, Roster(), Keyring.of(revoked=digests))
+                request = self._draws.choice([RevokeKeys(ids=[id_of(digest)]), RevokeKeys(sha256=[digest])])
+                self._end(gateway, request, {digest})
+
+    def _end(self, gateway: Machine, request: RevokeKeys, meant: set[str]) -> bool:
+        digests = sorted(key_commands.select(gateway.keys, request))
+        if not meant.issuperset(digests) or ((request.ids or request.sha256) and not digests):
+            raise BrokenPromiseError(f"{gateway.name} revokes {digests}, which nobody asked for")
+        self._unwanted.update(digests)
+        ended = [Change("ended", each) for each in digests]
+        return self._record(gateway, ended, Roster(), Keyring.of(revoked=digests))
+
+    def _revoke_selection(self, gateway: Machine) -> None:
+        """A tenant's keys, or all that a file lacks. If that fails, it is tried once more."""
+        if self._draws.random() < 0.5:
+            spared = [key for key in self._tenants if self._draws.random() < 0.3]
+            request, meant = RevokeKeys(not_in=spared), self._tenants.keys() - spared
+        else:
+            request = RevokeKeys(tenant=self._draws.choice("ab"))
+            meant = {key for key, tenants in self._tenants.items() if request.tenant in tenants}
+        for _ in range(2 * gateway.is_level):
+            fresh = self._sync(gateway)
+            has_read = self._rules.may_select(gateway.rule, gateway.roster, fresh)
+            if self._draws.random() < 0.5:
+                self._mend_cuts()
+            with suppress(UserError):
+                if self._end(gateway, request, meant) and has_read:
+                    return self._check_ended(gateway, meant)
+
+    def _revoke_while_cut_off(self, gateway: Machine) -> None:
+        """From the others, one of which has just made a key."""
+        gateway.side, self._last_cut = 1, self._now
+        self._create_key(self._draws.choice(list(self._machines.values())))
+        self._revoke_selection(gateway)
+
+    def _revoke_on_full_disks(self, gateway: Machine) -> None:
+        filled = [each for each in self._machines.values() if not each.is_full and self._draws.random() < 0.7]
+        for each in filled:
+            each.is_full = True
+        self._revoke_selection(gateway)
+        for each in filled:
+            each.is_full = False
+
+    def _check_ended(self, gateway: Machine, meant: set[str]) -> None:
+        """Of each confirmed key that some gateway has had ever since, most must have saved the revocation."""
+        self._note_holders()
+        gateways = [self._machines[name] for name in gateway.roster.current_gateways]
+        for key in sorted(each for each in meant if len(self._tenants[each]) == 1):
+            issue, ending = Change("issued", key), Change("ended", key)
+            is_kept = any(
+                each.has_held.get(issue, math.inf) <= self._confirmed.get(issue, 0) for each in gateways
+            )
+            savers = [each.name for each in gateways if ending.is_in(each.disk.knowledge)]
+            if is_kept and not gateway.roster.are_most(savers):
+                raise BrokenPromiseError(
+                    f"{gateway.name} confirms a selection, but only {savers} have {ending}"
+                )
 
     def _some_file(self) -> dict[str, str]:
         """Any old keys, as in a backup or a torn file, and perhaps more new ones than fit in a call."""
@@ -505,8 +574,12 @@ class History:
         if self._draws.random() < 0.5:
             machine.side = 1 - machine.side
         else:
-            for each in self._machines.values():
-                each.side = 0
+            self._mend_cuts()
+
+    def _mend_cuts(self) -> None:
+        for each in self._machines.values():
+            if each.side:
+                each.side, self._last_cut = 0, self._now
 
     # What must hold.
 
@@ -596,6 +669,10 @@ class History:
                 key for key, each in gateway.keys.in_use() if each.tenant not in self._tenants[key]
             ]:
                 raise BrokenPromiseError(f"{gateway.name} takes {strays} for a tenant that nobody gave them")
+
+
+def _differing(ours: Keyring, theirs: Keyring) -> dict[str, Shard]:
+    return {name: ours.shards[name] for name, hash in ours.hashes.items() if theirs.hashes.get(name) != hash}
 
 
 def _seal(gateway: Machine) -> sealing.SealedCopy:

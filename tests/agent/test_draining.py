@@ -5,12 +5,17 @@ from contextlib import closing
 from pathlib import Path
 
 import httpx
+import msgspec
 import pytest
 
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
+from relay.control import keys
+from relay.control.etcd.bodies import Range, parse, snapshot_of, under
+from relay.control.plan import View
+from relay.control.protocols import EDITION
 from relay.model.checkpoint import open_checkpoint
-from tests.agent.machines import relay
+from tests.agent.machines import is_whole, relay
 from tools.machines import Machine, Machines
 
 pytestmark = pytest.mark.long
@@ -33,6 +38,27 @@ def refusal(machine: Machine, node: str) -> str:
     ended = machine.operate("drain", node)
     assert ended.returncode == 1
     return ended.stderr
+
+
+def test_a_gateway_that_has_had_sigterm_is_no_successor(tmp_path: Path) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy")
+        flags = "--gateway", "--no-worker", "--front-processes=1", "--shutdown-delay-s=300"
+        second = machines.join("second", first.token("--gateway"), *flags)
+        machines.wait_until(lambda: is_whole([first, second]))
+
+        second.process.terminate()
+        machines.wait_until(lambda: any(each.front_is_stopping for each in view_at(first).gateways))
+
+        assert "no other gateway serves" in refusal(first, f"{first.name}-gateway")
+
+
+def view_at(gateway: Machine) -> View:
+    [pool], credentials = gateway.folder.roster.catalog.live, gateway.folder.gateway
+    url = f"https://{credentials.gateways()[0]}/pools/{pool}/{EDITION}/v3/kv/range"
+    body, trust = msgspec.json.encode(under(keys.ROOT)), credentials.registrar_context()
+    reply = httpx.post(url, content=body, verify=trust, timeout=120, trust_env=False)
+    return keys.view_of(snapshot_of(parse(reply.text, Range))) if reply.is_success else View()
 
 
 def test_a_stage_and_then_a_gateway_are_drained_under_a_stream(tmp_path: Path) -> None:

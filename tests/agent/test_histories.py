@@ -1,4 +1,4 @@
-"""Whatever befalls three gateways and their workers, nothing confirmed is lost while a witness survives."""
+"""Whatever befalls the gateways and their workers, nothing confirmed is lost while a witness survives."""
 
 from collections.abc import Mapping, Sequence
 
@@ -70,6 +70,8 @@ def believes_its_own_file(keys: Keyring, digest: str, own_file: Mapping[str, str
         Rules(covers=lambda *_: True),
         Rules(look_up=believes_its_own_file),
         Rules(are_workers_witnesses=False),
+        Rules(may_select=lambda *_: True),
+        Rules(confirms_all_keys=False),
     ],
 )
 def test_a_planted_bug_is_caught(rules: Rules) -> None:

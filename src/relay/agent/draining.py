@@ -91,7 +91,9 @@ def drainable(view: View, name: str) -> Member:
     needed = {spec.worker for plan in view.plans.values() if not plan.may_part for spec in plan.stages}
     is_needed = member.role == "gateway" or member.peer in needed
     others = (each for each in view.members.values() if each.role == member.role and each != member)
-    has_heir = any(not (each.draining or view.generation_of(each.peer)) for each in others)
+    has_heir = any(
+        not (each.draining or each.front_is_stopping or view.generation_of(each.peer)) for each in others
+    )
     if is_needed and not (has_heir or member.draining):
         lack = "no other gateway serves" if member.role == "gateway" else "no spare could take its stage"
         raise ApiError(409, "no_successor", f"{name} is not drained, since {lack}; join one first")

@@ -65,6 +65,7 @@ class Member(Struct, frozen=True):
     idle: Generations = ()  # If none does: the generations with no stream.
     protocols: Protocols = SPOKEN
     lacks_room: bool = False  # This gateway has a stream that no ring's KV cache now holds.
+    front_is_stopping: bool = False  # This gateway's machine has had SIGTERM, which reaches its core last.
 
     def __post_init__(self) -> None:
         if max(*astuple(self.layer_cost), self.rated_layer_s) > MAX_LAYER_S:

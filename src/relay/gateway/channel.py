@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import deque
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
+from weakref import WeakSet
 
 import msgspec
 from msgspec.structs import replace
@@ -12,7 +13,9 @@ from relay.gateway.protocol.messages import PART_BYTES, Answer, Ask, Close, Star
 from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection
 
-MAX_WAITING_BYTES = 256 * 2**20  # A peer that lets more pile up loses its link.
+MAX_WAITING_BYTES = 256 * 2**20  # On a link that shares no `Backlog`.
+BYTES_A_MESSAGE = 64  # Of memory, besides its own.
+MAX_MESSAGES = 2**15  # In a frame. None is under 8 bytes, so fewer fill `PART_BYTES`.
 FULL_PAUSE_S = 0.002
 
 Heard = TypeVar("Heard")
@@ -20,14 +23,29 @@ Heard = TypeVar("Heard")
 FROM_FRONT = msgspec.msgpack.Decoder(list[ToCore])
 FROM_CORE = msgspec.msgpack.Decoder(list[ToFront])
 _encode = msgspec.msgpack.Encoder().encode
+_COUNT_BYTES = {b"\xdc": 2, b"\xdd": 4}  # After these, MessagePack gives the length of a long list.
 
 
 def decode(decoder: "msgspec.msgpack.Decoder[list[Heard]]", frame: bytes) -> list[Heard]:
     """Raises ProtocolError."""
+    count_bytes = _COUNT_BYTES.get(frame[:1], 0)
+    if int.from_bytes(frame[1 : 1 + count_bytes]) > MAX_MESSAGES:
+        raise ProtocolError(f"a frame may have {MAX_MESSAGES} messages")
     try:
         return decoder.decode(frame)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"frame does not decode: {error}") from None
+
+
+class Backlog:
+    """What may wait to be sent on some links together. Beyond that, the one with the most is dropped."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self.limit_bytes, self.channels = limit_bytes, WeakSet["Channel[Any]"]()
+
+    def check(self) -> None:
+        while sum(each.held_bytes for each in self.channels) > self.limit_bytes:
+            max(self.channels, key=lambda each: each.held_bytes).drop()
 
 
 class Channel(Generic[Heard]):
@@ -36,7 +54,10 @@ class Channel(Generic[Heard]):
         connection: Connection,
         decoder: "msgspec.msgpack.Decoder[list[Heard]]",
         loop: asyncio.AbstractEventLoop,
+        backlog: Backlog | None = None,
     ) -> None:
+        self._backlog = backlog or Backlog(MAX_WAITING_BYTES)
+        self._backlog.channels.add(self)
         self.connection, self._decoder, self._loop = connection, decoder, loop
         self._waiting: deque[bytes] = deque()
         self._bulk: deque[bytes] = deque()  # The parts of long bodies, which all else passes.
@@ -49,6 +70,22 @@ class Channel(Generic[Heard]):
         return decode(self._decoder, frame)
 
     def send(self, message: ToCore | ToFront) -> None:
+        if not self.connection.is_open:
+            return
+        parts_held = self.held_bytes // PART_BYTES
+        self._queue(message)
+        if self.held_bytes // PART_BYTES > parts_held:  # Now, since one frame can ask for any number.
+            self._backlog.check()
+
+    @property
+    def held_bytes(self) -> int:
+        return self._waiting_bytes + BYTES_A_MESSAGE * len(self._waiting)
+
+    def drop(self) -> None:
+        self._waiting, self._bulk, self._waiting_bytes = deque(), deque(), 0
+        self.connection.refuse(ProtocolError("the peer is not reading"))
+
+    def _queue(self, message: ToCore | ToFront) -> None:
         if not self._is_flushing:
             self._is_flushing = True
             self._loop.call_soon(self._flush)
@@ -81,8 +118,6 @@ class Channel(Generic[Heard]):
                 parts.append(msgspec.Raw(part := self._take()))
                 frame_bytes += len(part)
             connection.send(_encode(parts))
-        if self._waiting_bytes > MAX_WAITING_BYTES:
-            connection.refuse(ProtocolError("the peer is not reading"))
         self._is_flushing = self._has_more
         if self._is_flushing:
             self._loop.call_later(FULL_PAUSE_S, self._flush)

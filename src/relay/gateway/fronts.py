@@ -18,7 +18,7 @@ from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.control.joining.roster import FRONT_SUFFIX, machine_of
 from relay.control.protocols import SPOKEN
-from relay.gateway.channel import FROM_FRONT, Channel
+from relay.gateway.channel import FROM_FRONT, Backlog, Channel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES, StreamError
 from relay.gateway.protocol.bills import Line
@@ -55,6 +55,9 @@ MAX_UPLOADING_BYTES = 2 * MAX_ADMIN_BYTES  # On one link.
 MAX_PLAIN_BODY_BYTES = 64  # Outside /admin, the only body is a number.
 MAX_PLAIN_PATH_CHARS = 64
 WAITS_TOLD = 16  # How often in `--max-queue-s` a front hears how long each of its streams has been queued.
+MAX_REPLIES_BYTES = 128 * 2**20  # Waiting, for all fronts of all pools.
+
+_REPLIES = Backlog(MAX_REPLIES_BYTES)
 
 log = structlog.get_logger()
 
@@ -155,7 +158,9 @@ class Fronts:
 
     async def _beat(self) -> None:
         while True:
-            own = (link.hello for link in self._links.values() if link.name == self._own_front)
+            own = [link.hello for link in self._links.values() if link.name == self._own_front]
+            if own:
+                self._rings.membership.publish(front_is_stopping=all(hello.is_stopping for hello in own))
             self._rings.front_has_streams = not all(hello.is_drained for hello in own)
             hellos = [link.hello for link in self._links.values() if not link.differs]
             self._rings.fronts_naming = {hello.is_named for hello in hellos}
@@ -184,7 +189,7 @@ class Fronts:
         return queued_s
 
     def greet(self, connection: Connection, hello: Hello) -> None:
-        name, channel = connection.holder.name, Channel(connection, FROM_FRONT, self._loop)
+        name, channel = connection.holder.name, Channel(connection, FROM_FRONT, self._loop, _REPLIES)
         connection.is_trusted, connection.is_paced = lambda: True, lambda: False
         channel.send(standing := self._desk.standing())
         differs = bool(

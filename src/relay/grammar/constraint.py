@@ -25,6 +25,7 @@ from relay.grammar.lark.states import LarkState
 from relay.grammar.lark.turns import HelperTurns
 from relay.grammar.spec import Grammar
 from relay.grammar.states import GrammarError
+from relay.grammar.work import time_limit
 from relay.model.checkpoint import Checkpoint
 
 QUICK_S = 0.0003  # This much of each piece of work is quick, and the rest slow.
@@ -38,6 +39,7 @@ SHUT_OUT_S = 2.0  # A tenant that the joint debt has made wait raises the price 
 # The slow work whose results one tenant's sequences may keep. llguidance does not tell its memory, but fills
 # about 100 MB in a second. Copying a long parse is slow too, but is left out: each copy frees the last.
 MAX_KEPT_S = 1.5
+MAX_WORK_S = 2.0  # Of the stage's own processor time, for one token. The count of work allows under half.
 MAX_RUN_S = 0.005  # Of catching up in the stage's own process, before its tenant's debt is looked at again.
 
 _TOO_COSTLY = "following it takes too much time, memory or stack"
@@ -119,9 +121,10 @@ class Constraints:
             return None
         began_s, following_s = self.clocks.processor_s(), 0.0
         try:
-            if not (state := work()):
-                return None
-            _, following_s = state.mask and state.forced, state.following_s
+            with time_limit(MAX_WORK_S if self._pool else math.inf):
+                if not (state := work()):
+                    return None
+                _, following_s = state.mask and state.forced, state.following_s
             if state.fullness > FULL:
                 self._make_room(state, constraint, now_s)
             return Place(state)

@@ -1,10 +1,13 @@
-"""Bounds the work for one token, in counted units of about a microsecond. No clock is read.
+"""Bounds the work for one token, in counted units of about a microsecond.
 
 What must always hold: a token is charged the same whatever is cached. Each cached result remembers what it
 cost, and is charged once to every token that uses it. So a resumed stream passes wherever the first run did.
+A clock stands behind the count, for work that it prices too low. That can end a stream, but decides no token.
 """
 
-from collections.abc import Callable, Hashable
+import time
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, TypeVar
 from weakref import WeakSet
@@ -31,7 +34,42 @@ class _Meter:
 _meter: ContextVar[_Meter | None] = ContextVar("meter", default=None)
 
 
+class _OverdueError(Exception):
+    """No `GrammarError`, since work that can be done without would go on, to another result."""
+
+
+class _Deadline:
+    """In the thread's processor time, which a busy machine does not use up, but which is slow to read."""
+
+    __slots__ = ("_at_s", "earliest_s")
+
+    def __init__(self, limit_s: float) -> None:
+        self._at_s, self.earliest_s = time.thread_time() + limit_s, time.monotonic() + limit_s
+
+    def check(self) -> None:
+        if (left_s := self._at_s - time.thread_time()) < 0:
+            raise _OverdueError
+        self.earliest_s = time.monotonic() + left_s
+
+
+_deadline: ContextVar[_Deadline | None] = ContextVar("deadline", default=None)
+
+
+@contextmanager
+def time_limit(limit_s: float) -> Iterator[None]:
+    """Raises TooCostly at the first charge after that long, however small the charge is."""
+    outer = _deadline.set(_Deadline(limit_s))
+    try:
+        yield
+    except _OverdueError:
+        raise TooCostly("the schema takes too long for one token") from None
+    finally:
+        _deadline.reset(outer)
+
+
 def spend(units: int) -> None:
+    if (deadline := _deadline.get()) is not None and time.monotonic() > deadline.earliest_s:
+        deadline.check()
     if (meter := _meter.get()) is not None:
         meter.left -= units
         if meter.left < 0:

@@ -4,7 +4,8 @@ What must always hold: no field that asks for something is dropped in silence. I
 named in the reply's `X-Relay-Ignored`.
 """
 
-import json
+import codecs
+import re
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from functools import cache
@@ -228,21 +229,27 @@ def _ignored_within(value: object) -> Iterator[str]:
             yield from _ignored_within(member)
 
 
+_SURROGATES = re.compile(
+    rb"\\(?:\\|u[dD](?:[89abAB]..\\u[dD][c-fC-F]..|(?P<half>[89a-fA-F][0-9a-fA-F]{2})))"
+)  # An escaped backslash, a pair, or half of one.
+
+
 def read_json(content: bytes) -> tuple[object, bool]:
     """Also whether it had half a character, as a client leaves that cuts a text. That is read as U+FFFD."""
     try:
         return pydantic_core.from_json(content), False
     except ValueError as error:
         try:
-            written = content.decode("utf-8-sig")
+            content.decode("utf-8-sig")
         except UnicodeDecodeError as flaw:
             problem = (
                 f"The body is not UTF-8, at byte {flaw.start}. Send it as UTF-8, or with JSON's \\u escapes."
             )
             raise ApiError(400, "invalid_json", problem) from None
         with suppress(ValueError, RecursionError):
-            text = json.dumps(json.loads(written), ensure_ascii=False)
-            whole = text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+            text = content.removeprefix(codecs.BOM_UTF8)
+            # As bytes, since a text with one emoji takes four times the memory.
+            whole = _SURROGATES.sub(lambda found: rb"\ufffd" if found["half"] else found[0], text)
             return pydantic_core.from_json(whole), whole != text
         raise ApiError(400, "invalid_json", f"The body is not JSON: {error}") from None
 
