@@ -29,6 +29,7 @@ from relay.control.protocols import SPOKEN
 EVERY_S = 0.5
 SAVE_EVERY_S = 0.1
 SAVES_A_CHECK = 10  # Of whether the files of keys are as they were written.
+SAVES_A_ROSTER_CHECK = 100  # Likewise. Commands find the gateways by that file.
 TIMEOUT_S = 2.0
 FRESH_S = EVERY_S + TIMEOUT_S
 AMONG_MANY_S = 1.5  # Between calls to a gateway whose word must stay fresh.
@@ -257,6 +258,9 @@ class Gossiper:
             if self.is_level:
                 await self.key_store.merge(self.keys.closing(int(time.time() * 1000)).shards)
             await self.key_store.save(check=turn % SAVES_A_CHECK == 0)
+            if turn % SAVES_A_ROSTER_CHECK == 0:
+                with suppress(OSError):  # Until the next turn.
+                    self._folder.save_roster(self.roster)
             await asyncio.sleep(SAVE_EVERY_S)
 
     def _to_call(self) -> list[str]:

@@ -70,6 +70,7 @@ def serve(
                 f"{folder.path} is a worker's or a front's, from `relay join`; choose another --state-dir"
             )
         _check_site(identity, node.site, folder)
+        _set_aside_damaged(folder, terminal)
         migrate(folder, api.api_keys, terminal.say)
         migrate_record(folder, is_serve=True)
         served = Served(command, folder, files := ModelFiles(folder), terminal)
@@ -87,7 +88,7 @@ def serve(
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)
-        own_api = _own_api(api, layout.port, folder, terminal)
+        own_api = _own_api(api, layout.port, folder)
         make_first_keys(folder, api, terminal.say)  # No joiner does, or it would lock every gateway.
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         folder.save_port(node.node_port, worker_port)
@@ -122,6 +123,7 @@ def join(
             hold_api_port(listeners, api.host, port)
         kind = "-".join(filter(None, [role, token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
+        _set_aside_damaged(folder, terminal)
         migrate(folder, api.api_keys, terminal.say)
         migrate_record(folder, is_serve=False)
         if not node.advertise:
@@ -141,7 +143,7 @@ def join(
         own_api = None
         if identity.is_gateway or identity.is_front:
             port = port or listeners.claim(spec.layout.port, api.host)
-            own_api = _own_api(api, port, folder, terminal) if identity.is_gateway else HttpApi(api, port)
+            own_api = _own_api(api, port, folder) if identity.is_gateway else HttpApi(api, port)
         is_new, has_lost_roster = identity != before, len(folder.roster.gateways) < 2
         catalog = folder.roster.catalog
         recipes = filter(None, (recipe_at(folder, each.spec, catalog) for each in catalog.current.values()))
@@ -199,13 +201,14 @@ def _files_to_start_with(
     return files
 
 
-def _own_api(api: ApiOptions, port: int, folder: StateFolder, terminal: Terminal) -> HttpApi:
+def _set_aside_damaged(folder: StateFolder, terminal: Terminal) -> None:
+    for path in folder.set_aside_damaged():
+        terminal.say(f"A file is damaged, and is now {path}. Any other machine can restore what it held.")
+
+
+def _own_api(api: ApiOptions, port: int, folder: StateFolder) -> HttpApi:
     with suppress(OSError):  # Now, so that saving the roster syncs its name before any key is confirmed.
         folder.keys_folder.mkdir(mode=0o700, exist_ok=True)
-    for path in folder.set_aside_damaged_keys():
-        terminal.say(
-            f"A file of API keys is damaged, and is now {path}. Any other machine can restore its keys."
-        )
     return HttpApi(api, port)
 
 

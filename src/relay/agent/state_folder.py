@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from relay.agent.checked_files import read_checked, with_checksum
 from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard
-from relay.control.joining.merging import canonical
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, site_of
 from relay.control.orders import OrdersFile
@@ -127,13 +127,10 @@ class StateFolder:
     @property
     def roster(self) -> Roster:
         """One that is missing or damaged is merely the oldest of copies."""
-        try:
-            return msgspec.json.decode(self.roster_file.read_bytes(), type=Roster)
-        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-            return Roster()
+        return read_checked(self.roster_file, Roster) or Roster()
 
     def save_roster(self, roster: Roster) -> None:
-        write_whole(self.roster_file, msgspec.json.format(canonical(roster)))
+        write_whole(self.roster_file, msgspec.json.format(with_checksum(roster)))
 
     @property
     def keys(self) -> Keyring:
@@ -142,7 +139,7 @@ class StateFolder:
 
     def keys_in(self, shards: Iterable[str]) -> Keyring:
         paths = (self.keys_folder / f"{name}.json" for name in shards)
-        return Keyring({path.stem: shard for path in paths if (shard := _read_shard(path))})
+        return Keyring({path.stem: shard for path in paths if (shard := read_checked(path, Shard))})
 
     def key_stamps(self) -> set[tuple[str, int, int, int]]:
         """Each shard's name, and what changes whenever its file does."""
@@ -152,22 +149,17 @@ class StateFolder:
     def save_keys(self, keys: Keyring) -> None:
         """These shards replace those of the same names. The rest stay."""
         for name, shard in keys.shards.items():
-            write_whole(self.keys_folder / f"{name}.json", canonical(shard))
+            write_whole(self.keys_folder / f"{name}.json", with_checksum(shard))
 
-    def set_aside_damaged_keys(self) -> list[Path]:
+    def set_aside_damaged(self) -> list[Path]:
         """Or the next change would overwrite what may be the only copy, which a person could still repair."""
-        damaged = [path for path in self._shard_files() if _read_shard(path) is None]
+        damaged = [path for path in self._shard_files() if read_checked(path, Shard) is None]
+        if self.roster_file.exists() and read_checked(self.roster_file, Roster) is None:
+            damaged.append(self.roster_file)
         return [path.rename(path.with_suffix(f".damaged-{path.stat().st_mtime_ns}")) for path in damaged]
 
     def _shard_files(self) -> list[Path]:
         return sorted(self.keys_folder.glob(f"{SHARD_GLOB}.json"))
-
-
-def _read_shard(path: Path) -> Shard | None:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=Shard)
-    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-        return None
 
 
 def no_room(error: OSError) -> UserError:
