@@ -14,6 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 
+from relay import unsaved
 from relay.durable import make_folder, replacing, sync_folder
 from relay.errors import UserError
 
@@ -49,7 +50,19 @@ class Watched(Generic[Value]):
                 self._text, self._value = text, self._parse(text)
         return self._value
 
+    def publish(self, text: str) -> None:
+        """On a full disk, this process and the nodes that it runs see it all the same. Raises OSError."""
+        try:
+            write_whole(self._path, text.encode())
+        except OSError:
+            unsaved.hold(self._path, text)
+        else:
+            unsaved.hold(self._path, None)
+        self.look_again()
+
     def _read(self) -> str:
+        if (text := unsaved.text_of(self._path)) is not None:
+            return text
         try:
             return self._path.read_text(errors="replace")
         except (FileNotFoundError, PermissionError):

@@ -69,7 +69,8 @@ class GroupClosedError(Exception):
 class ProcessGroup:
     """Every process started here, and all of theirs, ends on `close` or with this process."""
 
-    def __init__(self) -> None:
+    def __init__(self, stdin: int = subprocess.DEVNULL) -> None:
+        self._stdin = stdin
         self._watchman = _watchman("kill -KILL 0")  # It leads the group.
         self._children: list[Process] = []
         self._lock = threading.Lock()
@@ -85,7 +86,7 @@ class ProcessGroup:
             with log.open("ab") if isinstance(log, Path) else nullcontext(log) as output:
                 child = subprocess.Popen(
                     command,
-                    stdin=subprocess.DEVNULL,
+                    stdin=self._stdin,
                     stdout=output,
                     stderr=subprocess.STDOUT,
                     env={**_inheritance(), **(env or {})},

@@ -42,7 +42,7 @@ def test_gateways_that_are_all_restored_serve_what_was_confirmed_after_the_backu
         *(machines.join(f"g{n}", first.token("--gateway"), "--gateway", *NO_WORKER) for n in range(1, count)),
     ]
     machines.join("worker", first.token())
-    machines.wait_until(lambda: is_whole(gateways))
+    machines.wait_until(lambda: all(each.folder.identity for each in gateways) and is_whole(gateways))
     for gateway in gateways:
         gateway.process.terminate()
         gateway.process.wait(WAIT_TIMEOUT_S)
@@ -65,4 +65,6 @@ def test_gateways_that_are_all_restored_serve_what_was_confirmed_after_the_backu
     )
     for gateway in gateways:
         assert serves(gateway.url, SIBLING)
-        assert settings_of(gateway).items() >= {"max-queue-s": 10, "kv-disk-gb": 5}.items()
+    # The worker may have missed the last step of the last change, which is then taken again.
+    chosen = {"max-queue-s": 10, "kv-disk-gb": 5}.items()
+    machines.wait_until(lambda: all(settings_of(each).items() >= chosen for each in gateways))

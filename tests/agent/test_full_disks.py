@@ -9,7 +9,9 @@ import psutil
 import pytest
 
 from relay.model.checkpoint import TOY
+from tests.agent.changing import SIBLING, ask, change, serves
 from tests.agent.links import takes_link
+from tests.agent.machines import is_whole
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 
@@ -72,3 +74,28 @@ def test_a_worker_restarts_with_no_room_for_a_new_drafter(tmp_path: Path) -> Non
         restart_with_no_room(machines, worker, first)
 
         assert worker.process.poll() is None
+
+
+def test_a_front_with_a_full_disk_follows_new_gateways_and_settings_and_never_serves_a_replaced_model(
+    tmp_path: Path,
+) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", "--rings=1")
+        front = machines.join("front", first.token("--front"), "--front", "--front-processes=1")
+        machines.wait_until(front.is_serving)
+        psutil.Process(front.process.pid).rlimit(resource.RLIMIT_FSIZE, (0, 0))
+        second = machines.join("second", first.token("--gateway"), "--gateway")
+        machines.wait_until(lambda: len(first.nodes()) == 4 and is_whole([first, second]))
+
+        done = first.operate("config", "set", "kv-disk-gb=1")
+        assert done.returncode == 0, done.stderr
+        (core := first.child("gateway")).suspend()
+        try:
+            machines.wait_until(lambda: ask(front.url).is_success)
+            assert serves(front.url, TOY)
+        finally:
+            core.resume()
+
+        machines.wait_until(lambda: is_whole([first, second]))
+        change(first, "replace", "toy", SIBLING, "--yes")
+        assert ask(front.url).status_code == 503

@@ -176,6 +176,20 @@ def test_a_model_whose_only_machine_is_lost_takes_a_spare_of_another():
     assert world.served() == {"main": "a", "more": "b"}
 
 
+def test_and_a_second_spare_if_the_first_cannot_come():
+    world = World(0, [2] * 5, needs(2, rings=1))
+    world.ask("g-0", "b", needs(1), "more")
+    world.run_for(40)
+    world.kill_worker(lost := min(world.catalog.postings))
+    while not (posted := world.catalog.postings.keys() - {lost}):
+        world.run_for(TICK_S)
+
+    world.workers[min(posted)].version = 10**9, 0  # It stays where it is.
+    world.run_for(35)
+
+    assert world.served() == {"main": "a", "more": "b"}
+
+
 @pytest.mark.parametrize("rings", [1, None])
 def test_a_long_stream_keeps_only_its_own_ring_and_gets_a_spare_back_if_it_must(rings):
     world = World(0, [2] * 7, needs(2, rings=rings))

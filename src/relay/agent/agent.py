@@ -29,6 +29,7 @@ from relay.logs import USAGE_LOST, log_impatiently, report
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
+from relay.unsaved import nodes_input
 
 if TYPE_CHECKING:
     from relay.agent.gateway_services import GatewayServices
@@ -52,7 +53,7 @@ def run_agent(set_up: Callable[[ProcessGroup], AbstractContextManager["Agent"]])
 
     log_impatiently()
     try:
-        with closing(ProcessGroup()) as group, set_up(group) as agent:
+        with closing(ProcessGroup(nodes_input())) as group, set_up(group) as agent:
             return_freed_memory()
             uvloop.run(run(agent))
     except (ExceptionGroup, OSError) as errors:  # Before Python 3.11.4, `except*` would wrap what it raises.

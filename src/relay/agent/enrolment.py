@@ -96,8 +96,7 @@ def renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
 
 def note_gateways(credentials: Credentials, addresses: Sequence[str]) -> None:
     if addresses:
-        write_whole(credentials.gateways_file, "\n".join(addresses).encode())
-        credentials.gateways.look_again()
+        credentials.gateways.publish("\n".join(addresses))
 
 
 def _own_key(folder: StateFolder) -> certificates.Key:

@@ -12,6 +12,7 @@ from contextlib import closing, suppress
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
+from relay.control.joining.catalog import TOKENS_DIGITS
 from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
 from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty
 from relay.control.joining.replica import Replica
@@ -82,11 +83,12 @@ class Follower:
                     wanted = {each.spec for each in self._duties.pools}
                     for id in keepers.keys() - wanted:
                         keepers.pop(id).cancel()
+                        self._failed.discard(id)
                     for id in wanted - keepers.keys():
                         keepers[id] = group.create_task(self._keep(id, registrars))
-                    with suppress(OSError):  # On a full disk, the nodes go on as they were.
-                        self._delete_unwanted(wanted)
+                    with suppress(OSError):
                         self._give_orders()
+                        self._delete_unwanted(wanted)
                         await self._files.look_for_new_drafters()
                     await asyncio.sleep(EVERY_S)
 
@@ -145,29 +147,33 @@ class Follower:
             self._tidied = state
 
     def _give_orders(self) -> None:
-        held = [each for each in self._duties.pools if each.spec in self._files.replicas]
+        held = [each for each in self._duties.pools if self._spec_for(each)]
         # Until the files of a pool that has taken over a name are here, the last pool keeps that name, and
-        # the command waits for us. If it may not have, the name has no pool meanwhile.
-        awaited = {name for each in self._duties.pools if each not in held for name in each.names}
+        # the command waits for us. If it may not have, or they cannot be had, the name has no pool meanwhile.
+        coming = (each for each in self._duties.pools if each not in held and each.spec not in self._failed)
+        awaited = {name for each in coming for name in each.names}
         last, self._was_away = () if self._was_away else self.orders.pools, False
         kept_names = {each.id: each.names for each in last if awaited.intersection(each.names)}
         pools = tuple(self._order(each, each.names or kept_names.get(each.id, ())) for each in held)
         if pools:
             names = dict.fromkeys(name for each in self._duties.pools for name in each.names)
             self.orders = Orders(self._duties.settings, pools, tuple(names))
-            try:
-                if self.orders != self._folder.orders():
-                    self._folder.orders.write(self.orders)
-                self._folder.orders.date(self._as_of_s)
-            finally:
-                if self._folder.orders().pools:  # On a full disk, last time's will do.
-                    self.has_ordered.set()
+            self._folder.orders.write(self.orders)
+            self.has_ordered.set()
+            self._folder.orders.date(self._as_of_s)
+
+    def _spec_for(self, duty: PoolDuty) -> str | None:
+        """Its own, once that is here. A front with no room for it can use any that gives the same tokens."""
+        if duty.spec in self._files.replicas:
+            return duty.spec
+        alike = (id for id in self._files.replicas if id[:TOKENS_DIGITS] == duty.spec[:TOKENS_DIGITS])
+        return next(alike, None) if duty.spec in self._failed and duty.cores and not self.own_core else None
 
     def _order(self, duty: PoolDuty, names: tuple[str, ...]) -> PoolOrder:
         own_core = [self.own_core] if self.own_core and duty.is_held else []
         return PoolOrder(
             duty.id,
-            str(self._folder.record_of(duty.spec)),
+            str(self._folder.record_of(self._spec_for(duty) or duty.spec)),
             names,
             cores=(*own_core, *duty.cores),
             machines=duty.machines,

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from relay.disk import LOOK_EVERY_S, Watched, write_whole
+from relay.disk import LOOK_EVERY_S, Watched
 from relay.options import LiveOptions
 
 CANNOT_OPEN = "cannot open a pool"  # When a node logs this, its agent checks the files again.
@@ -46,8 +46,7 @@ class OrdersFile(Watched[Orders]):
 
     def write(self, orders: Orders) -> None:
         """Raises OSError, and the nodes then go on with the last."""
-        write_whole(self.path, msgspec.json.format(msgspec.json.encode(orders)))
-        self.look_again()
+        self.publish(msgspec.json.format(msgspec.json.encode(orders)).decode())
 
     def date(self, as_of_s: float) -> None:
         """Say when they were last known to be the cluster's. That takes no room. Raises OSError."""

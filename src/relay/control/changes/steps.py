@@ -31,6 +31,7 @@ Condition = Literal[
     "restless",
     "absent",
     "lingering",
+    "unmoved",
     "lacking",
     "no files",
     "idle",
@@ -45,6 +46,7 @@ LIMITS_S: dict[Condition, float] = {
     "vanished": 10,  # A worker that was in its pool has gone, and is no longer counted on.
     "absent": 60,  # Likewise one that has yet to arrive.
     "lingering": 300,  # Likewise one that has yet to leave its last pool. It fetches a drafter first.
+    "unmoved": 15,  # Likewise, if a model that has lost its only ring waits for it. Its disk may be full.
     "restless": 45,  # Some worker is not in its place, so it is too early to say that too few are free.
     "lacking": 120,  # There are too few machines for a starting pool.
     "no files": 600,  # The only gateway that had its files does not answer.
@@ -174,7 +176,7 @@ class Steps:
             else None
         )
 
-    def _workers_of(self, id: str) -> tuple[list[Member], list[str]]:
+    def _workers_of(self, id: str, staying: Condition = "lingering") -> tuple[list[Member], list[str]]:
         """Those that it has, and those that it may yet count on."""
         sight, moving = self._sight, []
         for machine in sight.posted_to(id):
@@ -183,7 +185,7 @@ class Steps:
                 elsewhere = sight.present.get(machine)
                 is_handing_over = elsewhere is not None and elsewhere.draining and not elsewhere.can_stay
                 if is_handing_over or not self._has_lasted(
-                    "lingering" if elsewhere else condition, f"{id} {machine}"
+                    staying if elsewhere else condition, f"{id} {machine}"
                 ):
                     moving.append(machine)
         return sight.arrived_in(id), moving
@@ -225,7 +227,7 @@ class Steps:
             return None
         if sight.sound_rings(id):
             return self._post(enlarge(id, pool, sight), id) if needs.rings or needs.standby else None
-        own, moving = self._workers_of(id)
+        own, moving = self._workers_of(id, "unmoved")
         return None if moving else self._post(staff(id, pool, own, sight, Loss.RING).recruits, id)
 
     def _retire(self, id: str, pool: Pool) -> Step:

@@ -59,6 +59,7 @@ from relay.testbed.emulator.network import EmulatedHost, Topology
 from relay.testbed.fault_commands import Kind, NodeState, socket_path
 from relay.testbed.profile import Profile, load_profile
 from relay.transport import certificates
+from relay.unsaved import nodes_input
 from relay.worker.memory import usable_bytes
 
 DEFAULT_PORT = 8000
@@ -95,7 +96,7 @@ class Supervisor:
         self.emulator_socket = socket_path(f"{options.port}-emulator")
         self._profile, self._state_dir, self._terminal = profile, state_dir, terminal
         self._places = Places(profile.sites, options.wan)
-        self._ports, self._group = Ports(), ProcessGroup()
+        self._ports, self._group = Ports(), ProcessGroup(nodes_input())
         self.api_ports = [options.port or 0, *(self._ports.reserve() for _ in range(options.gateways - 1))]
         self._node_port = options.node_port or self._ports.reserve(PORT_BLOCKS) + 1
         # In one process, or every node would compile the same kernels at the same time.
