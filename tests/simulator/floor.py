@@ -34,7 +34,7 @@ from relay.worker.loading import Loaded, load
 from tests.speculation.heads import _write_eagle3
 from tools.random_model import write_random_checkpoint
 from tools.simulator import Simulation
-from tools.simulator.models import tiny_checkpoint
+from tools.simulator.models import TINY_CHARACTERS, tiny_checkpoint
 from tools.simulator.oracle_drafter import Answers, OracleDrafter
 
 FLOOR, PAIRS, LAYERS, VOCABULARY, CONTEXT = 0.95, 3, 8, 64, 4096
@@ -108,7 +108,10 @@ class _Trained(TrainedDrafter):
 def _draft_model(kind: str) -> Path:
     folder = Path(tempfile.mkdtemp(prefix="relay-floor-"))
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
-    draft = write_random_checkpoint(folder, seed=1, layers=3 if kind == "head" else 1, context=CONTEXT)
+    layers = 3 if kind == "head" else 1
+    draft = write_random_checkpoint(
+        folder, seed=1, layers=layers, context=CONTEXT, characters=TINY_CHARACTERS
+    )
     return _write_eagle3(draft, False) if kind == "head" else draft
 
 

@@ -13,14 +13,15 @@ from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.ring.messages import Job
 from tools.random_model import CHARACTERS, LayerKinds, write_random_checkpoint
 
+TINY_CHARACTERS = CHARACTERS.replace("XYZ", "[,]")  # So that it can write a list in JSON.
+
 
 @functools.cache
 def tiny_checkpoint(context: int = 512, kinds: LayerKinds = "attention", layers: int = 4) -> Checkpoint:
     """Small enough for thousands of runs, and sensitive to every slot. It has no drafters."""
     folder = Path(tempfile.mkdtemp(prefix="relay-simulator-"))
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
-    characters = CHARACTERS.replace("XYZ", "[,]")  # So that it can write a list in JSON.
-    write_random_checkpoint(folder, context=context, kinds=kinds, layers=layers, characters=characters)
+    write_random_checkpoint(folder, context=context, kinds=kinds, layers=layers, characters=TINY_CHARACTERS)
     return open_checkpoint(folder)
 
 
