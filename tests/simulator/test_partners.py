@@ -245,6 +245,19 @@ def test_a_busy_ring_goes_home_within_a_minute_of_a_false_alarm(others_keep_paus
     sim.run_until(lambda: sim.stage(2) == away.name, limit_s=60)
 
 
+def test_a_stage_goes_home_within_a_minute_however_many_false_alarms_there_have_been():
+    sim = cluster(20e-6, spares=0, poison=False)
+    sim.start_worker("melbourne-9", "melbourne")
+    away = sim.workers[sim.stage(2)].process
+    for _ in range(4):
+        sim.run_for(15)
+        away.pause()
+        sim.run_until(lambda: sim.stage(2) == "melbourne-9")
+        away.resume()
+
+        sim.run_until(lambda: sim.stage(2) == away.name, limit_s=60)
+
+
 def test_a_cache_that_is_far_too_small_grows_back_though_its_ring_is_never_idle():
     sim = cluster(20e-6, spares=0, pages_of=lambda name: 12 if name == "perth-2" else 2**20)
     for _ in range(40):

@@ -17,6 +17,7 @@ from relay.placement.timing import Timing
 GROWTH = 4  # Each ban on the same thing is this many times as long as the last.
 LONGEST_BAN_S = 3600.0
 UNSTEADY_S = 30.0  # Half the time in which a stage is to go home (P47).
+LONGEST_PAUSERS_BAN_S = 40.0  # From its last pause. The rest of that time is for the handover.
 STRAGGLERS_BAN_S = 300.0  # A spare computes nothing, so only another try can show that it is quick again.
 
 
@@ -27,8 +28,9 @@ class _Ban(NamedTuple):
     def holds(self, now_s: float) -> bool:
         return now_s < self.from_s + self.length_s
 
-    def again(self, first_s: float, now_s: float) -> "_Ban":
-        return _Ban(now_s, min(max(GROWTH * self.length_s, first_s), LONGEST_BAN_S))
+    def again(self, first_s: float, now_s: float, longest_s: float = LONGEST_BAN_S) -> "_Ban":
+        """It never becomes shorter."""
+        return _Ban(now_s, max(min(GROWTH * self.length_s, longest_s), first_s, self.length_s))
 
 
 class Hindsight:
@@ -138,7 +140,8 @@ class Hindsight:
         timing, now_s = self._timing, self._now_s
         self._wait_s = min(max(2 * self._wait_s, timing.retry_s), timing.twin_grace_s)
         self._unsteady_s[peer.site] = self._alarmed_s = now_s
-        self._workers[peer] = self._workers.get(peer, _Ban()).again(timing.distrust_s, now_s)
+        ban = self._workers.get(peer, _Ban())
+        self._workers[peer] = ban.again(timing.distrust_s, now_s, LONGEST_PAUSERS_BAN_S)
 
     def _forget(self) -> None:
         timing, now_s, seen = self._timing, self._now_s, self._seen
