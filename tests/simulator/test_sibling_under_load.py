@@ -25,3 +25,10 @@ def test_a_good_sibling_is_not_rested_for_the_cost_of_its_start(sibling, hit_rat
 @pytest.mark.parametrize("sibling", ["135M", "360M"])
 def test_a_poor_one_keeps_up_with_off(sibling, hit_rate):
     assert slowest_on_over_off(sibling, hit_rate, Machine()) >= 0.95
+
+
+@pytest.mark.parametrize("hit_rate", [0.74, 0.8])
+def test_a_large_one_keeps_up_with_off_on_a_machine_too_slow_for_it(hit_rate):
+    slow = Machine(fetch_s=0.0021, row_s=0.00025, pass_fixed=1.4, pass_row=1.4)
+
+    assert slowest_on_over_off("360M", hit_rate, slow) >= 0.95
