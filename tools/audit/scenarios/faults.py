@@ -16,6 +16,7 @@ from workload import excerpt, plain
 CLIENTS = 40
 RESTART_S = 20  # A gateway that was killed may be unreachable for this long.
 SHUTDOWN_DELAY_S = 5  # The default: for so long after SIGTERM, only /health fails.
+SIGNAL_S = 0.5  # A signal or a request may take this long to be seen.
 BETWEEN_TWO = "cut-link", "one-way"
 
 
@@ -174,14 +175,20 @@ async def drain_gateway(run: Run, up: Up, node: dict) -> None:
     asked = asyncio.create_task(run.ask(up, plain(run.rng, max_tokens=70, speculation="off"), gateway=here))
     await asyncio.sleep(2)
     async with run.fault(up, None, "drain a gateway", [node]):
-        await up.harm("drain", node, 0.5)
-        for when, wait_s in ("at once", 0), ("after --shutdown-delay-s", SHUTDOWN_DELAY_S):
-            await asyncio.sleep(wait_s)
-            answers = (
-                await up.call("/health", url=node["url"]),
-                await up.call("/v1/completions", {"prompt": "a", "max_tokens": 1}, url=node["url"]),
-            )
-            run.saw("P35", f"a draining gateway's answers, {when}", [status for status, *_ in answers], [503, 503])
+        signalled = time.time()
+        await up.harm("drain", node, 0)
+        asking, healths = [], set()
+        while time.time() < signalled + SHUTDOWN_DELAY_S + 4 * SIGNAL_S:
+            asking.append(asyncio.create_task(run.ask(up, plain(run.rng, max_tokens=4), retries=False, gateway=here)))
+            await asyncio.sleep(SIGNAL_S)
+            healths.add((await up.call("/health", url=node["url"]))[0])
+        answers = [each for request in await asyncio.gather(*asking) for each in readings(request)]
+        closed = signalled + SHUTDOWN_DELAY_S
+        taken = {each.end for each in answers if each.attempt["sent"] < closed - SIGNAL_S or each.end != "refused"}
+        later = {each.attempt["status"] for each in answers if each.attempt["sent"] > closed + SIGNAL_S}
+        run.saw("P35", "a draining gateway's /health", [*healths], [503])
+        run.saw("P35", "the ends of requests within --shutdown-delay-s", [*taken], ["complete"])
+        run.saw("P35", "the answers to later ones", [*later], [503])
         run.saw("P35", "its stream's ends", [each.end for each in readings(await asked)], ["complete"])
         run.saw("P35", "it exits", await eventually(lambda: asyncio.to_thread(lambda: not living(halves)), 90))
 
