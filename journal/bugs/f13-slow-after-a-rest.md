@@ -16,4 +16,4 @@ The ledger stops speculation at a loss of 2%. But the ring then settles at 44 st
 
 ## Test
 
-`python -m tests.known_issues.benchmark` measures it, with synthetic drafts.
+`python -m tests.known_issues.benchmark` measures it, with synthetic drafts. Those keep the bound, barely, and `tests/known_issues/test_benchmark.py` fails if they miss it.

@@ -47,6 +47,7 @@ These were tried before, on `steady` with speculation on, and on the 100 request
 ## Test
 
 `tests/simulator/test_thin_links.py` has the 100 requests. `tests/transport/test_link.py` has a link that suddenly narrows.
+`tests/known_issues/test_benchmark.py` fails if five seeds of 160 requests miss the bound.
 
 ## Cost
 

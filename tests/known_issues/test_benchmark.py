@@ -1,4 +1,4 @@
-"""The benchmark of open bugs still runs, and tells a miss from a figure that keeps its bound."""
+"""The benchmark's figures keep their bounds, and it tells a miss from one that does."""
 
 import pytest
 
@@ -8,11 +8,8 @@ from tests.known_issues.benchmark import FIGURES, Figure, main
 @pytest.mark.long
 @pytest.mark.untimed
 @pytest.mark.parametrize("figure", FIGURES, ids=lambda figure: figure.bug)
-def test_each_open_bugs_figure_is_measured_and_reported(figure, capsys):
-    status = main([figure._replace(seeds=figure.seeds[:1])])
-
-    bug, _, verdict, *_ = capsys.readouterr().out.split()
-    assert (bug, verdict) == (f"{figure.bug}:", "MISSES" if status else "keeps")
+def test_each_figure_keeps_its_bound_on_all_of_its_seeds(figure):
+    assert figure.measure(figure.seeds) <= figure.bound, figure.what
 
 
 def test_only_a_figure_beyond_its_bound_is_a_miss():

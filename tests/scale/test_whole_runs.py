@@ -10,7 +10,7 @@ import pytest
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.parametrize(("loss", "gateways"), [("stage", 3), ("gateway", 7)])
+@pytest.mark.parametrize(("loss", "gateways"), [("stage", 3), ("gateway", 3), ("gateway", 7)])
 def test_no_stream_is_wrong_or_cut_through_a_loss(loss, gateways):
     """Of seven gateways, two reach etcd through the others."""
     sizes = [

@@ -325,6 +325,8 @@ class Judge:
         body, is_whole = request["body"], reading.end == "complete"
         also = [*self.settings.get("also", ()), *["P26"] * bool(reading.attempt["resume"])]
         also += ["P2", "P6"] * bool(self.faults_during(reading.attempt))
+        if reading.attempt["resume"]:
+            self.check("P26", not reading.repeated_calls, f"{name} sent the calls {reading.repeated_calls} again")
 
         def agrees(held: list | str, whole: list | str) -> bool:
             return held == whole if is_whole else starts(whole, held)

@@ -87,9 +87,29 @@ async def cities_single(run: Run) -> None:
                     )
                     cluster.cut(EVERY_LINK, loss=0)
                     returned = time.time()
-                async with run.fault(cluster, "handover", f"{city}'s stage goes home", [], count=0):
-                    await eventually(cluster.is_home, 75)
-                    run.saw("P47", f"{city}'s stage home after, s", time.time() - returned, at_most=60)
+                await goes_home(run, cluster, city, returned)
+
+
+async def cities_brief(run: Run) -> None:
+    """One city is lost three times, each for just long enough that its stage is moved."""
+    async with run.cluster(Machines, joiners=[*DISTANT, "sydney"], node_flags=COST) as cluster:
+        run.saw("", "every stage begins at home", await eventually(cluster.is_home, 30))
+        async with run.load(cluster, 6):
+            city = run.rng.choice(DISTANT)
+            for _ in range(3):
+                async with run.fault(cluster, None, f"{city} is lost for 2.5 s", await cluster.nodes(site=city)):
+                    cluster.cut((None, city), (city, None))
+                    await asyncio.sleep(2.5)
+                    cluster.cut(EVERY_LINK, loss=0)
+                    returned = time.time()
+                run.saw("", f"{city}'s stage was moved", not await cluster.is_home())
+                await goes_home(run, cluster, city, returned)
+
+
+async def goes_home(run: Run, cluster: Machines, city: str, returned: float) -> None:
+    async with run.fault(cluster, "handover", f"{city}'s stage goes home", [], count=0):
+        await eventually(cluster.is_home, 75)
+        run.saw("P47", f"{city}'s stage home after, s", time.time() - returned, at_most=60)
 
 
 async def preempt(run: Run) -> None:
