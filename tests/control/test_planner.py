@@ -213,6 +213,22 @@ def test_a_restarted_worker_takes_its_own_stage_in_a_new_generation():
     assert (plan.stages[2].worker, plan.generation) == (cluster.members["per0"].peer, plan.version)
 
 
+@pytest.mark.parametrize("latest", range(3))
+def test_a_citys_machines_that_restart_together_keep_their_stages_whichever_is_heard_last(latest):
+    cluster = Cluster(sites=(), stages=3)
+    cluster.join("syd0", "syd1", "syd2")
+    cluster.decide()
+    cluster.decide(after_s=SETTLE_S)
+    before = cluster.workers()
+
+    cluster.join(*before, loading=True)
+    cluster.seen = Observation(unmet={cluster.members[before[latest]].peer})
+    cluster.decide()
+    cluster.decide(after_s=cluster.planner.settings.timing.lease_s)
+
+    assert [spec.worker for spec in cluster.plans[0].stages] == [cluster.members[n].peer for n in before]
+
+
 def test_leases_that_lapse_and_return_change_nothing():
     cluster = Cluster(3, standby=True)
     lapsed = {name: cluster.members.pop(name) for name in ("syd0", "mel0", "per1")}

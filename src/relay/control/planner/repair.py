@@ -108,6 +108,8 @@ def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan |
     lost.sort(key=lambda at: (specs[at].home not in sites, specs[at].worker.name not in names))
     while lost:
         ranked = _ranked(decision, plan, specs[stage := lost.pop(0)], left)
+        returned = {specs[at].worker.name for at in lost}
+        ranked.sort(key=lambda each: each.peer.name in returned)  # An exchange would make both fetch layers.
         worker = first_that_leaves_enough(ranked, [specs[at] for at in lost], left, decision.settings)
         assert worker, "can_fill said so"
         left.remove(worker)
