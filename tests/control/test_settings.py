@@ -60,6 +60,11 @@ def test_no_number_makes_a_roster_that_cannot_be_read_again():
         served(settings, stall_s=math.nan)
 
 
+def test_serve_takes_no_timeout_of_zero():
+    with pytest.raises(UserError, match="stall-s must be more than 0"):
+        served(Settings(), stall_s=0)
+
+
 def test_a_setting_is_read_as_its_flag_is():
     given = {
         "--stall-s": " 2",
@@ -83,6 +88,8 @@ def test_a_setting_is_read_as_its_flag_is():
     ("name", "value", "why"),
     [
         ("stall-s", "-1", "stall-s cannot be that"),
+        ("stall-s", "0", "stall-s must be more than 0"),
+        ("suspect-after-s", "0.0", "suspect-after-s must be more than 0"),
         ("stall-s", "10s", "stall-s cannot be that"),
         ("kv-disk-gb", "nan", "kv-disk-gb cannot be that"),
         ("stages", "1.5", "stages cannot be that"),

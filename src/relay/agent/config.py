@@ -21,7 +21,7 @@ from relay.control.changes.config import (
 )
 from relay.control.joining.catalog import Catalog
 from relay.control.joining.roster import Roster
-from relay.control.joining.settings import choice_of
+from relay.control.joining.settings import MOST, choice_of
 from relay.disk import LOOK_EVERY_S
 from relay.errors import UserError
 
@@ -53,7 +53,7 @@ class Config:
 
     async def change(self, asked: SetConfig) -> ConfigChange:
         values, model, pool = read_settings(asked.settings), None, None
-        live = {name: values.pop(name) for name in OF_CLUSTER if name in values}
+        live = {name: min(values.pop(name), MOST) for name in OF_CLUSTER if name in values}
         if live and asked.model:
             raise UserError(f"{dashed(min(live))} is the whole cluster's, so set it without --model")
         if values:

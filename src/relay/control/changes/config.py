@@ -8,6 +8,7 @@ import typer
 from msgspec import Struct
 
 from relay.control.changes.commands import ModelName, PoolInfo
+from relay.control.joining.settings import check_timeouts
 from relay.errors import UserError
 from relay.fields import MAX_STAGES
 from relay.options import LiveOptions, MostRings, ServingOptions, check_site, listed
@@ -63,7 +64,8 @@ def read_settings(given: Mapping[str, Value]) -> dict[str, Any]:
     if not given:
         raise UserError("name a setting, as in max-queue-s=10")
     named = {name.lstrip("-").replace("-", "_"): value for name, value in given.items()}
-    return {name: _read(name, value) for name, value in named.items()}
+    check_timeouts(values := {name: _read(name, value) for name, value in named.items()})
+    return values
 
 
 def _read(name: str, value: Value) -> Any:

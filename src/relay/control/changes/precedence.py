@@ -13,7 +13,7 @@ from typing import Any
 from relay.control.changes.config import OF_POOL
 from relay.control.changes.recipes import recipe_of
 from relay.control.joining.catalog import TOKENS_DIGITS, Catalog, Phase, Pool
-from relay.control.joining.settings import DEFAULTS, MOST, Settings, choice_of, noting
+from relay.control.joining.settings import DEFAULTS, MOST, Settings, check_timeouts, choice_of, noting
 from relay.options import LiveOptions, ServingOptions
 
 # These belong to one model. Whatever chooses a model sets them all.
@@ -69,6 +69,7 @@ def live_change(options: LiveOptions, catalog: Catalog) -> Settings:
             change = change.merge(commanded([name], 0, last.stamp))
     holding = flags.keys() - overruled(flags, [0], catalog.merge(Catalog(settings=change)))
     values = {name: flags[name] for name in holding if flags[name] != getattr(settings.options, name)}
+    check_timeouts(values)
     chosen = choice_of(values, stamp).chosen
     return change.merge(Settings(chosen, notes=chosen))
 

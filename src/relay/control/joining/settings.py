@@ -65,5 +65,11 @@ def choice_of(values: Mapping[str, float], stamp: int) -> Settings:
     return Settings({name: Stamped(stamp, float(min(value, MOST))) for name, value in values.items()})
 
 
+def check_timeouts(values: Mapping[str, object]) -> None:
+    """Raises UserError for a 0, which reads as `never` and would mean `at once`."""
+    if zero := [name for name in ("stall_s", "suspect_after_s") if values.get(name) == 0]:
+        raise UserError(f"{zero[0].replace('_', '-')} must be more than 0; for no limit, give inf")
+
+
 def noting(notes: Iterable[str], stamp: int) -> Settings:
     return Settings(notes=dict.fromkeys(notes, Stamped(stamp, 0.0)))
