@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.state_folder import claimed_folder
+from relay.agent.default_folders import claimed_folder
 from relay.backend import weight_cache
 from relay.disk import claimed
 from relay.errors import UserError

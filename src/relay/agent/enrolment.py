@@ -7,6 +7,7 @@ import ssl
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
+from pathlib import Path
 from typing import TypeVar
 
 from relay.agent.etcd_tunnel import inner_host
@@ -23,7 +24,7 @@ from relay.errors import UserError
 from relay.terminal import Terminal
 from relay.transport import certificates
 from relay.transport.certificates import Authority
-from relay.transport.tls import Credentials, Role, trusting
+from relay.transport.tls import Credentials, CredentialsError, Role, trusting
 
 ADMISSION_TIMEOUT_S = 60.0  # For a gateway that may be starting at the same moment.
 RETRY_S = 0.5
@@ -50,7 +51,7 @@ def enrol(
 ) -> Identity:
     """Any machine but a front must be listening at `address`. Raises UserError."""
     key = _own_key(folder)
-    authority, reached = _retrying(lambda: _find_cluster(token), terminal)
+    authority, reached = _retrying(lambda: _find_cluster(token.addresses, token.pin), terminal)
     join_request = JoinRequest(
         certificates.signing_request(key), str(token), role, site, own_site(), address, SPOKEN
     )
@@ -76,16 +77,32 @@ def enrol(
 def renew(credentials: Credentials) -> None:
     """Renew the certificate by proving that we hold its key, so this works even after it has expired."""
     request = certificates.signing_request(certificates.read_key(credentials.key))
-    join_request = JoinRequest(request, protocols=SPOKEN, certificate=credentials.certificate.read_bytes())
+    join_request = JoinRequest(request, protocols=SPOKEN, certificate=_bytes_in(credentials.certificate))
     with closing(Registrars(trusting(credentials.registrar_authority.read_bytes()))) as registrars:
         response = registrars.ask_any(credentials.gateways(), "enrol", JoinResponse, join_request)
+    write_whole(credentials.authority, response.authority)
     write_whole(credentials.certificate, response.certificate)
+
+
+def restore_authority(credentials: Credentials, pin: bytes) -> None:
+    """Fetch the registrars' certificate again, if ours is lost or damaged. Raises NoAnswerError."""
+    if pin_of(_bytes_in(credentials.registrar_authority)) != pin:
+        write_whole(credentials.registrar_authority, _find_cluster(credentials.gateways(), pin)[0])
+
+
+def _bytes_in(path: Path) -> bytes:
+    return path.read_bytes() if path.exists() else b""
 
 
 def renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
     """A gateway's machine holds the certificate authorities, so it signs its own certificates."""
     nodes, registrars = Authority.load(folder.node_authority), Authority.load(folder.registrar_authority)
     life = certificate_life()
+    for credentials in (folder.registrar, folder.gateway, folder.front):  # Nobody knows these by their keys.
+        try:
+            certificates.read_key(credentials.key)
+        except CredentialsError:
+            certificates.write_key(credentials.key, certificates.new_key())
     registrars.issue(folder.registrar, name, "gateway", life, [inner_host(host)])
     nodes.issue(folder.gateway, name + GATEWAY_SUFFIX, "gateway", life)
     nodes.issue(folder.front, name + FRONT_SUFFIX, "front", life)
@@ -103,19 +120,19 @@ def _own_key(folder: StateFolder) -> certificates.Key:
     return certificates.read_key(folder.worker.key) if folder.worker.key.exists() else certificates.new_key()
 
 
-def _find_cluster(token: Token) -> tuple[bytes, str]:
-    """Fetch the authority that the token pins, and say from which address. No secret is sent yet."""
+def _find_cluster(addresses: Sequence[str], pin: bytes) -> tuple[bytes, str]:
+    """Fetch the authority that a token pins, and say from which address. No secret is sent yet."""
     unverified = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     unverified.check_hostname, unverified.verify_mode = False, ssl.CERT_NONE
     failures, strangers = [], []
     with closing(Registrars(unverified)) as registrars:
-        for address in token.addresses:
+        for address in addresses:
             try:
                 authority = registrars.send(address, "authority")
             except NoAnswerError as error:
                 failures.append(str(error))
                 continue
-            if pin_of(authority) == token.pin:
+            if pin_of(authority) == pin:
                 return authority, address
             strangers.append(address)
     if failures:

@@ -67,7 +67,10 @@ def gather_keys(state_dir: Path, folder: StateFolder, api: ApiOptions, tell: Tel
 
 def make_first_keys(folder: StateFolder, api: ApiOptions, tell: Tell) -> None:
     """An API beyond loopback must have keys. They are told only now, since only their digests are kept."""
-    if api.api_keys or not is_exposed(api) or folder.roster.demands_keys or folder.keys.has_had_any:
+    if api.api_keys or not is_exposed(api) or folder.demands_keys:
+        return
+    if len(folder.roster.current_gateways) > 1:  # A key would be on this disk alone, and so unconfirmed.
+        tell("The API demands a key, and this gateway has none. To make one, run `relay keys create TENANT`.")
         return
     clients, operators, now_ms = new_key(), new_key(), int(time.time() * 1000)
     issued = {digest_of(clients): Issue(now_ms, "default"), digest_of(operators): Issue(now_ms, OPERATOR)}

@@ -65,6 +65,7 @@ class Listeners:
 
     def __init__(self, advertise: str, stack: ExitStack) -> None:
         self._stack = stack
+        self._kept: set[int] = set()  # Held, until a claim asks for them by number.
         self.offer(advertise)
 
     def offer(self, advertise: str) -> None:
@@ -83,14 +84,22 @@ class Listeners:
         """How this machine reaches itself, which may not be as others do."""
         return join_address({"0.0.0.0": LOOPBACK, "::": "::1"}.get(self.bind, self.bind), port)
 
+    def keep(self, port: int, host: str | None = None) -> bool:
+        """Hold a port of last time's for its own claim, so that no earlier one finds it. False if taken."""
+        deadline_s = time.monotonic() + RELEASE_S
+        while port not in self._kept and time.monotonic() < deadline_s:
+            try:
+                self.hold(port, host or self.bind)
+                self._kept.add(port)
+            except OSError:
+                time.sleep(POLL_S)
+        return port in self._kept
+
     def claim(self, first_port: int, host: str | None = None, *, last: int | None = None) -> int:
         """Claim the port `last`, which others may remember, or else the first free one from `first_port`."""
-        deadline_s = time.monotonic() + RELEASE_S
-        while last and time.monotonic() < deadline_s:
-            with suppress(OSError):
-                self.hold(last, host or self.bind)
-                return last
-            time.sleep(POLL_S)
+        if last and self.keep(last, host):
+            self._kept.remove(last)
+            return last
         for port in range(first_port, min(first_port + MAX_PORTS_TRIED, 2**16)):
             with suppress(OSError):
                 self.hold(port, host or self.bind)

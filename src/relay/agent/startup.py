@@ -18,13 +18,15 @@ from relay.agent import enrolment, polling
 from relay.agent.admin import new_token
 from relay.agent.agent import Agent
 from relay.agent.cluster_spec import recipe_at
+from relay.agent.default_folders import check_leaves_no_keys_behind, claimed_folder
 from relay.agent.etcd_in_use import choice_of
 from relay.agent.first_keys import make_first_keys, migrate
+from relay.agent.join_handler import removal_notice
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
 from relay.agent.old_specs import migrate_record
-from relay.agent.state_folder import Identity, StateFolder, claimed_folder
+from relay.agent.state_folder import Identity, StateFolder
 from relay.agent.witness import Witness
 from relay.control.changes.recipes import Recipe
 from relay.control.joining.client import NoAnswerError, Registrars
@@ -65,7 +67,11 @@ def serve(
         hold_api_port(listeners, api.host, layout.port)
         folder = stack.enter_context(claimed_folder(node.state_dir, f"serve-{layout.port}"))
         identity = folder.identity
-        if identity and not identity.is_gateway:
+        is_new = identity is None and not folder.roster.gateways
+        if is_new and not node.state_dir:
+            check_leaves_no_keys_behind(folder)
+        has_joined = folder.worker.gateways_file.exists() and not folder.node_authority.exists()
+        if not identity.is_gateway if identity else has_joined:
             raise UserError(
                 f"{folder.path} is a worker's or a front's, from `relay join`; choose another --state-dir"
             )
@@ -79,7 +85,6 @@ def serve(
         if (wanted or _is_known_to_others(folder)) and not node.advertise:
             is_needed = wanted > 0 or len(folder.roster.current_gateways) > 1
             _await_network(folder, listeners, own_host, terminal, is_needed=is_needed)
-        is_new = identity is None
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
         _renew_as_gateway(folder, identity.name, listeners.advertise)
         _choose_etcd(folder, layout, etcd_credentials)
@@ -90,7 +95,7 @@ def serve(
             _suggest_addresses(listeners.advertise, terminal)
         own_api = _own_api(api, layout.port, folder)
         make_first_keys(folder, api, terminal.say)  # No joiner does, or it would lock every gateway.
-        worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
+        worker_port = _claim_ports(folder, listeners, node.node_port)
         folder.save_port(node.node_port, worker_port)
         expects_others = (
             _needs_others(served.expected, own_workers, folder) or len(folder.worker.gateways()) > 1
@@ -128,9 +133,8 @@ def join(
         migrate_record(folder, is_serve=False)
         if not node.advertise:
             _await_network(folder, listeners, find_host, terminal)
-        last_port = folder.last_port(node.node_port)
-        worker_port = 0 if role == "front" else listeners.claim(node.node_port, last=last_port)
-        before = folder.identity
+        worker_port = 0 if role == "front" else _claim_ports(folder, listeners, node.node_port)
+        before, was_gateway = folder.identity, bool(folder.roster.gateways)
         identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, role)
         folder.save_port(node.node_port, worker_port)
         spec = _latest_spec(folder, identity, terminal, is_new=identity != before)
@@ -144,7 +148,7 @@ def join(
         if identity.is_gateway or identity.is_front:
             port = port or listeners.claim(spec.layout.port, api.host)
             own_api = _own_api(api, port, folder) if identity.is_gateway else HttpApi(api, port)
-        is_new, has_lost_roster = identity != before, len(folder.roster.gateways) < 2
+        is_new, has_lost_roster = identity != before and not was_gateway, len(folder.roster.gateways) < 2
         catalog = folder.roster.catalog
         recipes = filter(None, (recipe_at(folder, each.spec, catalog) for each in catalog.current.values()))
         expects_others = has_lost_roster or any(
@@ -152,6 +156,22 @@ def join(
         )
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, expects_others)
         yield Agent(machine, files, terminal, group)
+
+
+def _claim_ports(folder: StateFolder, listeners: Listeners, node_port: int) -> int:
+    """Returns the worker's. A gateway's come first, since others know of no other way to find it."""
+    roster, identity, last = folder.roster, folder.identity, folder.last_port(node_port)
+    if identity and (entry := roster.gateways.get(identity.name)):
+        _, registrar = split_address(entry.address)
+        is_only_way_in = len(roster.current_gateways) == 1 and len(roster.everyone - roster.removed) > 1
+        if not listeners.keep(registrar) and is_only_way_in and last:
+            raise UserError(
+                f"port {registrar}, at which the other machines look for this gateway, is in use; free it, "
+                "or give another --node-port, and then give each `relay join` a new token"
+            )
+        for address in filter(None, (entry.peer_url, entry.core)):
+            listeners.keep(split_address(address)[1])
+    return listeners.claim(node_port, last=last)
 
 
 def _needs_others(recipe: Recipe, own_workers: int, folder: StateFolder) -> bool:
@@ -330,6 +350,7 @@ def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal, *,
         terminal.wait("Asking the cluster what it serves")
         try:
             if not (identity.is_gateway or is_new):
+                enrolment.restore_authority(folder.worker, identity.pin)
                 _renew(folder.worker)
             with closing(Registrars(folder.worker, polling.TIMEOUT_S)) as registrars:
                 return registrars.ask_any(folder.worker.gateways(), "spec", ClusterSpec)
@@ -340,3 +361,7 @@ def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal, *,
             if not identity.is_front:
                 Witness(folder).tell_all()  # One that has just started may be waiting for us in turn.
             time.sleep(polling.EVERY_S)
+        except UserError as error:
+            if removal_notice(identity.name) in str(error):
+                folder.worker.removed.add([identity.name])  # So the next start prefers any other folder.
+            raise

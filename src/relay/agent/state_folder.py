@@ -1,8 +1,7 @@
 """A machine's state folder: all that it needs to come back after a reboot."""
 
-import itertools
-from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -13,7 +12,7 @@ from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, site_of
 from relay.control.orders import OrdersFile
-from relay.disk import FETCHED, LOCK, FolderInUseError, claimed, state_home, write_whole
+from relay.disk import FETCHED, LOCK, state_home, write_whole
 from relay.errors import UserError
 from relay.transport.tls import Credentials
 
@@ -62,9 +61,10 @@ class StateFolder:
 
     @property
     def identity(self) -> Identity | None:
-        """None until the machine has been admitted."""
-        file = self.path / "identity.json"
-        return msgspec.json.decode(file.read_bytes(), type=Identity) if file.exists() else None
+        """None until it has been admitted, or if the file is damaged: its key gives it the same again."""
+        with suppress(FileNotFoundError, NotADirectoryError, msgspec.DecodeError, UnicodeDecodeError):
+            return msgspec.json.decode((self.path / "identity.json").read_bytes(), type=Identity)
+        return None
 
     def save_identity(self, identity: Identity) -> None:
         write_whole(self.path / "identity.json", msgspec.json.encode(identity))
@@ -137,6 +137,10 @@ class StateFolder:
         """As with the roster, a damaged shard is merely an old one."""
         return self.keys_in(path.stem for path in self._shard_files())
 
+    @property
+    def demands_keys(self) -> bool:
+        return self.roster.demands_keys or self.keys.has_had_any
+
     def keys_in(self, shards: Iterable[str]) -> Keyring:
         paths = (self.keys_folder / f"{name}.json" for name in shards)
         return Keyring({path.stem: shard for path in paths if (shard := read_checked(path, Shard))})
@@ -164,20 +168,6 @@ class StateFolder:
 
 def no_room(error: OSError) -> UserError:
     return UserError(f"this start must write in the state folder ({error.strerror}); make room there")
-
-
-@contextmanager
-def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[StateFolder]:
-    """Lock a state folder: by default the first free one of this kind, so that agents can share a host."""
-    with ExitStack() as stack:
-        candidates = (state_home() / f"{kind}-{number}" for number in itertools.count(1))
-        while state_dir is None:
-            with suppress(FolderInUseError):
-                path = stack.enter_context(claimed(next(candidates)))
-                break
-        else:
-            path = stack.enter_context(claimed(state_dir))
-        yield StateFolder(path)
 
 
 def gateways_folder(state_dir: Path | None) -> StateFolder:

@@ -26,6 +26,7 @@ from relay.transport.tcp import is_loopback, is_own
 
 OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
 NOBODY = ""  # The tenant of whoever asks for /health with no valid key.
+SECRET_BYTES = 32
 SECRET_VARIABLE = "_RELAY_OPERATOR_SECRET"
 _CHOOSING_SECRET = threading.Lock()  # The agents of `relay up` are threads.
 GUESSABLE = (
@@ -119,10 +120,12 @@ def _own_secret() -> bytes:
         path = state_home() / "operator-secret"
         with suppress(OSError):
             if not path.exists():
-                write_whole(path, secrets.token_bytes(32), keep_existing=True)
+                write_whole(path, secrets.token_bytes(SECRET_BYTES), keep_existing=True)
+            if len(path.read_bytes().strip(b"\0")) < SECRET_BYTES // 2:  # Cut or zeroed, so easy to guess.
+                write_whole(path, secrets.token_bytes(SECRET_BYTES))
             return path.read_bytes()
     with _CHOOSING_SECRET:
-        return os.environ.setdefault(SECRET_VARIABLE, secrets.token_hex(32)).encode()
+        return os.environ.setdefault(SECRET_VARIABLE, secrets.token_hex(SECRET_BYTES)).encode()
 
 
 def own_headers(url: str) -> dict[str, str]:

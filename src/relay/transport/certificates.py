@@ -151,7 +151,13 @@ def new_key() -> Key:
 
 
 def read_key(path: Path) -> Key:
-    key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    except (FileNotFoundError, ValueError, UnsupportedAlgorithm):
+        raise CredentialsError(
+            f"{path} is missing or damaged; put it back from a backup, "
+            "or join as a new machine, with an empty --state-dir"
+        ) from None
     if not isinstance(key, Key):
         raise CredentialsError(f"{path} is not an elliptic-curve key")
     return key
