@@ -7,13 +7,16 @@ from itertools import count
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from safetensors.numpy import load_file, save_file
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.model.checkpoint import open_checkpoint
 from relay.placement.record import Reason
 from relay.ring.messages import Batch, Job, Submit, Tally
 from relay.ring.sequence import Sequence
 from relay.store.copies import Pages
 from relay.worker.loading import Loaded
+from tools.random_model import write_random_checkpoint
 from tools.simulator import Simulation
 from tools.simulator.faults import plant_nans
 from tools.simulator.models import toy_checkpoint
@@ -183,3 +186,18 @@ def test_a_prompt_on_which_the_model_overflows_fails_alone_and_costs_no_worker()
     assert (cursed.tokens, cursed.failures[0][1]) == ([], Reason.NON_FINITE)
     serve_exactly(sim, replace(JOB, max_tokens=3, speculate=False))
     assert sim.plans == plans
+
+
+def test_nor_does_it_if_the_model_overflows_on_the_fixed_input_too(tmp_path):
+    weights = load_file(file := write_random_checkpoint(tmp_path) / "model.safetensors")
+    weights["model.embed_tokens.weight"][:, 0] = 0
+    weights["model.embed_tokens.weight"][60, 0] = 1
+    for name in ("q", "k"):
+        weights[f"model.layers.0.self_attn.{name}_proj.weight"][:, 0] = 1e30
+    save_file(weights, file)
+    sim = Simulation(checkpoint=open_checkpoint(tmp_path))
+    plans, cursed = sim.plans, sim.submit([1, 60, 2], max_tokens=5)
+
+    sim.run_until(lambda: cursed.failures or sim.plans != plans)
+
+    assert sim.plans == plans and cursed.failures[0][1] == Reason.NON_FINITE

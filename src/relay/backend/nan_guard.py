@@ -43,6 +43,7 @@ class NanGuard:
         self.events = 0  # Steps that gave a non-finite value from finite inputs.
         self.glitches = 0  # Those of them that did not when run again.
         self.is_broken = False
+        self.plain_value = 1.0  # See `plain_value_for`.
 
     def check(self, layers: Layers, rows: Rows, inputs: Floats, outputs: Floats) -> Floats:
         """Returns the outputs, run again if this machine's own arithmetic gave a non-finite value."""
@@ -53,7 +54,7 @@ class NanGuard:
         if not _is_our_doing(rows, inputs, outputs):
             self.glitches += 1
         elif layers.used_pages < layers.capacity_pages:
-            self.is_broken |= not _runs_a_plain_row(layers)
+            self.is_broken |= not _runs_a_plain_row(layers, self.plain_value)
         return outputs
 
     def sample(
@@ -78,10 +79,15 @@ def _is_our_doing(rows: Rows, inputs: Floats, outputs: Floats) -> bool:
     return not left <= arrived
 
 
-def _runs_a_plain_row(layers: Layers) -> bool:
+def plain_value_for(layers: Layers) -> float:
+    """What to fill the fixed input with. Ask as they load: failing on it counts only if they once did not."""
+    return float(_runs_a_plain_row(layers, 1))
+
+
+def _runs_a_plain_row(layers: Layers, value: float) -> bool:
     sequence, _ = layers.open(1, [])
     zero = np.zeros(1, np.int32)
-    outputs = layers.run(Rows(zero + sequence, zero, zero + 1), np.ones((1, layers.width), np.float32))
+    outputs = layers.run(Rows(zero + sequence, zero, zero + 1), np.full((1, layers.width), value, np.float32))
     layers.close(sequence)
     return bool(np.isfinite(outputs).all())
 

@@ -10,6 +10,7 @@ import structlog
 from relay.backend.footprint import attention_products, multiplied_weights
 from relay.backend.interface import PAGE_SLOTS, Layers, Rows
 from relay.backend.layers import LayerRange
+from relay.backend.nan_guard import plain_value_for
 from relay.backend.synthetic import like_middle_layer
 from relay.backend.tiles.compiler import NATIVE
 from relay.backend.weights import unpacked_extents
@@ -40,6 +41,7 @@ log = structlog.get_logger()
 class Loaded(NamedTuple):
     layers: Layers
     drafter: Drafter | None = None
+    plain_value: float = 1.0  # For `NanGuard`.
 
 
 def load(
@@ -78,7 +80,7 @@ def load(
         taps=taps,
         poison=poison,
     )
-    return Loaded(loaded, make_drafter(draft, loaded, file) if drafts else None)
+    return Loaded(loaded, make_drafter(draft, loaded, file) if drafts else None, plain_value_for(loaded))
 
 
 def make_drafter(draft: DraftModel | None, layers: LayerRange, file: DrafterFile | None) -> Drafter | None:
@@ -95,7 +97,7 @@ def newly_distilled(loaded: Loaded, file: DrafterFile) -> DistilledDrafter | Non
 
     This leaves the layers alone, so any thread may call it.
     """
-    layers, drafter = loaded
+    layers, drafter = loaded.layers, loaded.drafter
     if isinstance(layers, LayerRange) and isinstance(drafter, DistilledDrafter | RetrievalDrafter):
         return _distilled(file, layers)
     return None

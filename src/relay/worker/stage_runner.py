@@ -78,6 +78,7 @@ class StageRunner:
             self.loaded = self.store = self._assignment = None  # So two sets are never in memory together.
             self._constraints.prepare(shard.layers, shard.grammar_bytes)
             self.loaded, self._shard = self._load(shard.layers, shard.capacity_pages), shard
+            self.nan_guard.plain_value = self.loaded.plain_value
             self.store = PageStore(self.loaded.layers, shard.layers, self.files, self._fingerprint)
             return_freed_memory()
         if shard and self.store:
