@@ -47,6 +47,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Fronts and cores](fronts.md). The process that holds a client's socket holds its tokens too, and carries on through any
   gateway's core.
 - [Several models at one front, and cells](cells.md). A conversation hashes to a cell, and only streams with little to lose give way to load.
+- [Flags and commands](flags-and-commands.md). A flag holds only if the cluster first saw its value after the last command that set it.
 - [Pools](pools.md). A change of model is a new pool, whose phase only rises, so any gateway can take the next step.
 - [A prefix cache spread over four machines](prefix-cache.md). The first stage assumes that the others hold what it
   holds, and a miss is handled as a lost message is.

@@ -16,19 +16,19 @@ from pathlib import Path
 from relay.processes import LOOPBACK, Ports, ProcessGroup, temporary_folder
 from relay.testbed.cluster.probes import is_healthy
 from tests.gateway.stock_clients import harmed, stock_load
-from tools.machines import Machine, Machines
+from tools.machines import Machines
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 CLIENTS, TOKENS, PAUSE_S = 24, 60, 3
 TEMPORARY = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
 
 
-def command_for(file: str, folder: Path, port: int, fronts: list[Machine]) -> list[str]:
+def command_for(file: str, folder: Path, port: int, urls: list[str]) -> list[str]:
     """The file as it is, but for its addresses."""
     text, path = (DEPLOY / file).read_text(), folder / file
     text = text.replace(":8080", "8080").replace("8080", f"{LOOPBACK}:{port}")
-    for number, front in enumerate(fronts, 1):
-        text = text.replace(f"10.0.0.{number}:8000", front.url.removeprefix("http://"))
+    for number, url in enumerate(urls, 1):
+        text = text.replace(f"10.0.0.{number}:8000", url.removeprefix("http://"))
     if file == "haproxy.cfg":
         path.write_text(text)
         return ["haproxy", "-db", "-f", str(path)]
@@ -50,7 +50,9 @@ def main() -> None:
             url = f"http://{LOOPBACK}:{(port := ports.reserve())}"
             with closing(ProcessGroup()) as proxy:
                 machines.wait_until(lambda: all(front.is_serving() for front in fronts))
-                proxy.spawn(command_for(file, folder, port, fronts), folder / "proxy.log")
+                proxy.spawn(
+                    command_for(file, folder, port, [each.url for each in fronts]), folder / "proxy.log"
+                )
                 machines.wait_until(partial(is_healthy, url), 10)
                 with stock_load(url, CLIENTS, TOKENS) as calls:
                     for front in fronts:

@@ -30,6 +30,21 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L191](l191-one-change-took-anothers-model.md) | A setting cancelled a replacement, and a flag of `relay serve` replaced an unrelated model | mended |  |
 | [L201](l201-drain-left-usage-behind.md) | `relay drain` returned before the usage had been copied | mended |  |
 | [L205](l205-ctrl-c-lost-whole-replies.md) | Ctrl-C lost the usage of replies that were not streamed | mended |  |
+| [L300](l300-a-front-dropped-its-counts.md) | A front dropped its counts | mended |  |
+| [L301](l301-a-full-disk-lost-usage-at-a-drain.md) | On a full disk, a drain or SIGTERM lost all unsaved usage | mended |  |
+| [L302](l302-a-removal-lost-usage.md) | `relay remove` of a running gateway lost its last usage | mended |  |
+| [L303](l303-a-hung-agent-copied-nothing.md) | A gateway whose agent hung copied no usage | mended |  |
+| [L304](l304-a-live-backup-did-not-restore.md) | A backup of a live `accounts/` did not restore | mended |  |
+| [L305](l305-a-flipped-bit-changed-bills.md) | One flipped bit erased usage, or billed another tenant | mended |  |
+| [L306](l306-days-closed-without-a-gateway.md) | The lines of a gateway that was away for three days were lost | mended |  |
+| [L310](l310-old-disk-undoes-commands.md) | An old disk on the machine of `relay serve` undid confirmed models and settings | mended |  |
+| [L311](l311-infinite-flag-undoes-settings.md) | With a flag of `inf`, every reboot undid `relay config set` | mended |  |
+| [L312](l312-edited-template-undoes-commands.md) | After an edit of the template, a restart undid settings and brought a replaced template back | mended |  |
+| [L313](l313-moved-copy-ignored.md) | `relay model replace` by a moved copy recorded nothing | mended |  |
+| [L314](l314-half-applied-settings.md) | A `relay config set` that failed stayed half applied | mended |  |
+| [L360](l360-rejected-call-was-run.md) | An agent ran a call that Relay went on to reject, and overwrote a file | mended |  |
+| [L371](l371-flipped-bit-in-keys.md) | One flipped bit in a gateway's keys moved a key to another tenant, on every gateway | mended |  |
+| [L372](l372-flipped-bit-in-the-roster.md) | One flipped bit in a gateway's roster removed the only model, on every gateway | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -97,6 +112,43 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W170](w170-resume-across-models.md) | A stream that was resumed by its tokens alone could go on with another model's | mended |  |
 | [W171](w171-another-model-answers.md) | A request for a model whose files a gateway lacked could be answered by another | mended |  |
 | [W337](w337-own-client-lost-a-function-call.md) | Relay's own client lost a `function_call` | mended |  |
+| [W300](w300-forged-resumes-were-free.md) | Any text could be read for nothing as a `resume` | mended |  |
+| [W301](w301-a-finished-answers-resume-counted-twice.md) | The resume of an answer that the gateway had finished counted twice | mended |  |
+| [W302](w302-identical-streams-shared-a-bill.md) | Identical streams shared one bill, and a later hang-up was free | mended |  |
+| [W303](w303-resumed-choices-counted-again.md) | Each resumed choice counted the request and its prompt again | mended |  |
+| [W304](w304-a-retry-was-billed-twice.md) | A request that a proxy sent again was billed twice | mended |  |
+| [W305](w305-a-renamed-tenant-was-billed-twice.md) | Editing a key's tenant billed its open streams to both | mended |  |
+| [W306](w306-billed-for-what-was-never-sent.md) | Tokens that were never sent, and prompts that were never read, were billed | mended |  |
+| [W307](w307-two-users-shared-a-row.md) | Two users shared a row | mended |  |
+| [W308](w308-usage-was-short-in-silence.md) | `relay usage` was short in silence | mended |  |
+| [W309](w309-whole-answers-recorded-as-disconnected.md) | Answers that Relay's own client read whole were on record as `disconnected` | mended |  |
+| [W310](w310-changed-limit-did-not-hold.md) | A changed limit did not hold while an older stream was open | mended |  |
+| [W311](w311-limits-were-passed.md) | A limit was passed when a core paused, when it was first set, and when a gateway joined | mended |  |
+| [W312](w312-tenant-within-its-limit-was-refused.md) | A tenant within its limit got a 429 | mended |  |
+| [W320](w320-paused-front-serves-replaced-model.md) | A machine that was paused through a replacement answered with the replaced model | mended |  |
+| [W321](w321-model-changes-with-no-command.md) | A Hub branch changed the weights at a restart, and a template's wrapping went into prompts | **partly mended** |  |
+| [W330](w330-answer-cut-and-called-finished.md) | An answer was cut short, and ended `length` | mended |  |
+| [W331](w331-resume-mixed-two-models.md) | A `resume` by tokens alone mixed two models | mended |  |
+| [W332](w332-file-cut-at-its-own-tag.md) | A forced call cut a file at the file's own `</parameter>` | mended |  |
+| [W333](w333-check-laxer-than-guide.md) | A strict call or answer broke its schema, and was a success | mended |  |
+| [W334](w334-nullable-was-dropped.md) | Under `nullable: true`, the model's `null` became `1` | mended |  |
+| [W335](w335-finished-value-was-lengthened.md) | A value that the model had finished was lengthened until it was valid | mended |  |
+| [W336](w336-left-out-of-the-prompt.md) | The model was not shown what the client sent, and nothing said so | mended |  |
+| [W350](w350-resumed-scores-mixed-two-models.md) | A prompt's scores came from two models | mended |  |
+| [W361](w361-barred-call.md) | A barred tool's call reached the client, or became another tool's | mended |  |
+| [W362](w362-result-shown-as-another-calls.md) | A result was shown as another call's, and parts of a message vanished | mended |  |
+| [W363](w363-stop-missed-a-special-token.md) | A stop string never matched a special token | mended |  |
+| [W364](w364-harmony-reply-vanished.md) | In Harmony, a call or an answer became an empty reply | mended |  |
+| [W366](w366-settings-in-config-json.md) | Sampling settings in `config.json` were dropped | mended |  |
+| [W368](w368-llama-cpp-chunks-had-no-fingerprint.md) | Llama.cpp's streams had their fingerprint only at the end | mended |  |
+| [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | **open** |  |
+| [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | **open** |  |
+| [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | **open** |  |
+| [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | **open** |  |
+| [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | **open** |  |
+| [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | **open** |  |
+| [W367](w367-replace-moves-the-commit.md) | `relay model replace` by a Hub id with no revision took the newest commit | mended |  |
+| [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -180,6 +232,34 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H326](h326-haproxy-keeps-abandoned-requests.md) | Behind `deploy/haproxy.cfg`, a hang-up freed nothing | mended |  |
 | [H327](h327-no-alert-for-one-model.md) | One of two models was down, and no alert fired | mended |  |
 | [H328](h328-etcd-was-not-named.md) | An `ETCD_*` variable stopped the cluster, and etcd's troubles were blamed on others | mended |  |
+| [H300](h300-gateway-without-the-spec.md) | A gateway that had missed a change served nothing if no other was left | mended |  |
+| [H301](h301-deleted-model-stops-reboot.md) | Deleting a replaced model stopped the next reboot, and every join | mended |  |
+| [H302](h302-edited-template-stops-service.md) | After an edit of the template, a core's restart stopped the service | mended |  |
+| [H303](h303-api-closed-after-scaling-in.md) | After scaling in, the API stayed closed at the next reboot | mended |  |
+| [H305](h305-changes-that-do-not-end.md) | `relay model cancel` left 503s, and `replace` could wait without end | mended |  |
+| [H306](h306-stage-lost-after-the-switch.md) | A stage that was lost just after a switch gave 503s | mended |  |
+| [H307](h307-rings-of-each-cell.md) | `rings` was applied to each cell, and an added model never got a second ring | mended |  |
+| [H310](h310-carried-streams-were-admitted-again.md) | A core's loss failed streams that a front carried | mended |  |
+| [H311](h311-trial-on-the-smaller-ring.md) | With no fault, a stream ended `cache_too_small` on the smaller of two rings | mended |  |
+| [H312](h312-patterns-read-twice.md) | Patterns were read in two dialects, and a `$ref` to `Page[Item]` was refused | mended |  |
+| [H313](h313-prose-after-an-unclosed-call.md) | A whole call without its closing tag was a 500 before a backtick or a digit | mended |  |
+| [H314](h314-tool-runner-was-refused.md) | The `tool_runner` of Anthropic's SDK got a 400 at its first request | mended |  |
+| [H321](h321-own-client-starved-or-retried.md) | Relay's own client starved in a queue, and retried final errors | mended |  |
+| [H322](h322-choices-waited-behind-each-other.md) | An idle cluster refused a request whose choices waited behind each other | mended |  |
+| [H325](h325-silence-after-the-last-token.md) | A stream had no keep-alive for 15 s after its last token | mended |  |
+| [H330](h330-what-others-defaults-do.md) | What systemd, the proxies, the SDKs and `fsync` do by default | mended |  |
+| [H351](h351-restarted-worker-fetched-other-layers.md) | A restarted worker fetched layers that were not its own | mended |  |
+| [H365](h365-a-word-that-is-always-a-control-token.md) | A message with a word that is always a control token gets a 400 | **open** |  |
+| [H369](h369-three-small-breaches.md) | A failed reply lacked its log-probabilities, two tracebacks, and too many bytes of headers | mended |  |
+| [H376](h376-drain-beside-a-stopping-gateway.md) | `relay drain` took the last gateway that served, if the other had had SIGTERM | mended |  |
+| [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that is still being read when its front must exit has no ending | **open** |  |
+| [H414](h414-each-cell-convicts-alone.md) | One harmful job kills stages in several cells | **open** |  |
+| [H423](h423-slow-grammars-undid-each-other.md) | Two streams with slow grammars undid each other's work for ever | mended |  |
+| [H430](h430-overflow-blamed-on-the-worker.md) | A prompt on which the model overflowed ended its worker, four times | mended |  |
+| [H472](h472-haproxy-turned-to-a-hung-front.md) | With no front healthy, HAProxy sent requests to one that hung | mended |  |
+| [H352](h352-full-disk-misses-orders.md) | Nodes on a full disk learned of no new gateway or setting | mended |  |
+| [H353](h353-full-front-holds-up-a-change.md) | A front on a full disk served a replaced model, and held the command up | mended |  |
+| [H356](h356-model-waits-for-a-full-spare.md) | A model that had lost its only machine waited for a spare with a full disk | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -206,6 +286,12 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S302](s302-piped-revocation-left-keys.md) | `relay keys revoke -` exited 0, and a key that it was given still worked | mended |  |
 | [S304](s304-hung-agent-among-seven.md) | Among seven gateways, one whose agent hung went on taking a revoked key | mended |  |
 | [S305](s305-a-title-became-a-key.md) | A title, a header row or a name before a UUID became a key | mended |  |
+| [S303](s303-scaled-out-gateway-opens-alone.md) | After scaling out, a gateway on an old disk opened alone and took a revoked key | mended |  |
+| [S306](s306-costs-with-no-bound.md) | A front, a schema or a large body could cost more than its bound | mended |  |
+| [S410](s410-old-copies-bring-keys-back.md) | A key that was deleted under 0.3 or 0.4 can come back from a copy of that time | **open** |  |
+| [S411](s411-out-of-reach-of-every-witness.md) | A gateway that reaches no machine which knows of a revocation or a removal goes on without it | **open** |  |
+| [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | **open** |  |
+| [S413](s413-short-keys-can-be-guessed.md) | A short imported key can be found from its digest | **open** |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -218,6 +304,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F12](f12-good-sibling-rested.md) | A good sibling was rested when many streams came at once | mended |  |
 | [F13](f13-slow-after-a-rest.md) | A nearly full ring can stay slow after speculation has stopped | **open** |  |
 | [F160](f160-wire-too-short.md) | The floor held back streams that ran at 1.7 times off | mended |  |
+| [F300](f300-under-the-floor.md) | Speculation falls under 0.95 of off | **open** |  |
+| [F301](f301-easy-streams-on-a-busy-ring.md) | On a busy ring, streams that accept well lose over half their speed beside those that do not | **open** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | mended | yes |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | **partly mended** |  |
@@ -254,6 +342,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T49](t49-small-cache-never-idle.md) | A busy ring kept a small machine's KV cache long after that machine had gone | mended |  |
 | [T50](t50-two-losses-as-twins-form.md) | Two stages lost just as twins form stall streams for 3 s | mended |  |
 | [T170](t170-carried-request-waits-afresh.md) | A queued request whose core was lost could wait over 30 s for its 200 | mended |  |
+| [T393](t393-request-with-no-core-was-silent.md) | A request that no core would take was silent for over 25 s | mended |  |
+| [T415](t415-no-share-of-the-draft-budget.md) | A tenant whose output is perfectly predictable takes most of the draft budget | **open** |  |
+| [T450](t450-hybrid-recomputes-from-its-last-state.md) | After a restart, a hybrid model's next turn computes all that follows its last saved state | **open** |  |
+| [T304](t304-requests-served-after-sigterm.md) | New requests got a 200 after SIGTERM | mended |  |
+| [T354](t354-drafter-ignored-after-a-setting.md) | A new drafter was never taken up after a `relay config set` on another gateway | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
@@ -270,3 +363,5 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D194](d194-command-lost-with-a-pool.md) | A command by `--url`, just after a change, said that the gateway was lost | mended |  |
 | [D195](d195-serving-before-it-served.md) | With no spare, a model was called serving before it was, and its command gave up | mended |  |
 | [D300](d300-a-test-trusted-a-stale-view.md) | A test of fronts failed now and then | mended |  |
+| [D301](d301-loosened-tests.md) | Fault tests had been loosened | mended |  |
+| [D302](d302-tests-that-could-not-fail.md) | Some tests and checks could not fail | mended |  |

@@ -16,7 +16,7 @@ An independent review, by reading.
 
 ## Fix
 
-`OOMPolicy=continue`; a backend without checks; a timeout; [`x-should-retry`](h321-own-client-starved-or-retried.md); and both syncs.
+`OOMPolicy=continue`; a second backend that takes a 503 for alive; a timeout; [`x-should-retry`](h321-own-client-starved-or-retried.md); and both syncs.
 
 Two items are limits of those programs. The free nginx checks nobody's health, so a paused front gets requests until `least_conn` sees them pile up. And systemd starts a removed machine again every 10 s, each time with the reason in its log.
 

@@ -2,16 +2,19 @@
 
 import json
 import shutil
+import socket
 import time
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
 
 import httpx
 import pytest
 
 from experiments.fronts.proxies import command_for
-from relay.processes import LOOPBACK, Ports, ProcessGroup
+from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster.probes import is_healthy
 from tests.gateway.readings import Reading, connect, metric, reference, request
 from tools.machines import Machine, Machines
@@ -34,7 +37,7 @@ def proxied(request, tmp_path) -> Iterator[Proxied]:
     machines, gateway = request.getfixturevalue("running")
     with closing(Ports()) as ports, closing(ProcessGroup()) as proxy:
         url = f"http://{LOOPBACK}:{(port := ports.reserve())}"
-        proxy.spawn(command_for(request.param, tmp_path, port, [gateway] * 2), tmp_path / "proxy.log")
+        proxy.spawn(command_for(request.param, tmp_path, port, [gateway.url] * 2), tmp_path / "proxy.log")
         machines.wait_until(lambda: is_healthy(url))
         with connect(url) as http:
             yield machines, gateway, http
@@ -68,3 +71,34 @@ def test_relays_own_answers_get_through_while_no_front_is_healthy(proxied):
         worker.kill()
 
     assert (refusal.status_code, status.status_code) == (503, 200) and "retry-after" in refusal.headers
+
+
+@pytest.mark.skipif(not shutil.which("haproxy"), reason="haproxy is not installed")
+def test_but_haproxy_does_not_then_turn_to_a_front_that_hangs(tmp_path):
+    with (
+        ThreadingHTTPServer((LOOPBACK, 0), Unhealthy) as unhealthy,
+        socket.create_server((LOOPBACK, 0)) as hung,
+        closing(Ports()) as ports,
+        closing(ProcessGroup()) as proxy,
+    ):
+        Thread(target=unhealthy.serve_forever, daemon=True).start()
+        fronts = [f"http://{LOOPBACK}:{each.getsockname()[1]}" for each in (unhealthy.socket, hung)]
+        url = f"http://{LOOPBACK}:{(port := ports.reserve())}"
+        proxy.spawn(command_for("haproxy.cfg", tmp_path, port, fronts), tmp_path / "proxy.log")
+
+        def all_are_answered() -> bool:
+            with suppress(httpx.TransportError):
+                return all("retry-after" in httpx.get(url, trust_env=False).headers for _ in range(4))
+            return False
+
+        try:
+            assert wait_until(all_are_answered, 120)
+        finally:
+            unhealthy.shutdown()
+
+
+class Unhealthy(BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        self.send_response(503)
+        self.send_header("Retry-After", "1")
+        self.end_headers()
