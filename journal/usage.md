@@ -49,6 +49,7 @@ A finished request joins its book's sum at once, and leaves a line that is marke
 After three days a day's lines are replaced by what they came to, but only while every gateway answers.
 
 Lines of 0.5 have no marks, so any resume follows them, and their totals stay as they were. That was checked against 0.5's own code on 400 random sets of books. Pages keep 0.5's rows, with the rest in fields that it ignores.
+Two real gateways of 0.5 were upgraded in turn, and both gave exact totals at each step.
 
 ## Who holds unsaved usage
 

@@ -70,6 +70,7 @@ def test_a_hand_over_leaves_the_usage_on_a_second_disk(tmp_path, asked):
     asyncio.run(story())
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("asked", "ab")
 @pytest.mark.parametrize("fault", ["cut off", "no disk there", "only in memory"])
 def test_a_hand_over_that_fails_says_so(tmp_path, asked, fault):

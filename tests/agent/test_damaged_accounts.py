@@ -52,13 +52,19 @@ def test_a_power_cut_is_no_damage(folder):
 
 def test_a_flipped_bit_in_a_name_bills_nobody_else(folder):
     Database(folder).close()  # That empties the log into the file.
-    (file := folder / FILE).write_bytes(file.read_bytes().replace(b"team002toy", b"team003toy"))
+    (file := folder / FILE).write_bytes(file.read_bytes().replace(b"team002toy", b"team002tox"))
 
     assert usage_after_a_start(folder) == USAGE and those_set_aside(folder)
 
 
 def test_a_flipped_bit_in_the_log_erases_nothing(folder):
     flip(folder / f"{FILE}-wal", 5000)
+
+    assert usage_after_a_start(folder) == USAGE and those_set_aside(folder)
+
+
+def test_a_file_that_is_cut_to_nothing_is_not_taken_for_a_new_one(folder):
+    (folder / FILE).write_bytes(b"")
 
     assert usage_after_a_start(folder) == USAGE and those_set_aside(folder)
 

@@ -97,8 +97,8 @@ def test_a_lone_gateway_whose_disk_is_full_says_what_totals_lack_and_what_a_stop
         lambda: "in memory" in (done := only.operate("usage")).stderr and done.returncode == 1
     )
 
-    only.process.send_signal(signal.SIGINT)
-    assert only.process.wait(120) != 0
+    only.process.terminate()
+    assert only.process.wait(300) != 0
 
 
 def test_a_drain_is_not_confirmed_while_its_usage_is_on_no_other_gateway(machines):

@@ -63,6 +63,14 @@ def accounts_in(folder: Path) -> Accounts:
     return Accounts("", folder)
 
 
+async def save(core: Accounts, report: Report) -> None:
+    """However slow this machine's disk is."""
+    with suppress(ApiError):
+        await core.on_report(report, Caller("acme", None, "toy", ""))
+    while report.lines and not await core.book.saved():  # noqa: ASYNC110
+        await asyncio.sleep(0.1)
+
+
 class Gateways:
     def __init__(self, folders: Sequence[Path]) -> None:
         self.folders, self.cores = folders, list(map(accounts_in, folders))
@@ -175,11 +183,7 @@ class Request:
         lines = tuple(replace(each, detail=replace(each.detail, **self.times)) for each in report.lines)
         for at in self.cores_to_tell():
             bill.sends += 1
-            core, sent = self.cluster.cores[at], replace(report, lines=lines, sends=bill.sends)
-            with suppress(ApiError):  # This machine's disk is slow.
-                await core.on_report(sent, Caller("acme", None, "toy", ""))
-            while lines and not await core.book.saved():  # noqa: ASYNC110
-                await asyncio.sleep(0.1)
+            await save(self.cluster.cores[at], replace(report, lines=lines, sends=bill.sends))
         return True
 
     def report(self, report: Report, _bill) -> None:

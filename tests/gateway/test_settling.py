@@ -7,8 +7,12 @@ import pytest
 
 from relay.gateway.accounts.outbox import SETTLE_S, Outbox
 from relay.gateway.api.writers import KEEP_ALIVE_S
-from relay.gateway.protocol.errands import Bill
+from relay.gateway.protocol.bills import Label
+from relay.gateway.protocol.errands import Bill, HeldStream, Item
+from relay.gateway.protocol.front import Send
+from relay.gateway.protocol.messages import Accepted, Told
 from tests.gateway.billing import PATH, model, report_of
+from tests.gateway.paper_cells import PaperCells, conversation
 from tests.gateway.scripted import ScriptedGateway
 
 pytestmark = pytest.mark.untimed
@@ -60,3 +64,13 @@ def test_no_reply_waits_long_for_a_core_that_has_gone():
     outbox, report = Outbox(lambda *_: asyncio.Event().wait()), report_of("waiting")
 
     assert not asyncio.run(asyncio.wait_for(outbox.settle(report, Bill(report.label)), 40 * SETTLE_S))
+
+
+def test_a_core_is_given_a_streams_line_before_its_client_has_a_token():
+    ((front, spec),), (line,) = PaperCells([1], fronts=1).fronts.items(), report_of("").lines
+    item = Item(Bill(Label()), lambda: line)
+    front.open(stream := HeldStream((), conversation(0, 9), [], item, since_s=0, spec=spec), 0)
+
+    effects = front.receive(stream.core, [Accepted(stream.ticket, 0)], 0)
+
+    assert effects == [Send(stream.core, Told(stream.ticket, line)), stream]

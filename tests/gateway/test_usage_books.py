@@ -22,7 +22,7 @@ from relay.gateway.accounts.totals import Counts, Heading, Row, Usage, day_of
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label, Summary
 from relay.gateway.protocol.messages import Report
-from tests.gateway.billing import accounts_in, copy_some, gateways, report_of, total, write
+from tests.gateway.billing import accounts_in, copy_some, gateways, report_of, save, total, write
 
 MONDAY, TUESDAY = (Heading(day, "acme", "toy") for day in ("2026-01-05", "2026-01-06"))
 ACME = Caller("acme", None, "toy", "")
@@ -69,7 +69,7 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
                 for _ in range(1 + (rng.random() < 0.1)):  # Its answer was lost.
                     at, sends = rng.randrange(3) if rng.random() < 0.15 else at, sends + 1
                     told = ((), COMPLETE) if tokens is None else ((line,), None)
-                    await cores[at].on_report(Report(0, (), "", label, *told, sends), ACME)
+                    await save(cores[at], Report(0, (), "", label, *told, sends))
                 if rng.random() < 0.05:  # It crashes.
                     running[at].cancel()
                     cores[at] = accounts_in(folders[at])

@@ -34,6 +34,7 @@ CLOSE_DAYS_EVERY_S = 600.0
 UNWRITTEN_S = 5 * COPY_EVERY_S  # A core that cannot write says so more often than this.
 MAX_PAGES = 10_000  # In one exchange.
 ENDING_S = 0.3  # A request's record is written within this time of its reply.
+HAND_OVER_TRIES = 3  # A busy gateway may miss one call.
 PAUSING_S = 15.0  # For a gateway's front and core to stop.
 
 SILENT = "it does not answer, so what it had not yet copied is missing until it is back"
@@ -141,16 +142,20 @@ class Accountant:
 
     async def hand_over(self, machine: str) -> None:
         """Returns once a second gateway has saved all the usage that this machine has had."""
-        await asyncio.sleep(ENDING_S)
-        if machine == self._gossiper.name and self._gossiper.others:
-            calls = (self._give(each, self._own_unwritten) for each in self._gossiper.answering)
-            results = await asyncio.gather(*calls, return_exceptions=True)
-            why = None if None in results else "; ".join(map(str, results)) or "no other gateway answers"
-        else:
-            why = next((each.reason for each in await self._gather() if each.gateway == machine), None)
-        if why:
-            problem = f"the latest usage of {machine} is on no other gateway, and would be lost with it"
-            raise ApiError(503, "not_confirmed", f"{problem}: {why}")
+        for _ in range(HAND_OVER_TRIES):
+            await asyncio.sleep(ENDING_S)
+            if (why := await self._try_hand_over(machine)) is None:
+                return
+        problem = f"the latest usage of {machine} is on no other gateway, and would be lost with it"
+        raise ApiError(503, "not_confirmed", f"{problem}: {why}")
+
+    async def _try_hand_over(self, machine: str) -> str | None:
+        """Why it failed."""
+        if machine != self._gossiper.name or not self._gossiper.others:
+            return next((each.reason for each in await self._gather() if each.gateway == machine), None)
+        calls = (self._give(each, self._own_unwritten) for each in self._gossiper.answering)
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        return None if None in results else "; ".join(map(str, results)) or "no other gateway answers"
 
     async def leave(self, warn: Callable[[str], None]) -> None:
         """After SIGTERM. It is no failure if only this disk has some usage, as when all gateways stop."""
