@@ -37,7 +37,13 @@ Two more mechanisms existed only because two specs could meet in one etcd: `Aske
 My wrong guess was that letting *open* win every race was enough, since it never leaves a model without a pool. That keeps the record sound, but not the service.
 
 Right after these, 1,000 histories of overlapping commands all came to rest with every model served and no stream cut, and 400 of one replacement at a time refused no request.
-Of 400 of the former in which no ring is struck, 8 still refuse requests for a while. I did not trace them; a step that is recorded a minute after it was decided can still take a machine that is by then in use.
+Of 400 of the former in which no ring is struck, 8 still refused requests for a while.
+Their seeds were not kept. At 0.5, 3 of 600 such histories did, each after a gateway had paused for about a minute between deciding on a step and recording it:
+
+| seeds | the late step | now |
+|---|---|---|
+| 32, 341 | It posted machines to a pool that had since been given up. It tied with a later posting, won by the pool's id, and so took the only ring apart. | A posting is stamped with how far the pools have come, so the later one wins. |
+| 365 | It switched to a pool that had since been given up. That gateway alone refused five requests, until it heard from another. | The model still shows it. A real front waits for new orders after a pause ([W320](bugs/w320-paused-front-serves-replaced-model.md)). |
 
 ## Real processes
 
@@ -74,6 +80,5 @@ None failed in the 16 seeds that strike no stage. In the other 16, which do, 145
 ## Not done
 
 - A model of many rings is down to one at the switch, until the old rings fall idle and restart. Moving half of them beforehand would be better under heavy load. No run had more than two rings on real processes.
-- An added model gets one ring. No command gives it more.
 - A spare that becomes a stage of the last ring just as it is posted away still leaves, once that ring has run dry.
 - A gateway that missed the last `relay serve` of 0.4, and is upgraded after the rest, makes a pool of its older spec. That pool retires at once, but unposted workers may restart on the way. I only read this in the code.

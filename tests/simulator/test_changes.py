@@ -14,7 +14,7 @@ from tools.simulator.models import tiny_checkpoint
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(24))
 def test_no_stream_has_another_models_tokens_and_none_fails_while_its_ring_lives(seed: int) -> None:
     assert ChangeRun(seed).play().requests > 0
 
