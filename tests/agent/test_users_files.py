@@ -8,11 +8,12 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from relay.errors import UserError
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.processes import RELAY
-from relay.speculation.drafters.distilled.file import FILE_NAME, read_drafter
+from relay.speculation.drafters.distilled.file import FILE_NAME, DrafterFile, read_drafter
 from tests.agent.machines import relay
 from tools.random_model import write_random_checkpoint
 
@@ -66,14 +67,20 @@ def test_a_benchmark_leaves_somebody_elses_results_alone(tmp_path: Path) -> None
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("stages", "good_ones_name"), [(4, FILE_NAME), (2, f"{FILE_NAME}.1")])
-def test_distilling_destroys_no_drafter(stages: int, good_ones_name: str, tmp_path: Path) -> None:
-    """The shipped one was fitted to four stages, so it keeps its name only if that split is asked for."""
-    model = shutil.copytree(TOY, tmp_path / "toy")
+@pytest.mark.parametrize("fitted_to", ["this split", "another split", "another model"])
+def test_distilling_destroys_no_drafter_and_the_better_has_the_name(fitted_to: str, tmp_path: Path) -> None:
+    model, shipped = shutil.copytree(TOY, tmp_path / "toy"), read_drafter(open_checkpoint())
+    label, good_ones_name = shipped.label, FILE_NAME
+    if fitted_to == "another split":
+        label = replace(label, shape=replace(label.shape, first_layers=label.shape.first_layers + 1))
+    elif fitted_to == "another model":
+        label, good_ones_name = replace(label, model=label.model[::-1]), f"{FILE_NAME}.1"
+    DrafterFile(label, shipped.tokens, shipped.tensors).save(model / FILE_NAME)
+    good = (model / FILE_NAME).read_bytes()
 
-    relay("distill", f"--model={model}", f"--stages={stages}", "--minutes=0.01", "--cores=1")
+    relay("distill", f"--model={model}", "--stages=4", "--minutes=0.01", "--cores=1")
 
-    assert (model / good_ones_name).read_bytes() == (TOY / FILE_NAME).read_bytes()
+    assert (model / good_ones_name).read_bytes() == good
     assert len({file.read_bytes() for file in model.glob(f"{FILE_NAME}*")}) == 2
 
 

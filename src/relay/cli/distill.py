@@ -22,7 +22,7 @@ from relay.processes import temporary_folder
 
 if TYPE_CHECKING:
     from relay.model.checkpoint import Checkpoint
-    from relay.speculation.drafters.distilled.file import DrafterFile, Shape
+    from relay.speculation.drafters.distilled.file import DrafterFile
     from relay.speculation.drafters.distilled.training.recipe import Outcome
 
 LINE_EVERY_S = 30.0  # Where there is no terminal to draw a bar on.
@@ -86,7 +86,7 @@ def distill(
             if url
             else recipe.local_teachers(job, split)
         )
-        outcome = recipe.distill(job, teachers, prompts, report, partial(_rival, checkpoint, out, shape))
+        outcome = recipe.distill(job, teachers, prompts, report, partial(_rival, checkpoint, out))
     drafter, untrained, _ = outcome
     out = _save(outcome, out)
     weights = shape.weights(config)
@@ -99,14 +99,13 @@ def distill(
         )
 
 
-def _rival(checkpoint: "Checkpoint", out: Path, shape: "Shape") -> "DrafterFile | None":
-    """The drafter that is there, if it was fitted to the same model and split."""
+def _rival(checkpoint: "Checkpoint", out: Path) -> "DrafterFile | None":
+    """The drafter that is there, if it was fitted to the same model. It can draft on any split."""
     from relay.model.checkpoint import CheckpointError
     from relay.speculation.drafters.distilled.file import read_drafter
 
     with suppress(CheckpointError):
-        if (file := read_drafter(checkpoint, out)) and file.label.shape.first_layers == shape.first_layers:
-            return file
+        return read_drafter(checkpoint, out)
     return None
 
 
