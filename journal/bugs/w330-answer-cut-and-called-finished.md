@@ -23,4 +23,3 @@ The first two of `tests/simulator/test_carried_streams.py`, and of `tests/gatewa
 ## Cost
 
 Protocol 11. Under a cache that is smaller than the context, two replies of one model may differ in the end of their `system_fingerprint`.
-A request that comes before its front has heard of any ring is promised the model's whole context, so it gets `cache_too_small` if it fills a smaller cache.

@@ -34,7 +34,7 @@ def scores(tokens: Sequence[int]) -> list[Logprobs]:
 class ScriptedStream:
     """After its tokens it stalls."""
 
-    cached_tokens, has_begun = 0, True
+    cached_tokens, room_slots, has_begun = 0, 0, True
     slowness = 0  # The passes of the event loop that a read takes.
 
     def __init__(self, tokens: Sequence[int], job, is_resumed: bool, has_closed: asyncio.Event) -> None:
@@ -75,6 +75,7 @@ class ScriptedGateway:
 
     def __init__(self, model: ServedModel) -> None:
         self.model, self.tokens = model, list[int]()
+        self.coming_slots: Sequence[int] = ()  # Of rings that are heard of only as a stream is accepted.
         self.age_s = 0.0  # Of each request, once it has been parsed. An old one has a slow ring.
         self.ring_count, self.cache_slots, self._history = 0, (), History()
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
@@ -93,6 +94,8 @@ class ScriptedGateway:
     async def start(self, job, committed: Sequence[int], keys, item, terms) -> ScriptedStream:
         self.terms = terms
         stream = ScriptedStream(self.tokens[len(committed) :], job, bool(committed), self.has_closed_a_stream)
+        self.cache_slots = self.cache_slots or self.coming_slots
+        stream.room_slots = terms.room_slots or max(self.cache_slots, default=self.model.context)
         stream.slowness = 100 if self.age_s else 0
         return stream
 

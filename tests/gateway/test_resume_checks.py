@@ -82,3 +82,22 @@ def test_llama_cpps_first_chunk_has_the_fingerprint_to_resume_with(gateway):
     reply = gateway.http.post("/completion", json={"prompt": "a", "stream": True})
 
     assert gateway.model.system_fingerprint in reply.text.split("\n\n")[0]
+
+
+def test_a_resume_by_tokens_alone_passes_its_room_on_to_the_next(gateway):
+    gateway.cache_slots = [256]
+    committed = gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7]}}).json()["error"][
+        "committed"
+    ]
+
+    gateway.http.post(CHAT, json=BODY | {"resume": committed})
+
+    assert gateway.terms.room_slots == 256
+
+
+def test_a_chat_that_comes_before_any_ring_is_known_has_the_room_of_the_one_that_takes_it(gateway):
+    gateway.coming_slots = [256]
+
+    reply = gateway.http.post(CHAT, json=BODY | {"stream": True})
+
+    assert gateway.terms.room_slots == 0 and reply.text.count("_cut256") == reply.text.count("fp_") > 2

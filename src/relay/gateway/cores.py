@@ -68,6 +68,11 @@ class Stream:
     def cached_tokens(self) -> int:
         return self._held.cached_tokens
 
+    @property
+    def room_slots(self) -> int:
+        """Zero until it is known."""
+        return self._held.room_slots
+
     async def accepted(self) -> None:
         """A core answers within `HEADERS_S`. One that no core has by then is owed its 200 all the same."""
         held, loop = self._held, asyncio.get_running_loop()

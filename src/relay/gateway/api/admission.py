@@ -54,18 +54,28 @@ class AdmissionControl:
         Where a KV cache sets that, the reply's fingerprint says so, and a `resume` brings it back.
         """
         self.check_room(request)
-        jobs = [prompt.job for prompt in request.prompts]
-        on_trial = MAX_TRIAL_TOKENS if jobs[0].sampling.grammar and jobs[0].sampling.grammar.form else 0
-        needed = min(max(len(job.prompt) + job.max_tokens for job in jobs) + on_trial, self._most_context)
+        needed = self._needed_slots(request)
         if request.has_fingerprint:
             return replace(request, room_slots=min(needed, request.began_under or needed))
-        if (
-            request.resumed
-        ):  # Unless all of it had to fit, a core goes by the largest cache that it has known.
-            return replace(request, room_slots=max(needed - on_trial, 0) if request.must_fit else 0)
+        if request.resumed or not (request.cut_to or self.cluster.cache_slots):
+            # We cannot tell. Unless all of it had to fit, the core that accepts it is to say.
+            return replace(request, room_slots=_longest(request) if request.must_fit else 0)
         context = request.cut_to or self.context
         began_under = context if request.cut_to or context < needed else None
         return replace(request, room_slots=min(needed, context), began_under=began_under)
+
+    def began_under(self, request: ParsedRequest, room_slots: int) -> int | None:
+        """As in `ParsedRequest`, for one whose room a core has had to say."""
+        context = max([room_slots, *self.cluster.cache_slots])
+        longest_prompt = max(len(prompt.job.prompt) for prompt in request.prompts)
+        if request.truncation and context < longest_prompt + request.truncation.output_tokens:
+            return None  # A `resume` would take it to mean that the prompt was cut to this.
+        return context if context < self._needed_slots(request) else None
+
+    def _needed_slots(self, request: ParsedRequest) -> int:
+        grammar = request.prompts[0].job.sampling.grammar
+        on_trial = MAX_TRIAL_TOKENS if grammar and grammar.form else 0
+        return min(_longest(request) + on_trial, self._most_context)
 
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse one whose choices could never all fit, each with its whole prompt."""
@@ -87,3 +97,7 @@ class AdmissionControl:
             self._kept_bytes.holding(request.tenant, max(0, request.kept_bytes - FREE_KEPT_BYTES)),
         ):
             yield
+
+
+def _longest(request: ParsedRequest) -> int:
+    return max(len(prompt.job.prompt) + prompt.job.max_tokens for prompt in request.prompts)

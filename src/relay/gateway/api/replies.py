@@ -13,7 +13,7 @@ from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.parsed_request import ParsedRequest, ignored_header
 from relay.gateway.api.served_model import ModelFacts
-from relay.gateway.api.truncation import fingerprint_with_cut
+from relay.gateway.api.truncation import fingerprint_with_cut, without_cut
 from relay.gateway.errors import ApiError
 
 Json = dict[str, Any]
@@ -43,6 +43,10 @@ class Reply(ABC):
         self.is_vouched_for = True
         self._created = int(time.time())
         self._request, self._choices, self._model = request, choices, model
+
+    def on_began_under(self, context: int | None) -> None:
+        """If its request could not say, this comes before the first token."""
+        self._fingerprint = fingerprint_with_cut(without_cut(self._fingerprint), context)
 
     def first_events(self) -> bytes:
         return b""

@@ -58,6 +58,7 @@ class RequestHandler(Response):
         self._check_schema = check_schema
         self._admissions, self._metrics, self._arrived_s = admissions, metrics, arrived_s
         self._streams: dict[int, Stream] = {}  # Those that are open, by choice.
+        self._is_room_known = bool(request.room_slots)
         self._checking: asyncio.Task[None] | None = None  # Of a `resume` that has no fingerprint.
         self._outcome = "disconnected"
 
@@ -192,7 +193,13 @@ class RequestHandler(Response):
                 choice.job, self._request.resumed, keys, item, terms
             )
             self._streams[choice.index] = stream
+            self._note_room(stream)
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
+
+    def _note_room(self, stream: Stream) -> None:
+        if stream.room_slots and not self._is_room_known:
+            self._is_room_known = True
+            self._reply.on_began_under(self._admissions.began_under(self._request, stream.room_slots))
 
     def _awaits_prefill(self, choice: Choice) -> bool:
         """Even if it asks for no token."""
@@ -213,7 +220,8 @@ class RequestHandler(Response):
                 if number:
                     await asyncio.sleep(0)
                 buffer.check_share()
-                # If it was queued, this was not known when the reply began.
+                # If it was queued, these were not known when the reply began.
+                self._note_room(stream)
                 choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
                 piece = await self._pass_on(choice, part, writer)
                 timer.lap(len(piece.tokens), choice.finish_reason, time.monotonic())

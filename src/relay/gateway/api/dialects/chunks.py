@@ -58,6 +58,10 @@ class ChunkedReply(Reply):
         self._accepted_predictions = 0
         self._gaps: list[list[bytes]] = []
 
+    def on_began_under(self, context: int | None) -> None:
+        super().on_began_under(context)
+        self._heading["system_fingerprint"] = self._fingerprint
+
     def events(self, choice: Choice, piece: Piece) -> bytes:
         fields = self._choice(choice, () if piece.is_prompt else piece.tokens, self._delta(choice, piece))
         if piece.is_prompt:
