@@ -20,6 +20,12 @@ TABLES = {
         ask a4 request=1    -> a4 200
         wait 11             -> a3 full
     """),
+    "one that has not begun by the deadline was not stalled": ({"max_queue_s": 1, "stall_s": 3}, """
+        ask a1 request=1    -> a1 to 0
+        ask a2 request=1
+        begin a1            -> a1 200, a2 200
+        wait 60             -> a1 off 0, a1 stalled, a2 full
+    """),
     "a quiet tenant passes a flood, and tenants then alternate": ({}, """
         ask a1      -> a1 to 0
         ask a2

@@ -421,7 +421,8 @@ class Placer:
         if not self._deadlines.has_stalled(record, now_s, fits_nowhere=fits_nowhere):
             if not self._deadlines.has_outwaited(record, now_s, reading_s):
                 return None
-            if self.ready and record in self._bound:
+            has_begun = record.last is not None or bool(record.tokens)
+            if self.ready and (record in self._bound or not has_begun):
                 return Reason.FULL
         if fits_nowhere:
             return Reason.CACHE_TOO_SMALL
