@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.control.membership import LEASE_S
 from relay.gateway.protocol.errands import HeldStream
 from relay.gateway.protocol.grants import Grant
 from relay.placement.record import Reason
@@ -148,3 +149,19 @@ def test_a_front_that_shows_one_grant_again_and_again_has_one_stream():
         sim.run_for(0.5)
 
     assert [each.failure is None for each in copies] == [False, False, True]
+
+
+def test_a_carried_stream_that_fits_no_ring_gets_a_busy_ring_its_larger_machine_back():
+    sim = cluster(layer_row_us=10)
+    stream = sim.submit_job(job(SMALL * PAGE_SLOTS + 60, 100), retries=False)
+    sim.run_until(lambda: stream.tokens)
+    sim.submit_job(Job("another", (1, 2), 8000, Sampling(0), speculate=False))
+    (large := sim.node(sim.stage(1)).process).pause()
+    sim.run_until(lambda: sim.plans[0].capacity_pages == SMALL, limit_s=5)
+
+    sim.crash(CORE)
+    sim.run_for(LEASE_S + 1)  # By then, nothing that the lost core had asked for counts.
+    large.resume()
+    sim.run_until(stream.ended, limit_s=100)
+
+    assert (stream.failures, stream.tokens) == ([], sim.unsplit(stream.job))

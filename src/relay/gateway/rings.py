@@ -289,7 +289,7 @@ class Rings:
         )
 
     def _lacks_room(self) -> bool:
-        longest = max((record.length for record in self._placer.placements.lost), default=0)
+        longest = max((record.filled_slots for record in self._placer.placements.lost), default=0)
         return longest > 0 and 0 < max(self.cache_slots, default=0) <= longest
 
     async def _ping(self) -> None:

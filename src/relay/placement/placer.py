@@ -79,7 +79,11 @@ class Placer:
         room_slots = min(max(promised_slots, most_slots), self._context)
         record = Record(job, list(committed), now_s, now_s, room_slots, request=terms.request)
         record.arrived_s, record.route = now_s - terms.silent_s, route or record.route
-        if not (rings := self._hopeful_rings(record, even_loading=terms.is_accepted)):
+        rings = self._hopeful_rings(record, even_loading=terms.is_accepted)
+        awaits_larger_ring = terms.is_accepted and not rings and 0 < most_slots <= record.length < room_slots
+        if awaits_larger_ring:
+            rings = list(self._rings.values())
+        elif not rings:
             reason = Reason.TOO_LARGE if 0 < most_slots <= record.length else Reason.UNAVAILABLE
             return record, self.fail(record, reason)
         # No tenant may hold more records than are still free, so none can take them all.
@@ -97,7 +101,7 @@ class Placer:
         if any(each.is_accepted and each not in self._bound for each in self._with_other_choices(record)):
             terms = terms._replace(is_accepted=True, queued_s=None)
         effects = self._answer(record) if terms.is_accepted else []
-        if self._isolation.is_suspect(record):
+        if awaits_larger_ring or self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
             return record, effects
         return record, effects + self._enqueue(record, lane_for(record, rings[0]), terms.queued_s, now_s)
