@@ -12,7 +12,7 @@ One timeout of 15 s covered both the wait for a status, which may take 25 s, and
 
 ## Fix
 
-It waits 40 s for a status. `ApiError` decides whether another try may help, and says so in its body and in `x-should-retry`. The client's list is gone.
+It waits 40 s for a status. `ApiError` decides whether another try may help, and says so in its body and in `x-should-retry`. The client's list is left only for gateways of 0.5.
 
 ## Test
 

@@ -28,6 +28,7 @@ RETRY_PAUSE_S = 1.0  # After every gateway has been tried.
 PATIENCE_S = 120.0
 
 _WORTH_RETRYING = (429, 502, 503, 504)  # From a proxy. A gateway says so itself.
+_FINAL_IN_LAST_RELEASE = ("invalid_tool_call", "invalid_output", "grammar_too_costly", "harmful")
 
 
 class RelayError(Exception):
@@ -144,7 +145,7 @@ class Client:
             response.request.extensions["timeout"]["read"] = SILENCE_S
             for event in _events(response):
                 if "error" in event:
-                    raise _failure(event["error"], should_retry=True)
+                    raise _failure(event["error"], event["error"].get("code") not in _FINAL_IN_LAST_RELEASE)
                 for choice in event["choices"]:
                     yield _chunk(event, choice)
                     if choice["finish_reason"]:

@@ -82,3 +82,12 @@ def test_a_failed_reply_of_responses_has_its_log_probabilities(cluster):
         error = http.post("/v1/responses", json=body).json()["error"]
 
     assert "".join(each["token"] for each in error["logprobs"]) == error["committed"]["text"] != ""
+
+
+def test_a_final_error_is_final_from_a_gateway_that_has_yet_to_be_upgraded(monkeypatch):
+    error = {"error": {"code": "invalid_output", "message": "Do not use it."}}
+    replies = [httpx.Response(200, content=event(each)) for each in (error, ENDING)]
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda *_: replies.pop(0))
+
+    with Client("http://127.0.0.1:1") as client, pytest.raises(RelayError, match="Do not use it"):
+        list(client.complete("a"))
