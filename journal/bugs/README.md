@@ -45,6 +45,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L360](l360-rejected-call-was-run.md) | An agent ran a call that Relay went on to reject, and overwrote a file | mended |  |
 | [L371](l371-flipped-bit-in-keys.md) | One flipped bit in a gateway's keys moved a key to another tenant, on every gateway | mended |  |
 | [L372](l372-flipped-bit-in-the-roster.md) | One flipped bit in a gateway's roster removed the only model, on every gateway | mended |  |
+| [L377](l377-an-emptied-ledger-looked-new.md) | An emptied `accounts.sqlite` lost all usage in silence | mended |  |
+| [L462](l462-first-keys-printed-unconfirmed.md) | `serve` printed keys that only its own disk held | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -260,6 +262,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H352](h352-full-disk-misses-orders.md) | Nodes on a full disk learned of no new gateway or setting | mended |  |
 | [H353](h353-full-front-holds-up-a-change.md) | A front on a full disk served a replaced model, and held the command up | mended |  |
 | [H356](h356-model-waits-for-a-full-spare.md) | A model that had lost its only machine waited for a spare with a full disk | mended |  |
+| [H373](h373-busy-port-moved-the-registrar.md) | A busy port moved the only gateway's registrar for good | mended |  |
+| [H374](h374-removed-workers-folder-shadowed-another.md) | A removed worker's folder kept its neighbour from starting | mended |  |
+| [H375](h375-damaged-small-file-stopped-a-machine.md) | A small damaged file stopped a machine, with a traceback | mended |  |
+| [H463](h463-timeout-of-zero-was-taken.md) | `stall-s=0` was taken, and failed every request | mended |  |
+| [H474](h474-client-retried-an-older-gateways-error.md) | The client retried a final error from a gateway of 0.5 | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -292,6 +299,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S411](s411-out-of-reach-of-every-witness.md) | A gateway that reaches no machine which knows of a revocation or a removal goes on without it | **open** |  |
 | [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | **open** |  |
 | [S413](s413-short-keys-can-be-guessed.md) | A short imported key can be found from its digest | **open** |  |
+| [S378](s378-another-port-dropped-the-keys.md) | `relay serve` with another `--port` served anyone | mended |  |
+| [S460](s460-own-key-goes-to-any-listener.md) | The local operator's key goes to whatever listens on the port | **open** |  |
+| [S461](s461-damaged-secret-gave-a-known-key.md) | An emptied `operator-secret` gave an operator's key that anyone could work out | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -347,6 +357,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T450](t450-hybrid-recomputes-from-its-last-state.md) | After a restart, a hybrid model's next turn computes all that follows its last saved state | **open** |  |
 | [T304](t304-requests-served-after-sigterm.md) | New requests got a 200 after SIGTERM | mended |  |
 | [T354](t354-drafter-ignored-after-a-setting.md) | A new drafter was never taken up after a `relay config set` on another gateway | mended |  |
+| [T355](t355-distilled-drafter-loses-to-a-found-sibling.md) | A running ring keeps a found sibling over a newly distilled drafter | **open** |  |
+| [T357](t357-worse-drafter-took-the-name.md) | The worse drafter got the name | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

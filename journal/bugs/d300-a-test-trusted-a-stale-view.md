@@ -10,6 +10,7 @@ CI failed once in `test_no_stock_client_notices_the_loss_of_a_core[SIGTERM]`, wi
 
 The case before it pauses that core for about as long as a lease lasts. The fixture then counted the nodes in `/status`, which a stale view gets right, and the test asked `/status` again for a process id.
 Between the two, the lease lapsed. No view can show that a lease is about to lapse. The tenants' tests had the same race, and three more looked a process up in a view.
+So had `test_a_machine_that_is_back_before_its_network...`, which failed once: the gateway had yet to notice the loss, and so was healthy and then not. It now waits for the machine to have its stage again.
 
 ## Fix
 

@@ -97,6 +97,7 @@ def test_a_machine_that_is_back_before_its_network_takes_its_own_address_and_ser
     late.restart_before_its_network(*command)
 
     assert late.has_said(f"at {late.address}.")
+    late.wait_until(lambda: late.has_said("This machine is stage"))  # Its loss may not yet have been noticed.
     late.wait_until(asked.is_serving)
 
 

@@ -38,7 +38,7 @@ STUCK_LIBRARY = """
 import ctypes, signal, sys
 if "worker" in sys.orig_argv:
     signal.signal(signal.SIGUSR1, lambda *_: ctypes.PyDLL(None).pause())
-    signal.signal(signal.SIGUSR2, lambda *_: __import__("structlog").get_logger().info("x" * 1000))
+    signal.signal(signal.SIGURG, lambda *_: __import__("structlog").get_logger().info("x" * 1000))
 """
 
 
@@ -131,9 +131,7 @@ def test_a_log_rotates_as_it_grows_and_may_be_moved_or_fill_its_disk(pair: Clust
     pid, log = pair.pid(pair.second), pair.second.folder.logs / "worker.log"
 
     def after_a_line(condition) -> None:
-        pair.machines.wait_until(
-            lambda: subprocess.check_call(["kill", "-USR2", str(pid)]) or condition(), 30
-        )
+        pair.machines.wait_until(lambda: subprocess.check_call(["kill", "-URG", str(pid)]) or condition(), 30)
 
     os.truncate(log, 20 * 2**20)
     after_a_line(log.with_suffix(".old").exists)

@@ -43,8 +43,8 @@ def test_lost_files_lose_no_key_and_a_full_disk_keeps_none(machines: Machines) -
     assert revoke_key(first, "sk-ended").returncode == 0
 
     power_off(machines, second)
-    (second.folder.keys_folder / f"{digest_of('kept')[:2]}.json").unlink()
-    (second.folder.keys_folder / f"{digest_of('ended')[:2]}.json").write_bytes(bytes(100))
+    (second.folder.keys_folder / f"{digest_of('sk-kept')[:2]}.json").unlink()
+    (second.folder.keys_folder / f"{digest_of('sk-ended')[:2]}.json").write_bytes(bytes(100))
     machines.reboot(second)
     machines.wait_until(lambda: status_for(second, "sk-kept"))
     assert [status_for(second, key) for key in ("sk-kept", "sk-leaked", "sk-ended")] == [200, 200, 401]
