@@ -151,6 +151,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | **open** |  |
 | [W367](w367-replace-moves-the-commit.md) | `relay model replace` by a Hub id with no revision took the newest commit | mended |  |
 | [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
+| [W470](w470-second-resume-never-ended.md) | A chat that was resumed twice got an error in place of `length` | mended |  |
+| [W471](w471-waiting-chat-never-ended.md) | A chat that waited for a new ring got an error in place of `length` | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -267,6 +269,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H375](h375-damaged-small-file-stopped-a-machine.md) | A small damaged file stopped a machine, with a traceback | mended |  |
 | [H463](h463-timeout-of-zero-was-taken.md) | `stall-s=0` was taken, and failed every request | mended |  |
 | [H474](h474-client-retried-an-older-gateways-error.md) | The client retried a final error from a gateway of 0.5 | mended |  |
+| [H394](h394-a-long-wait-was-called-a-stall.md) | A request that had only waited its turn ended `stalled` | mended |  |
+| [H473](h473-carried-stream-did-not-ask-for-room.md) | A carried stream failed beside a spare that could hold it | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
