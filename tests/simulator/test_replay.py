@@ -26,6 +26,7 @@ from relay.ring.messages import Job
 from relay.testbed.traffic.schemas import draw_schema
 from tests.support.toy import TOKENIZER, TOKENS, TOY, lark_json, walk
 from tools.simulator import Simulation
+from tools.simulator.models import unsplit_to_dead_end
 
 PROMPT = tuple(TOKENIZER.encode("config = ").ids)
 (END,) = TOY.config.end_of_text
@@ -81,14 +82,17 @@ def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
     options = [*OPTIONS.values(), *([] if grammar else [NEVER_BESIDE_A_GRAMMAR])]
     samplings = (Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(options))
-    unbroken = {job: sim.unsplit(job) for job in (Job("a", PROMPT, TOKENS, each) for each in samplings)}
+    jobs = (Job("a", PROMPT, TOKENS, each) for each in samplings)
+    # The toy may end a description at "a", which is neither of those listed.
+    unbroken = {job: unsplit_to_dead_end(TOY, job) for job in jobs}
     for job, tokens in unbroken.items():
-        for cut in range(TOKENS):
+        for cut in range(min(len(tokens) + 1, TOKENS)):
             sim.submit_job(job).tokens += tokens[:cut]
 
     sim.finish()
 
     assert [stream.tokens for stream in sim.streams] == [unbroken[stream.job] for stream in sim.streams]
+    assert all(stream.is_invalid == (len(stream.tokens) < TOKENS) for stream in sim.streams)
 
 
 @pytest.mark.long

@@ -41,13 +41,14 @@ class Stream:
         self.stop_after = job.max_tokens  # Any fewer, and its gateway finds a stop string there.
         self.is_out_of_room = False  # It ended with `length`, short of `max_tokens`.
         self.is_too_large = False  # It was refused for good.
+        self.is_invalid = False  # It ended with `invalid_output`, as each retry would.
         self.promised_slots = 0  # The largest cache that etcd had shown its gateway, as its answer began.
         self._clock, self._pick_gateway = clock, pick_gateway
         self._handler: asyncio.Task[None] | None = None
         clock.at(at_s, self._send)
 
     def ended(self) -> bool:
-        is_cut = self.cancelled or self.is_out_of_room or self.is_too_large
+        is_cut = self.cancelled or self.is_out_of_room or self.is_too_large or self.is_invalid
         return is_cut or len(self.tokens) >= self.stop_after
 
     @property
@@ -96,6 +97,7 @@ class Stream:
             self.failures.append((self._clock.now_s, error.reason))
             self.retry_after_s, self.cancelled = error.retry_after_s, not self._retries
             self.is_too_large = error.reason is Reason.TOO_LARGE
+            self.is_invalid = error.reason is Reason.INVALID_OUTPUT
             if error.reason in NO_ROOM and self._reach < _most_slots(gateway):
                 raise SimulationError(f"a stream that a ring could hold failed as {error.reason}") from None
         room_slots = min(max(self.promised_slots, _most_slots(gateway)), self._context)
