@@ -271,6 +271,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H474](h474-client-retried-an-older-gateways-error.md) | The client retried a final error from a gateway of 0.5 | mended |  |
 | [H394](h394-a-long-wait-was-called-a-stall.md) | A request that had only waited its turn ended `stalled` | mended |  |
 | [H473](h473-carried-stream-did-not-ask-for-room.md) | A carried stream failed beside a spare that could hold it | mended |  |
+| [H329](h329-overload-feeds-itself.md) | An overload of the gateways' agents feeds itself | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -363,6 +364,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T354](t354-drafter-ignored-after-a-setting.md) | A new drafter was never taken up after a `relay config set` on another gateway | mended |  |
 | [T355](t355-distilled-drafter-loses-to-a-found-sibling.md) | A running ring keeps a found sibling over a newly distilled drafter | **open** |  |
 | [T357](t357-worse-drafter-took-the-name.md) | The worse drafter got the name | mended |  |
+| [T475](t475-drain-waited-for-an-idle-ring.md) | A drain to a smaller spare waited for an idle ring, though every stream fitted | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

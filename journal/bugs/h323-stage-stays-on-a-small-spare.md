@@ -14,12 +14,12 @@ Any spare counted as better than a draining worker, even one that could stay. An
 ## Fix
 
 A gateway says in its record that it has a stream which no cache holds. While one does, a larger spare takes over and the cache grows at once.
-A worker that can stay gives way to a spare that would shorten the context only on an idle ring.
+A worker that can stay gives way to a smaller spare only once no open stream could outgrow it ([T475](t475-drain-waited-for-an-idle-ring.md)).
 
 ## Test
 
-The last two of `tests/simulator/test_cache_limits.py`.
+Those of a busy ring and of a drained worker, in `tests/simulator/test_cache_limits.py`.
 
 ## Cost
 
-The ring's other streams pause while its cache grows. `relay drain` towards a smaller spare waits for an idle ring, and so can run out of time on a busy one. SIGTERM still hands over to such a spare.
+The ring's other streams pause while its cache grows. `relay drain` towards a smaller spare can run out of time if long streams keep coming. SIGTERM still hands over to such a spare.

@@ -236,3 +236,14 @@ def test_a_drained_worker_that_can_stay_gives_way_to_a_smaller_spare_only_once_i
 
     assert_exact(sim, stream, 300)
     sim.run_until(lambda: sim.stage(1) != large, limit_s=10)
+
+
+def test_a_drained_worker_gives_way_to_a_smaller_spare_that_holds_every_stream():
+    sim = cluster(SMALL_SPARES, stages=2)
+    stream = sim.submit_job(Job("another", (1, 2), 300, Sampling(0), speculate=False))
+    sim.run_until(lambda: stream.tokens)
+
+    sim.etcd.put(drain_key(sim.etcd.view.members[large := sim.stage(1)].peer), b"")
+    sim.run_until(lambda: sim.stage(1) != large or stream.ended(), limit_s=120)
+
+    assert not stream.ended()

@@ -24,6 +24,7 @@ class Observation:
     stragglers: Set[Peer] = frozenset()
     unmet: Set[Peer] = frozenset()  # Not heard on their present links. Those that have just died are these.
     backups: Mapping[Peer, Backup] = field(default_factory=dict)  # Each stage's last word on its pages.
+    longest_slots: Mapping[int, int] = field(default_factory=dict)  # By generation, as in `RingStatus`.
 
     def policy(self, plan: Plan) -> Policy:
         return POLICIES[self.states.get(plan.generation, State.DOWN)]
@@ -142,4 +143,5 @@ class Monitor:
                 for ring in rings
                 for spec, load in zip(ring.plan.stages, ring.status.loads, strict=False)
             },
+            {ring.plan.generation: ring.status.longest_slots for ring in rings},
         )

@@ -234,5 +234,6 @@ class FirstStage:
             loads=budget.loads,
             prompts=tuple(islice(scheduler.long.progress(now_s), MAX_REPORTED_PROMPTS)),
             tally=copy(scheduler.tally),
+            longest_slots=scheduler.longest_slots,
         )
         return self._speculator.report(status)

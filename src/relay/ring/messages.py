@@ -328,3 +328,4 @@ class RingStatus(Struct, frozen=True, tag=True):
     tally: Tally = field(default_factory=Tally)
     drafter: Annotated[str, Meta(max_length=500)] = ""  # A description, for `relay status`.
     draft_limit: DraftLimit = "none"
+    longest_slots: Id = 0  # The most that any of its sequences may grow to.

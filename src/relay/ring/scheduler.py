@@ -107,6 +107,10 @@ class Scheduler:
         return len(self._sequences)
 
     @property
+    def longest_slots(self) -> int:
+        return max((each.total for each in (*self._sequences.values(), *self.waiters)), default=0)
+
+    @property
     def live_sequences(self) -> LiveSequences:
         return LiveSequences(self._next_sequence, frozenset(self._sequences))
 

@@ -10,10 +10,12 @@ which has the gateways move its streams across, and the two twins take turns. A 
 whole again, so a worker that is leaving serves on while the twin waits for one of its own.
 """
 
+import math
 from collections.abc import Container
 
 from msgspec.structs import replace
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.repair import is_broken, is_ready, replacement, with_worker
@@ -134,8 +136,8 @@ def _is_due(decision: Decision, plan: Plan, spec: StageSpec, heir: Member) -> bo
     is_synced = backup.partner == heir.peer.incarnation and backup.is_synced and has_its_streams_back
     if (own := liveness.member(spec.worker)) and own.draining:
         is_down = seen.policy(plan).left_by == "recover"
-        if own.can_stay and _would_shorten_context(decision, heir, plan, spec):
-            return is_down or (is_idle and is_synced)
+        if own.can_stay and _might_fail_a_stream(decision, heir, plan, spec):
+            return is_down
         return is_synced or is_down or liveness.draining_for_s(spec.worker) >= timing.drain_s
     if _is_room_wanted(decision) and _limits_context(decision, plan, spec):
         return True
@@ -217,9 +219,10 @@ def _limits_context(decision: Decision, plan: Plan, spec: StageSpec) -> bool:
     return _own_pages(decision, plan, spec) <= plan.capacity_pages < _whole_context_pages(decision)
 
 
-def _would_shorten_context(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
+def _might_fail_a_stream(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
     pages = affordable_pages(spare, spec.layers, decision.settings)
-    return pages < min(plan.capacity_pages, _whole_context_pages(decision))
+    longest_pages = decision.liveness.seen.longest_slots.get(plan.generation, math.inf) / PAGE_SLOTS
+    return pages < min(plan.capacity_pages, longest_pages)
 
 
 def _is_room_wanted(decision: Decision) -> bool:
