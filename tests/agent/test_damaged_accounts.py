@@ -6,11 +6,12 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
 from relay.agent.accounts_folder import AccountsFolder
-from relay.gateway.accounts.database import FILE, Database, those_set_aside
+from relay.gateway.accounts.database import FILE, Database, sync, those_set_aside
 from relay.gateway.accounts.spare import SPARE_FILE
 from relay.gateway.accounts.totals import Counts, Heading, Row, Usage
 from tests.gateway.billing import gateways, total, write
@@ -48,6 +49,21 @@ def flip(file: Path, offset: int) -> None:
 
 def test_a_power_cut_is_no_damage(folder):
     assert usage_after_a_start(folder) == USAGE and not those_set_aside(folder)
+
+
+def test_a_sync_after_one_that_failed_saves_what_the_disk_had_dropped(tmp_path):
+    Database(live := tmp_path / "live").close()
+    with closing(Database(live)) as database:
+        serve(database, TENANTS)
+        with patch("os.fsync", side_effect=OSError("I/O error")), pytest.raises(OSError, match="I/O"):
+            sync(live)
+        dropped = (live / f"{FILE}-wal").read_bytes()  # Linux now takes these for written.
+        sync(live)
+        after_a_power_cut = shutil.copytree(live, tmp_path / "accounts")
+    log = after_a_power_cut / f"{FILE}-wal"
+    log.write_bytes(log.read_bytes().replace(dropped, bytes(len(dropped))))
+
+    assert usage_after_a_start(after_a_power_cut) == USAGE
 
 
 def test_a_flipped_bit_in_a_name_bills_nobody_else(folder):

@@ -56,6 +56,26 @@ def test_an_answer_that_the_gateway_finished_counts_once_with_its_resume(bill, i
     assert bill(story) == Counts(1, 10, 0, 100)
 
 
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_an_answer_none_of_whose_tokens_arrived_counts_once_with_its_resume(bill, is_finished):
+    async def story(cluster):
+        first = (await cluster.ask()).generate(3)
+        await (first.finish() if is_finished else first.end())
+        await cluster.answer(1, resume=first.resume(0))
+
+    assert bill(story) == Counts(1, 10, 0, 100)
+
+
+def test_a_resume_finds_its_answer_behind_many_shorter_ones_of_that_prompt(bill):
+    async def story(cluster):
+        first = await cluster.answer()
+        for _ in range(40):
+            await cluster.answer(max_tokens=5)
+        await cluster.answer(resume=first.resume(50))
+
+    assert bill(story) == Counts(41, 410, 0, 100 + 40 * 5)
+
+
 def test_a_finished_answer_is_sent_again_for_nothing_only_once(bill):
     async def story(cluster):
         first = await cluster.answer()

@@ -7,12 +7,13 @@ Attempts that are the same to the token are interchangeable, so as many resumes 
 from bisect import bisect_left, insort
 from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property, reduce
+from heapq import merge
 from operator import attrgetter
 
 from relay.gateway.accounts.totals import Counts, Row
 from relay.gateway.protocol.details import Detail, Ending, by_place
 
-MAX_TRIED = 32  # On each side of a resume, of those with its prompt and seed.
+MAX_TRIED = 32  # On each side of a resume, of those with its prompt and seed, in all but the last search.
 TRIES, TRIES_AN_ATTEMPT = 50_000, 10  # For all searches among those. Only forged resumes use them up.
 MAX_MOVED = 100  # Other resumes, to make room for one.
 RESUME_SKEW_MS = 300_000
@@ -53,7 +54,7 @@ class Attempt:
         is_later = not ours.began_ms or theirs.began_ms <= ours.began_ms + ours.skew_ms(
             theirs, RESUME_SKEW_MS
         )
-        may_have_had = (brought <= had or theirs.ending == Ending.OPEN) if brought else not had
+        may_have_had = brought <= had or theirs.ending == Ending.OPEN
         if not (earlier.order < self.order and is_later and may_have_had):
             return False
         return all(earlier.marks.get(place, mark) == mark for place, mark in self.marks.items())
@@ -97,6 +98,8 @@ class _Takeovers:
             self._free = [each for each in self._all if each not in self._later]
             for resume in [each for each in resumes if each not in self.earlier]:
                 self._find_room(resume, set())
+        for resume in [each for each in resumes if each.row.detail and each not in self.earlier]:
+            self._take(resume, self._free, _began_ms, _began_ms(resume), reach=len(self._free))
 
     def _take_where_they_broke(self, attempts: list[Attempt]) -> None:
         broken: list[Attempt] = []
@@ -118,21 +121,33 @@ class _Takeovers:
                 return True
         return False
 
-    def _take(self, resume: Attempt, free: list[Attempt], key: Callable[[Attempt], int], near: int) -> bool:
-        for place in self._followed(resume, free, key, near):
+    def _take(
+        self,
+        resume: Attempt,
+        free: list[Attempt],
+        key: Callable[[Attempt], int],
+        near: int,
+        reach: int = MAX_TRIED,
+    ) -> bool:
+        for place in self._followed(resume, free, key, near, reach):
             self.earlier[resume] = taken = free.pop(place)
             self._later[taken] = resume
             return True
         return False
 
     def _followed(
-        self, resume: Attempt, among: list[Attempt], key: Callable[[Attempt], int], near: int
+        self,
+        resume: Attempt,
+        among: list[Attempt],
+        key: Callable[[Attempt], int],
+        near: int,
+        reach: int = MAX_TRIED,
     ) -> Iterator[int]:
         """The places of those that it follows, the nearest first. They are in the order of `key`."""
         after = bisect_left(among, near, key=key)
-        places = range(max(after - MAX_TRIED, 0), min(after + MAX_TRIED, len(among)))
+        sides = range(max(after - reach, 0), after)[::-1], range(after, min(after + reach, len(among)))
         for rank, place in enumerate(
-            sorted(places, key=lambda at: (abs(key(among[at]) - near), abs(2 * (at - after) + 1)))
+            merge(*sides, key=lambda at: (abs(key(among[at]) - near), abs(2 * (at - after) + 1)))
         ):
             self._tries -= 1
             if rank and self._tries < 0:

@@ -12,7 +12,7 @@ import secrets
 import sqlite3
 import time
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -27,16 +27,19 @@ from relay.gateway.accounts.totals import OLD_LINES, SUM, Counts, Entry, Heading
 
 FILE = "accounts.sqlite"
 LOCK_TIMEOUT_S = 10.0
+CHECKPOINT_TIMEOUT_S = 0.5  # Writers wait while it waits for readers.
 MAX_SUMMED_LINES = 200_000  # Of finished choices, so many of the latest can be told from a new answer.
 
 _IS_LINE = f"line > '{OLD_LINES}'"
 _UNSUMMED = f"FROM counts WHERE {_IS_LINE} AND NOT is_summed"
 _MATTERS = f"""(
     NOT is_summed OR body IN (SELECT body {_UNSUMMED})
-    OR digest IN (SELECT digest {_UNSUMMED} AND resumed_tokens)
+    OR digest IN (SELECT digest {_UNSUMMED} AND (resumed_tokens OR body IS NOT NULL))
 )"""  # A line that is in a sum does only if it may be a retry, or may have been resumed.
 
 Records = dict[str, dict[str, Part]]  # By table, and then by any name.
+
+_failed_syncs: set[Path] = set()  # Folders whose log may have a hole on disk.
 
 
 class Database:
@@ -206,13 +209,24 @@ def new_book() -> str:
 
 
 def sync(folder: Path) -> None:
-    """Make what has been committed survive a power cut. Unlike SQLite's own sync, this holds up no writer."""
+    """Make what has been committed survive a power cut. Unlike SQLite's own sync, this holds up no writer.
+
+    Linux takes the pages of a failed sync for written. So the next one also moves the log into the file.
+    """
     for path in (folder / f"{FILE}-wal", folder, folder.parent):  # SQLite keeps no lock on these.
         descriptor = os.open(path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
+        except OSError:
+            _failed_syncs.add(folder)
+            raise
         finally:
             os.close(descriptor)
+    if folder in _failed_syncs:
+        with closing(sqlite3.connect(folder / FILE, CHECKPOINT_TIMEOUT_S)) as sql:
+            if sql.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+                raise OSError("a sync has failed, and its log is too busy to be written again")
+        _failed_syncs.discard(folder)
 
 
 def those_set_aside(folder: Path) -> list[Path]:

@@ -93,7 +93,8 @@ def read(sql: sqlite3.Connection, table: str, condition: str, *values: object) -
 
 def columns_of(book: str, entry: Entry) -> tuple[object, ...]:
     version, row = entry
-    may_pair = row.detail and (row.is_summed or row.detail.ending == Ending.RETRIABLE)  # As try and retry.
+    # As try and retry, or as answer and resume.
+    may_pair = row.detail and (row.is_summed or row.detail.is_resume or row.detail.ending == Ending.RETRIABLE)
     detail = (
         row.detail and msgspec.msgpack.encode(row.detail),
         row.detail.body if row.detail and may_pair else None,
