@@ -1,10 +1,14 @@
 """No flipped bit in a gateway's roster or keys is read as news, which would spread to every gateway (P8)."""
 
+import asyncio
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import Mock
 
+from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.keyring import Issue, Keyring
 from relay.control.joining.merging import canonical
 from relay.control.joining.roster import Roster
@@ -38,6 +42,22 @@ def test_a_damaged_roster_is_kept_for_a_person_to_repair(tmp_path: Path) -> None
     folder.roster_file.write_text(damaged := folder.roster_file.read_text().replace("perth-1", "perth-0"))
 
     assert [path.read_text() for path in folder.set_aside_damaged()] == [damaged]
+
+
+def test_a_roster_that_is_put_back_is_merged_before_a_running_gateway_writes_over_it(tmp_path: Path) -> None:
+    folder, changed = StateFolder(tmp_path), asyncio.Event()
+    rule = CatchUp("a", is_new=True, needs_company=False)
+    gossiper = Gossiper(folder, "a", rule, Mock(), Mock(), lambda *_: changed.set())
+    folder.roster_file.write_bytes(canonical(ROSTER))
+
+    async def run() -> None:
+        running = asyncio.create_task(gossiper.run())
+        await asyncio.wait_for(changed.wait(), 60)
+        running.cancel()
+
+    asyncio.run(run())
+
+    assert folder.roster == gossiper.roster == ROSTER
 
 
 def test_a_file_from_before_checksums_opens_whole(tmp_path: Path) -> None:

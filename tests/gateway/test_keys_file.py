@@ -106,6 +106,12 @@ def test_a_line_that_is_not_plain_is_refused_by_its_number_and_not_quoted(line: 
         "sk-third 550e8400-e29b-41d4-a716-446655440000",
         "sk-third customer-2024-001@example.com",
         "sk-third internationalisation",
+        "hunter22 customer-2024-001@example.com",
+        "hunter22 internationalisation",
+        "hunter22 b2bplatform-staging",
+        f"7KQ2-M9XD-4TPA-Z8WN-3HRC {UUID}",
+        f"gravel-otter-mandolin-quiver {UUID}",
+        f"{UUID} relay-prod-8f3a9c21",
         "550e8400-e29b-41d4-a716-446655440000 9f86d081884c7d65",
     ],
 )
@@ -138,7 +144,12 @@ def test_a_long_tenant_is_not_taken_for_a_key_in_the_wrong_place(line: str, tmp_
             f"{name} {UUID}"
             for name in ("globex", "globex-holdings-2027", "cus_9f86d081", "ann@globex.example")
         ),
-        *("acme-corp sk-acme", "org_9f86d081884c7d65 sk-5d1c7e90ab34f268"),
+        *(
+            "acme-corp sk-acme",
+            "key-bank sk-5d1c7e90ab34f268",
+            "sk-telecom 5d1c7e90ab34f268",
+            "org_9f86d081884c7d65 sk-5d1c7e90ab34f268",
+        ),
         *(f"{UUID}{rest}" for rest in (":acme", "|acme", "| acme", " |acme", ":Acme Ltd", " /*old*/")),
     ],
 )
@@ -185,6 +196,16 @@ def test_a_word_that_was_stored_as_a_key_lets_nobody_in_and_is_named(word: Agent
         assert [bool(keys.holder([key])) for key in (*stored, "Production")] == [False, False, True, False]
 
     assert [each["notice"].split()[-1] for each in logged] == [id_of(digest_of(key)) for key in stored][:2]
+
+
+@pytest.mark.parametrize("key", ["7KQ2-M9XD-4TPA", "Zq7mX2vR9tLp4K", "gravel-otter-mandolin-quiver-7"])
+@pytest.mark.parametrize("tenant", [UUID, "cus_Nf4rF3eUfNV2Hi"])
+def test_a_stored_key_that_nobody_could_guess_works_whatever_its_tenant(
+    key: str, tenant: str, word: AgentsWord
+) -> None:
+    word.keys = Keyring.of({digest_of(key): Issue(1, tenant)})
+
+    assert ApiKeys(ApiOptions(), 8000, word).holder([key]) == Issue(1, tenant)
 
 
 def test_the_terminal_is_told_once_of_a_short_key(tmp_path: Path) -> None:

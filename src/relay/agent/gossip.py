@@ -260,6 +260,7 @@ class Gossiper:
             await self.key_store.save(check=turn % SAVES_A_CHECK == 0)
             if turn % SAVES_A_ROSTER_CHECK == 0:
                 with suppress(OSError):  # Until the next turn.
+                    self.merge(self._folder.roster)  # A file that was put back is one more copy.
                     self._folder.save_roster(self.roster)
             await asyncio.sleep(SAVE_EVERY_S)
 

@@ -16,9 +16,11 @@ from msgspec import Struct
 from relay.control.joining.key_commands import some_of
 from relay.control.joining.key_shapes import (
     GUESSABLE_BELOW_CHARS,
+    KEY_SECOND,
     is_generated,
     is_readable,
     may_be_a_name,
+    may_be_swapped,
     why_no_key,
 )
 from relay.control.joining.keyring import MAX_KEYS, digest_of, id_of, is_tenant
@@ -105,7 +107,7 @@ def _flaw_in(key: str, tenant: str = "", *rest: str) -> str | None:
     first, *others = _DIVIDER.split(key)
     if others and (not tenant or (is_readable(others[-1]) and is_generated(first))):
         return "seems to have : or | in place of the space before its tenant"
-    return why_no_key(key, tenant)
+    return KEY_SECOND if may_be_swapped(key, tenant) else why_no_key(key, tenant)
 
 
 def read_lines(path: Path) -> dict[int, Line]:

@@ -7,6 +7,9 @@ import re
 
 GUESSABLE_BELOW_CHARS = 16
 RANDOM_RUN_CHARS = 8  # Of letters and digits. Nearly every generated key has one.
+RANDOM_CHARS = 12  # In all. Even a UUID has so many, and a name such as `b2b-prod-8f3a9c21` has not.
+PASSPHRASE_WORDS = 4
+KEY_SECOND = "seems to have its key second"
 
 _RUN = re.compile(r"[A-Za-z0-9]+")
 _WORD = re.compile(r"[A-Za-z][a-z]*(?:[A-Z][a-z]{2,})*|[A-Z]+")
@@ -47,20 +50,32 @@ def may_be_a_name(text: str) -> bool:
 
 
 def why_no_key(key: str, tenant: str = "") -> str | None:
-    """Said of a line that has these. None if it does give a key."""
-    if any(_is_more_of_a_key(word, than=key) for word in tenant.split()):
-        return "seems to have its key second"
+    """Said of a line that has these. A key that is not made of words is one, whatever its tenant is."""
+    if is_readable(key) and any(_is_more_of_a_key(word, than=key) for word in tenant.split()):
+        return KEY_SECOND
     return "begins with a plain word, which is no key" if is_plain_word(key) else None
 
 
-def _is_more_of_a_key(word: str, *, than: str) -> bool:
-    if _is_marked(than):
+def may_be_swapped(key: str, tenant: str) -> bool:
+    """Reason enough to have a file's writer look again, but not to refuse a key that is stored."""
+    if not _is_like_a_key(tenant):
         return False
-    if len(word) < GUESSABLE_BELOW_CHARS or not is_generated(word):
-        return word.startswith("sk-") and is_readable(than)
-    if word.startswith(("sk-", "relay-")):
-        return not than.startswith("relay-")
-    return len(than) < GUESSABLE_BELOW_CHARS or not is_generated(than)
+    is_short = len(key) < GUESSABLE_BELOW_CHARS and not _is_marked(key)
+    return is_short or (tenant.startswith("sk-") and not key.startswith(("sk-", "relay-")))
+
+
+def _is_more_of_a_key(word: str, *, than: str) -> bool:
+    if not _is_like_a_key(word):
+        return word.startswith("sk-") and not _is_marked(than)
+    is_a_name = not _is_marked(than) and len(_RUN.findall(than)) < PASSPHRASE_WORDS
+    is_weak = len(than) < GUESSABLE_BELOW_CHARS or not any(map(str.isdigit, than))
+    has_a_long_run = max(map(len, _RUN.findall(word))) >= GUESSABLE_BELOW_CHARS
+    return is_a_name or word.startswith("sk-") or (is_weak and has_a_long_run)
+
+
+def _is_like_a_key(word: str) -> bool:
+    random_chars = sum(len(run) for run in _RUN.findall(word) if not _NAME.fullmatch(run))
+    return len(word) >= GUESSABLE_BELOW_CHARS and random_chars >= RANDOM_CHARS
 
 
 def _is_marked(text: str) -> bool:
