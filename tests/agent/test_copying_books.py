@@ -10,6 +10,7 @@ import pytest
 
 from relay.agent.accounts import Accountant, UsageQuery
 from relay.control.joining.client import NoAnswerError
+from relay.gateway.accounts.book import Book
 from relay.gateway.accounts.courier import Courier
 from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.pages import Books
@@ -112,6 +113,36 @@ def test_a_total_names_the_gateways_that_it_lacks(tmp_path):
         assert not whole.gaps and [each.may_lack for each in whole.usage] == [()]
         assert [(each.gateway, each.is_certain) for each in short.gaps] == [("c", False), ("b", True)]
         assert [each.may_lack for each in short.usage] == [("b", "c")]
+
+    asyncio.run(story())
+
+
+def test_what_a_core_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
+    monkeypatch.setattr("relay.gateway.accounts.courier.COPY_EVERY_S", 3600)
+    monkeypatch.setattr(Book, "is_failing", True)
+
+    async def story() -> None:
+        book, held = Book(tmp_path), dict[str, int]()
+
+        async def tell(address: str, books: Books) -> Books:
+            if address == "other":
+                held.update({page.book: page.version for page in books.pages})
+                return Books(held)
+            if not books.pages:  # A request ends just after the other has had its copy.
+                while not held:
+                    await book.progress.wait()
+                book.put(Row(DAY, Counts(1), "0/second"))
+            return Books({})
+
+        book.put(Row(DAY, Counts(1), "0/first"))
+        book.is_copy_awaited.set()
+        running = asyncio.create_task(Courier(book, lambda: ["own", "other"], tell).run())
+        async with asyncio.timeout(30):
+            while 2 not in held.values():
+                await book.progress.wait()
+        running.cancel()
+
+        assert held == {book.tail.book: 2}
 
     asyncio.run(story())
 

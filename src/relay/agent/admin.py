@@ -12,7 +12,7 @@ from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED
 from relay.control.joining.client import TIMEOUT_S, NoAnswerError, Registrars
 from relay.control.joining.keyring import SHARDS_A_MESSAGE, Keyring, Offer
 from relay.control.joining.messages import Gossip
-from relay.control.joining.roster import Roster, rumour_of
+from relay.control.joining.roster import Roster, machine_of, rumour_of
 from relay.control.joining.token import Token, make_token, pin_of
 from relay.errors import UserError
 from relay.options import TOKEN_HOURS
@@ -43,6 +43,14 @@ def revoke(folder: StateFolder, token: Token) -> None:
         raise UserError(f"that token is for another cluster than the one in {folder.path}")
     token.check_signature(Authority.load(folder.node_authority).secret)
     record(folder, rumour_of(token.gateways).merge(Roster(revoked=frozenset({token.permission.id.hex()}))))
+
+
+def removal_of(node: str, roster: Roster) -> Roster:
+    """The change that removes its machine. Raises UserError."""
+    if (name := machine_of(node)) not in roster.everyone:
+        known = ", ".join(sorted(roster.everyone - roster.removed))
+        raise UserError(f"no machine is called {node}; there are {known}")
+    return Roster(removed=frozenset({name}))
 
 
 def _own_name(folder: StateFolder) -> str | None:

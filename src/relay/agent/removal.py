@@ -7,9 +7,10 @@ which may have lost its quorum with the very gateways that are to be removed.
 from contextlib import nullcontext
 
 from relay.agent.accounts import Accountant
+from relay.agent.admin import removal_of
 from relay.agent.commands import Commands
 from relay.agent.gossip import Gossiper
-from relay.control.joining.roster import Roster, machine_of
+from relay.control.joining.roster import machine_of
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 
@@ -23,9 +24,7 @@ async def remove(
     """
     if (name := machine_of(node)) not in gossiper.roster.everyone:
         await commands.sync()
-    if name not in (roster := gossiper.roster).everyone:
-        known = ", ".join(sorted(roster.everyone - roster.removed))
-        raise UserError(f"no machine is called {node}; there are {known}")
+    change = removal_of(node, gossiper.roster)
     is_running = await gossiper.answers(name)
     async with commands.exclusively() if is_running else nullcontext():
         if caller in gossiper.roster.removed:
@@ -36,4 +35,4 @@ async def remove(
             except ApiError as error:
                 why = f"nothing has changed: {error}. To remove it all the same, add --force"
                 raise ApiError(error.status, error.code, why) from None
-        await commands.confirm(Roster(removed=frozenset({name})))
+        await commands.confirm(change)

@@ -63,6 +63,8 @@ class Courier:
         while (held or 0) < wanted:
             pages = [] if held is None else await self._book.pages(held)
             ours = Books({}, pages, False, {tail.book: tail.version} if is_own else {})
+            for each in self._are_due[1:] if is_own else ():  # Totals are called short until one has this.
+                each.set()
             before, held = held, (await self._tell(address, ours)).versions.get(tail.book, 0)
             if held == before:
                 raise OSError(f"{address} did not take a page")

@@ -1,0 +1,133 @@
+"""Usage that is billed twice, or not at all."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import closing, nullcontext, suppress
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from relay.agent.removal import remove
+from relay.control.joining.tenants import Tenant
+from relay.gateway.accounts.database import Database
+from relay.gateway.accounts.pages import Page
+from relay.gateway.accounts.totals import Counts
+from relay.gateway.desk import RealDesk
+from relay.gateway.errors import ApiError
+from tests.agent.test_copying_books import Agents
+from tests.gateway.billing import Gateways, copy_some, report_of, save, total
+from tests.gateway.test_billing import bill as bill
+from tests.gateway.test_grants import FRONT, KEY, START
+from tests.gateway.test_grants import desk_with as desk_with
+from tests.gateway.test_usage_books import ACME, OldPage
+from tests.known_issues.marks import known_issue
+
+pytestmark = pytest.mark.untimed
+
+Bill = Callable[[Callable[[Gateways], Awaitable[None]]], Counts]
+
+
+@known_issue("W490")
+def test_a_gateway_that_is_upgraded_later_has_the_same_totals(bill: Bill, tmp_path: Path) -> None:
+    async def story(cluster: Gateways) -> None:
+        await cluster.answer(resume=(await cluster.answer()).resume(50))
+
+    due = bill(story)
+    with closing(Database(tmp_path / "0")) as first, closing(Database(tmp_path / "later")) as later:
+        kept = msgspec.json.decode(msgspec.json.encode(first.pages_for({})), type=list[OldPage])
+        later.merge(msgspec.json.decode(msgspec.json.encode(kept), type=list[Page]))
+        copy_some(first, later)
+
+        assert total(later) == due
+
+
+@known_issue("W493")
+def test_identical_streams_that_each_break_twice_are_billed_their_lengths(bill: Bill) -> None:
+    async def story(cluster: Gateways) -> None:
+        firsts = [await cluster.ask() for _ in range(4)]
+        for number, each in enumerate(firsts):
+            await each.generate(50 + 5 * number).end()
+        seconds = [await cluster.ask(resume=each.resume(5 + n)) for n, each in enumerate(firsts)]
+        for each in seconds:
+            await each.generate(30).end()
+        for each in seconds:
+            await cluster.answer(resume=each.resume())
+
+    assert bill(story) == Counts(4, 40, 0, 400)
+
+
+@known_issue("W380")
+def test_a_finished_answer_counts_once_with_its_resume_however_many_came_between(
+    bill: Bill, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("relay.gateway.accounts.database.MAX_SUMMED_LINES", 1)
+
+    async def story(cluster: Gateways) -> None:
+        unread = await cluster.answer()
+        await cluster.answer(prompt=[301] * 10)
+        await cluster.bill()
+        for folder in cluster.folders:
+            with closing(Database(folder)) as database:
+                database.forget_summed("")
+        await cluster.answer(resume=unread.resume(20))
+
+    assert bill(story) == Counts(2, 20, 0, 200)
+
+
+@known_issue("W381")
+def test_an_abandoned_answer_is_billed_though_an_identical_one_is_resumed(bill: Bill) -> None:
+    async def story(cluster: Gateways) -> None:
+        await (await cluster.ask()).generate(30).end()
+        await cluster.answer(resume=(await cluster.answer()).resume(20))
+
+    assert bill(story) == Counts(2, 20, 0, 130)
+
+
+@known_issue("W382")
+def test_a_prompt_is_not_read_again_and_again_for_nothing(bill: Bill) -> None:
+    async def story(cluster: Gateways) -> None:
+        await (last := await cluster.ask()).generate(1).end()
+        for _ in range(10):
+            await (last := await cluster.ask(resume=last.resume())).generate(1).end()
+
+    assert bill(story).prompt_tokens > 10
+
+
+@known_issue("L383")
+def test_a_gateway_whose_agent_hangs_is_not_removed_without_its_usage(tmp_path: Path) -> None:
+    commands = AsyncMock(exclusively=nullcontext)
+    gossiper = Mock(roster=Mock(everyone={"a", "b"}, removed=set()), answers=AsyncMock(return_value=False))
+
+    async def story() -> int:
+        (agents := Agents(tmp_path, "ab")).serve("b", "since its last copy")
+        agents.link("")
+        with suppress(ApiError):
+            await remove(commands, gossiper, "b", "a", agents.of["a"])
+        return agents.requests_on("a")
+
+    assert asyncio.run(story()) == 1 or not commands.confirm.called
+
+
+@known_issue("S385")
+def test_a_front_cannot_bill_tokens_that_no_ring_made(bill: Bill) -> None:
+    async def story(cluster: Gateways) -> None:
+        with cluster.cores[0].metering(START, ACME, Tenant("acme")):
+            pass
+        await save(cluster.cores[0], report_of(START.label.serial))
+
+    assert bill(story).output_tokens == 0
+
+
+@known_issue("S386")
+def test_a_finished_job_cannot_be_run_again_once_its_key_is_revoked(
+    desk_with: Callable[..., RealDesk],
+) -> None:
+    grant = desk_with(f"{KEY} acme").grant_for(FRONT, START)
+    revoked = desk_with(f"{KEY}0 other", AsyncMock())
+    asyncio.run(revoked.on_report(FRONT, replace(report_of(START.label.serial), grant=grant)))
+
+    with suppress(ApiError):
+        assert not revoked.grant_for(FRONT, replace(START, grant=grant))
