@@ -3,6 +3,9 @@
 import pytest
 
 from relay.gateway.protocol.absences import PATIENCE_S, Absences
+from relay.placement.record import Reason
+from tests.gateway.paper_front import PaperFront, pool_of
+from tests.gateway.paper_front import cut_off as cut_off
 
 
 def after_running(start_s: int, stop_s: int, absences: Absences, *, as_of_s: float, is_in_touch=True) -> bool:
@@ -32,3 +35,23 @@ def test_so_does_one_that_was_cut_off_but_not_for_ever(absences):
 
     assert after_running(30, 31, absences, as_of_s=0)
     assert not after_running(31, 31 + int(PATIENCE_S), absences, as_of_s=0)
+
+
+def test_a_request_that_is_held_through_a_cut_does_not_get_a_replaced_model(cut_off: PaperFront) -> None:
+    stream = cut_off.ask()
+
+    cut_off.run_for(1)  # Its cores are heard before its agent has news.
+    cut_off.run_for(1, named="new")
+
+    assert pool_of(stream) is None and stream.failure.reason is Reason.UNAVAILABLE
+
+
+@pytest.mark.parametrize(("named", "seconds"), [("old", 1), (None, PATIENCE_S + 1)])
+def test_it_is_served_if_no_change_is_heard_of(
+    cut_off: PaperFront, named: str | None, seconds: float
+) -> None:
+    stream = cut_off.ask()
+
+    cut_off.run_for(seconds, named=named)
+
+    assert pool_of(stream) == "old" and not stream.failure

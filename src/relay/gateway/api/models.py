@@ -67,6 +67,7 @@ class Models:
         if (orders := self._latest_orders()).pools and orders is not self._orders:  # Unless damaged.
             self._follow(orders)
         self._absences.observe(as_of_s, time.time(), is_in_touch=self.first_that_is_up is not None)
+        self.cores.front.are_orders_in_doubt = self._absences.are_orders_in_doubt(time.time())
 
     def _follow(self, orders: Orders) -> None:
         self._orders = orders

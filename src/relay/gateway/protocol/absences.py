@@ -22,6 +22,11 @@ class Absences:
         self.as_of_s, self._ran_s = as_of_s, now_s
         self._in_touch_s = now_s if is_in_touch else self._in_touch_s
 
+    def are_orders_in_doubt(self, now_s: float) -> bool:
+        """From soon after it loses touch, until it has no more to wait for on its return."""
+        is_away = self._in_touch_s < self._ran_s and self.as_of_s < now_s - FRESH_S
+        return is_away or self.may_have_missed_orders(now_s)
+
     def may_have_missed_orders(self, now_s: float) -> bool:
         back_s = now_s if now_s - self._ran_s > FRESH_S else self._back_s
         return self.as_of_s < back_s - FRESH_S and 0 <= now_s - back_s < PATIENCE_S

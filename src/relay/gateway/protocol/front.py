@@ -42,6 +42,7 @@ POPULAR_STREAMS = 3  # Open at one front, with the same opening.
 MOVES_A_TICK = 8  # Out of a cell that is only full. Its news, and the others', must keep up.
 
 NO_CORE = "no gateway's core answers this front; try again shortly"
+REPLACED = "the model was changed while this front was cut off; try again shortly"
 UNCONFIRMED = "The gateway was lost before it answered, so nothing is confirmed. Try again."
 
 # The refusals that a stream which has begun waits out, and how it ends if they last.
@@ -75,6 +76,8 @@ class Front:
         self._tell_s = 0.0  # When cores are next told what clients have been sent.
         self._streams: set[HeldStream] = set()
         self._conversations: Counter[bytes] = Counter()
+        self.are_orders_in_doubt = False  # See `Absences`.
+        self._awaiting_orders: dict[Errand, None] = {}  # Their model may have been replaced before they came.
 
     @property
     def _timing(self) -> FrontTiming:
@@ -84,12 +87,29 @@ class Front:
         self._waiting[errand] = None
         if isinstance(errand, HeldStream):
             self._streams.add(errand)
+            if self.are_orders_in_doubt and self._relies_on_orders(errand, now_s):
+                self._awaiting_orders[errand] = None
         if isinstance(errand, HeldStream) or errand.pool is not None:
             self.table.wake(now_s)
         return self._place(errand, now_s) or self._end_if_hopeless(errand, now_s)
 
+    def _relies_on_orders(self, stream: HeldStream, now_s: float) -> bool:
+        """Not if it is resumed, nor if a core is there to say why it cannot begin."""
+        cells = [each for each in self._serving(stream) if each.order.names]
+        is_heard = any(core.fitness.hears_us for cell in cells for core in cell.usable)
+        is_known_down = is_heard and not any(cell.is_up(now_s) for cell in cells)
+        return bool(cells) and not (stream.tokens or is_known_down)
+
+    def _stop_awaiting_orders(self) -> list[Effect]:
+        streams, self._awaiting_orders, effects = self._awaiting_orders, {}, list[Effect]()
+        for stream in streams:
+            if (cells := self._serving(stream)) and not any(cell.order.names for cell in cells):
+                effects += self.fail(stream, Ended(0, Reason.UNAVAILABLE, REPLACED))
+        return effects
+
     def close(self, errand: Errand, *, is_answered: bool = False) -> list[Effect]:
         """Must be called, however it ends."""
+        self._awaiting_orders.pop(errand, None)
         self._waiting.pop(errand, None)
         if isinstance(errand, HeldStream) and errand in self._streams:
             self._streams.remove(errand)
@@ -221,6 +241,8 @@ class Front:
     def tick(self, now_s: float) -> list[Effect]:
         """Call at every heartbeat, and after new orders. Then link to the cores of the `linked` cells."""
         table, effects = self.table, list[Effect]()
+        if not self.are_orders_in_doubt:
+            effects += self._stop_awaiting_orders()
         if self._streams:
             table.wake(now_s)
         table.tick({core.cell for core, errands in self._placed.items() if errands}, now_s)
@@ -315,7 +337,8 @@ class Front:
         return effects
 
     def _place(self, errand: Errand, now_s: float) -> list[Effect]:
-        if now_s < errand.retry_s or (core := self._choose(errand, now_s)) is None:
+        must_wait = now_s < errand.retry_s or errand in self._awaiting_orders
+        if must_wait or (core := self._choose(errand, now_s)) is None:
             return []
         del self._waiting[errand]
         errand.core, errand.ticket = core, next(self._tickets)
