@@ -1,6 +1,6 @@
 # H300: A gateway that had missed a change served nothing if no other was left
 
-State: mended
+State: partly mended
 
 ## How it showed
 
@@ -20,4 +20,8 @@ Two in `tests/agent/test_kept_files.py`, and `tests/agent/test_backups.py`.
 
 ## Cost
 
-The roster grows by a line for each change. If every gateway has lost a template and its original has been edited, the model must be chosen again: the workers' copies are not asked for.
+The roster grows by a line for each change.
+
+## Still open
+
+If every gateway is restored from before a model was chosen, and its template has since been edited, the model must be chosen again with `relay model replace`. The recipe has only the template's place, and no gateway can ask a worker for its copy. No fix has been tried. `tests/known_issues/test_changes.py` shows it.

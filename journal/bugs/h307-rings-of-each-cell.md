@@ -1,6 +1,6 @@
 # H307: `rings` was applied to each cell, and an added model never got a second ring
 
-State: mended
+State: partly mended
 
 ## How it showed
 
@@ -20,4 +20,8 @@ The last four of `tests/control/test_changes.py`.
 
 ## Cost
 
-It may take another model's last spares. A replacement still begins on one ring.
+It may take another model's last spares.
+
+## Still open
+
+A replacement begins on one ring, even if there are spares for all that `rings` asks for, so that ring has the whole load until the others have loaded. A starting pool is staffed for one ring, and is enlarged only once it is open. No fix has been tried. `tests/known_issues/test_changes.py` shows it.

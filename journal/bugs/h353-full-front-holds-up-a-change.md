@@ -1,6 +1,6 @@
 # H353: A front on a full disk served a replaced model, and held the command up
 
-State: mended
+State: partly mended
 
 ## How it showed
 
@@ -20,4 +20,8 @@ The last of `tests/agent/test_full_disks.py`.
 
 ## Cost
 
-Such a front does not serve the new model.
+Requests that got the replaced model now get a 503.
+
+## Still open
+
+Such a front does not serve the new model until it has room, since its helpers read the tokenizer and the template from the state folder. No fix has been tried. `tests/known_issues/test_changes.py` shows it.
