@@ -3,7 +3,8 @@
 import asyncio
 import shutil
 import time
-from contextlib import closing, suppress
+from contextlib import closing
+from functools import partialmethod
 from itertools import permutations
 from pathlib import Path
 from random import Random
@@ -13,13 +14,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from relay.gateway.accounts.book import Book
 from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.pages import PAGE_ROWS, Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import MAX_RECORDS
 from relay.gateway.accounts.tabs import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, Tab
 from relay.gateway.accounts.totals import Counts, Heading, Row, Usage, day_of
-from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label, Summary
 from relay.gateway.protocol.messages import Report
 from tests.gateway.billing import accounts_in, copy_some, gateways, report_of, save, total, write
@@ -66,6 +67,7 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
             counts = sorted(rng.sample(range(1, 99), 3))
             for tokens in (*counts, None):
                 line = replace(report_of("").lines[0], output_tokens=tokens or counts[-1])
+                line = replace(line, detail=replace(line.detail, cached_tokens=4))
                 for _ in range(1 + (rng.random() < 0.1)):  # Its answer was lost.
                     at, sends = rng.randrange(3) if rng.random() < 0.15 else at, sends + 1
                     told = ((), COMPLETE) if tokens is None else ((line,), None)
@@ -76,7 +78,7 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
                     running[at] = asyncio.create_task(cores[at].run())
                 copy_some(*rng.sample(copies, 2))
                 most, before, seen = (
-                    sent.plus(Counts(1, 10, 0, line.output_tokens)),
+                    sent.plus(Counts(1, 10, 4, line.output_tokens)),
                     seen,
                     list(map(total, copies)),
                 )
@@ -178,10 +180,14 @@ def test_a_resume_joins_the_stream_that_it_follows_among_others_that_asked_the_s
 
 @pytest.mark.long
 @pytest.mark.untimed
-def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_once(one, other, tmp_path):
+def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_once(
+    one, other, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("relay.gateway.accounts.book.PATIENCE_S", 600)  # A busy machine is no stalled disk.
+    monkeypatch.setattr(Book, "saved", partialmethod(Book.saved, 600))
+
     async def tell(core: Accounts, tenant: str, key: str | None = None):
-        with suppress(ApiError):  # So many may take longer than a client waits.
-            await core.on_report(report_of(tenant), Caller(tenant, key, "toy", ""))
+        await core.on_report(report_of(tenant), Caller(tenant, key, "toy", ""))
 
     async def story() -> None:
         crowded, quiet = cores = [accounts_in(tmp_path / name) for name in ("one", "other")]

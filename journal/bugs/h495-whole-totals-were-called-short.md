@@ -1,4 +1,4 @@
-# W387: Whole totals were called short while a gateway's disk was full
+# H495: Whole totals were called short while a gateway's disk was full
 
 State: mended
 
