@@ -12,7 +12,7 @@ The first closing mark ended a value. The guide then refused the rest of it, whi
 
 ## Fix
 
-In the parser and the guide, a closing tag ends a value only if a mark of the format follows it (`Marks.after_value`). So such a file arrives whole, in Qwen3-Coder's, GLM's and MiniMax's formats.
+In the parser and the guide, a closing tag ends a value only if a mark of the format follows it (`Marks.after_value`). So such a file arrives whole, in Qwen3-Coder's, GLM's and MiniMax's formats. Since [W480](w480-slip-goes-into-value.md), the file must have opened that tag too.
 
 Text that the guide refuses after a value's end is now read on trial (`grammar/calls/value_ends.py`, `grammar/schema/stray_quotes.py`). If it closes the value again, or is undecided after 64 tokens, the request ends with `invalid_output`. Otherwise the trial is dropped, and the tokens are as before.
 

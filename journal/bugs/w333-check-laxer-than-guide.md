@@ -20,4 +20,4 @@ The check uses the guide's own table of formats, and its own rule for parameters
 
 ## Cost
 
-A leap second must be written in UTC, and a port may not pass 65535. The order of an unguided strict call's keys is still not checked: that would only fail calls that are valid.
+Some valid strings were refused too: see [W484](w484-valid-format-refused.md). The order of an unguided strict call's keys is still not checked: that would only fail calls that are valid.

@@ -8,6 +8,7 @@ import jsonschema_rs
 import pytest
 
 from relay.gateway.api.tools.schemas import Validator, held_schema
+from relay.grammar.schema.pattern_syntax import for_validator
 from tests.grammar.documents import driven, start, takes
 
 SEEDS = pytest.mark.parametrize(
@@ -142,3 +143,20 @@ def test_a_ref_may_point_anywhere_even_into_what_is_reworded(pointer, others):
     read = readers({"items": {"$ref": pointer}, **others})
 
     assert (read(["<"]), read(["a"])) == ((True, True), (False, False))
+
+
+def test_a_leap_second_is_valid_in_each_zone_at_its_own_hour():
+    read = readers(schema := {"format": "time"})
+    independent = jsonschema_rs.validator_for(schema, validate_formats=True)
+
+    for text in (f"{h:02}:59:60{sign}{zone:02}:00" for h in range(24) for sign in "+-" for zone in range(24)):
+        assert read(text) == (independent.is_valid(text),) * 2, text
+
+
+@pytest.mark.parametrize(("name", "text"), [("uri", "http://example.com:99999/"), ("email", "a@[ipv6:::1]")])
+def test_a_rare_string_that_its_rfc_allows_has_the_format(name, text):
+    assert readers({"format": name})(text) == (True, True)
+
+
+def test_anchors_need_no_lookaround_under_which_the_check_would_backtrack():
+    assert for_validator(r"\A(\w+\s?)+\z") == for_validator(r"^(\w+\s?)+$")

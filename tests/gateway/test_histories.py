@@ -377,3 +377,15 @@ def test_no_result_is_shown_as_another_calls(name, steps):
 )
 def test_a_users_thought_and_a_call_in_the_older_form_are_shown(message):
     assert "Zebra" in prompt(MODEL, messages=[*HELLO, message, *HELLO])
+
+
+@pytest.mark.parametrize("older", [{"name": "", "arguments": ""}, {"name": "f", "arguments": '{"a":1}'}])
+def test_an_empty_or_repeated_call_in_the_older_form_is_no_second_call(older):
+    turn = {
+        "role": "assistant",
+        "tool_calls": [{"id": "a", "function": {"name": "f", "arguments": '{"a": 1}'}}],
+    }
+
+    shown = prompt(MODEL, messages=[*HELLO, turn | {"function_call": older}, *HELLO])
+
+    assert shown == prompt(MODEL, messages=[*HELLO, turn, *HELLO])

@@ -79,3 +79,36 @@ def test_a_bound_of_infinity_is_none():
     schema = {"minimum": 1, "maximum": math.inf, "exclusiveMinimum": -math.inf}
 
     assert is_delivered(schema, 1) and not is_delivered(schema, 0)
+
+
+@pytest.mark.parametrize(
+    ("draft", "older", "valid", "invalid"),
+    [
+        ("07", {"$id": "#/properties/a", "type": "string"}, "a", 1),
+        ("04", {"allOf": [{"$ref": "#s"}], "definitions": {"s": {"id": "#s", "const": "a"}}}, "a", "b"),
+        ("07", {"items": [{"minimum": 1}], "prefixItems": [{"maximum": 1}]}, [1, 5], [0]),
+        ("07", {"items": [{}], "additionalItems": False}, [1], [1, 1]),
+        ("07", {"dependencies": {"a": ["b"]}}, {"b": 1}, {"a": 1}),
+        ("07", {"$ref": "#/definitions/text", "maxLength": 2}, "hello", 1),
+    ],
+)
+def test_nor_does_a_newer_keyword_switch_off_the_named_draft(draft, older, valid, invalid):
+    schema = {"$schema": f"http://json-schema.org/draft-{draft}/schema#", "unevaluatedProperties": False}
+    schema |= {"properties": {"a": older}, "definitions": {"text": {"type": "string"}}}
+
+    assert is_delivered(schema, {"a": valid})
+    assert not is_delivered(schema, {"a": invalid}) and not is_delivered(schema, {"b": 1})
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        {"oneOf": [{"type": "string", "nullable": True}, {"type": "null"}]},
+        {"$ref": "#/definitions/text", "type": "object", "nullable": True},
+    ],
+)
+def test_nullable_takes_no_value_away(part):
+    schema = {"$schema": "http://json-schema.org/draft-07/schema#", "items": part}
+    schema["definitions"] = {"text": {"type": "string"}}
+
+    assert is_delivered(schema, ["a", None]) and not is_delivered(schema, [1])

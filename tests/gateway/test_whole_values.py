@@ -24,12 +24,32 @@ EACH_CHOICE = pytest.mark.parametrize("choice", ["auto", "strict", "required", "
 @TAGS
 @EACH_CHOICE
 @pytest.mark.parametrize("schema", [TEXT, {"type": ["string", "null"]}, {"type": "array"}], ids=str)
-def test_a_file_that_holds_the_closing_tag_arrives_whole(gateway_for, form, choice, schema):
+def test_a_file_that_holds_the_closing_tag_is_whole_or_an_error(gateway_for, form, choice, schema):
     tag = MARKS[form].parameter[2].strip()
 
-    for file in (f"<a>\n  <b>8080{tag}\n  <c/>\n</a>", f"x{tag}", f"x\n{tag}\n{tag}\n", f'END = "{tag}"'):
-        arguments = {"p": [file] if schema["type"] == "array" else file}
-        assert delivered(gateway_for(form), call_of(form, arguments), schema, choice) == [arguments]
+    for rest in (f"<a>\n  <b>8080{tag}\n  <c/>\n</a>", f"x{tag}", f"x\n{tag}\n{tag}\n", f'END = "{tag}"'):
+        files = (tag.replace("/", "") * rest.count(tag) + rest, rest)
+        opened, unopened = ({"p": [each] if schema["type"] == "array" else each} for each in files)
+        assert delivered(gateway_for(form), call_of(form, opened), schema, choice) == [opened]
+        assert delivered(gateway_for(form), call_of(form, unopened), schema, choice) == FAILS
+
+
+@TAGS
+@EACH_CHOICE
+def test_a_slip_after_a_closing_tag_does_not_go_into_the_value(gateway_for, form, choice):
+    tag = MARKS[form].parameter[2]
+
+    for value in ("ls", "<parameters><arg_values>"):
+        for slip in (tag, f"\n<description>\nLists{tag}", f"\n<parameter id='q'>\nLists{tag}"):
+            call = call_of(form, {"p": value}).replace(tag, tag + slip)
+            assert delivered(gateway_for(form), call, TEXT, choice) == FAILS
+
+
+@pytest.mark.parametrize("code", ['{a: {ok: "yes"}}', 'f() {\n if x {\n  return "a"\n }\n}\n// Done'])
+def test_a_block_of_code_after_a_call_does_not_fail_it(gateway_for, code):
+    text = call_of(TAGGED, {"p": "a"}) + f"\nI expect:\n```js\n{code}\n```"
+
+    assert delivered(gateway_for(TAGGED), text, TEXT, "auto") == [{"p": "a"}]
 
 
 @TAGS
@@ -150,3 +170,18 @@ def test_text_after_a_header_that_lacks_its_last_mark_is_the_answer(gateway_for,
     reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, tools=[tool()])
 
     assert reply.choices[0].message.content == "It is in main.py"
+
+
+@pytest.mark.parametrize(
+    "output",
+    [
+        *(f"%s<|end|><|start|>{header}" for header in ("", "user", "assistant<|channel|>")),
+        "<|channel|>analysis to=python<|message|>{1: 2}[1]<|end|><|start|>assistant%s",
+    ],
+)
+def test_an_empty_header_and_code_for_harmonys_python_leave_the_answer_alone(gateway_for, output):
+    (gateway := gateway_for(CallFormat.HARMONY)).says(output % "<|channel|>final<|message|>Yes")
+
+    reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, tools=[tool()])
+
+    assert reply.choices[0].message.content == "Yes"

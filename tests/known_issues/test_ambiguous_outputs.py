@@ -28,3 +28,10 @@ def test_a_value_that_its_schema_does_not_allow_is_not_replaced(gateway_for, sch
     found = delivered(gateway_for(TAGGED), call_of(TAGGED, {"p": value}), schema, "required")
 
     assert found in (FAILS, [{"p": value}])
+
+
+@known_issue("H485")
+def test_a_forced_call_in_tags_may_be_followed_by_long_prose(gateway_for):
+    text = call_of(XML, {"p": "ls"}) + "\nThis lists the folder, to show which files to change." * 10
+
+    assert delivered(gateway_for(XML), text, TEXT, "required") == [{"p": "ls"}]

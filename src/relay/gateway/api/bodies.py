@@ -11,6 +11,7 @@ from pydantic import BeforeValidator, Field, model_validator
 
 from relay.gateway.api.content import Content, MessageContent, cannot_see, flatten, thought_in
 from relay.gateway.api.fields import THINKING_BUDGETS, Body, LenientBody, PastBody
+from relay.grammar.calls.values import decoded
 from relay.ring.checks import MAX_LOGPROBS
 
 TIER_PRIORITIES = {"priority": -1, "flex": 1}  # Any other `service_tier` is 0.
@@ -53,6 +54,12 @@ class CalledFunction(PastBody):
     substance = ("arguments",)
     name: str
     arguments: str | JsonObject = "{}"
+
+    @property
+    def meaning(self) -> tuple[str, object]:
+        """The same however the arguments are spelled."""
+        parsed = decoded(self.arguments or "{}") if isinstance(self.arguments, str) else None
+        return self.name, parsed if isinstance(parsed, dict) else self.arguments
 
 
 class FunctionCall(PastBody):
@@ -113,9 +120,12 @@ class Message(PastBody):
     @property
     def calls(self) -> list[ToolCall]:
         """Some clients send one call in both forms."""
-        if (older := self.function_call) and older not in (each.function for each in self.tool_calls):
-            return [*self.tool_calls, FunctionCall(id=older.name, function=older)]
-        return self.tool_calls
+        older = self.function_call
+        if not older or any(
+            not older.name or older.meaning == each.function.meaning for each in self.tool_calls
+        ):
+            return self.tool_calls
+        return [*self.tool_calls, FunctionCall(id=older.name, function=older)]
 
     @property
     def answered_id(self) -> str:

@@ -26,7 +26,7 @@ _KEYWORDS_OF = {
     "array": {"items", "prefixItems", "minItems", "maxItems", "uniqueItems"},
     "object": {"properties", "required", "additionalProperties", "patternProperties"},
 }
-_ONLY_STRUCTURE = {"$ref", "allOf", "anyOf", "oneOf", "$schema", "$id", *NOTES}
+_ONLY_STRUCTURE = {"$ref", "allOf", "anyOf", "oneOf", "$schema", "$id", "$anchor", "$defs", *NOTES}
 _PARAMETER_BYTES, _STRING_BYTES = 512, 96
 
 

@@ -4,7 +4,9 @@ _LEAP_YEAR = r"(\d\d(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00
 _DAY = r"((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)"
 _DATE = rf"(\d{{4}}-{_DAY}|{_LEAP_YEAR}-02-29)"
 _MINUTE = r"([01]\d|2[0-3]):[0-5]\d"
-_TIME = rf"({_MINUTE}:[0-5]\d(\.\d+)?([zZ]|[+-]{_MINUTE})|23:59:60(\.\d+)?([zZ]|[+-]00:00))"
+# It comes just before midnight in UTC.
+_LEAP_SECOND = "|".join(rf"{h:02}:59:60(\.\d+)?(\+{h + 1:02}|-{23 - h:02}):00" for h in range(23))
+_TIME = rf"({_MINUTE}:[0-5]\d(\.\d+)?([zZ]|[+-]{_MINUTE})|{_LEAP_SECOND}|23:59:60(\.\d+)?([zZ]|[+-]00:00))"
 # As ISO 8601 and Pydantic have it: it may skip a unit, and have a sign or a fraction of a second.
 _SECONDS = r"\d+(\.\d+)?S"
 _HOURS = rf"T(\d+H(\d+M)?({_SECONDS})?|\d+M({_SECONDS})?|{_SECONDS})"
@@ -29,15 +31,14 @@ def _ipv6() -> str:
 
 
 _IPV6 = f"({_ipv6()})"
-_EMAIL = rf'({_ATOM}(\.{_ATOM})*|"([ !#-\[\]-~]|\\[ -~])+")@({_HOSTNAME}|\[({_IPV4}|IPv6:{_IPV6})\])'
+_EMAIL = rf'({_ATOM}(\.{_ATOM})*|"([ !#-\[\]-~]|\\[ -~])+")@({_HOSTNAME}|\[({_IPV4}|[iI][pP]v6:{_IPV6})\])'
 
 
 def _in_uri(marks: str) -> str:
     return rf"([a-zA-Z0-9._~!$&'()*+,;={marks}-]|%{_HEX}{_HEX})"
 
 
-_PORT = r"(\d{0,4}|[0-5]\d{4}|6[0-4]\d{3}|65[0-4]\d\d|655[0-2]\d|6553[0-5])"
-_AUTHORITY = rf"({_in_uri(':')}*@)?(\[{_IPV6}\]|{_in_uri('')}*)(:{_PORT})?"
+_AUTHORITY = rf"({_in_uri(':')}*@)?(\[{_IPV6}\]|{_in_uri('')}*)(:\d*)?"
 _PATH, _QUERY = _in_uri(":@/") + "*", _in_uri(":@/?") + "*"
 _PLACE = rf"(//{_AUTHORITY}(/{_PATH})?|/?({_in_uri(':@')}{_PATH})?)"
 _URI = rf"[a-zA-Z][a-zA-Z0-9+.-]*:{_PLACE}(\?{_QUERY})?(#{_QUERY})?"

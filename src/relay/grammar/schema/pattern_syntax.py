@@ -125,7 +125,9 @@ class _Parser:
         if found := text.match(_GROUP):
             return self._in_brackets(found, depth)
         if found := text.match(_ANCHOR):
-            return Anchor("^" if found[0][-1] in "^A" else "$"), _SPELLINGS.get(found[0], found[0])
+            # A lookaround makes the validator backtrack, but a flag may make a plain mark mean any line.
+            anchor = "^" if found[0][-1] in "^A" else "$"
+            return Anchor(anchor), _SPELLINGS.get(found[0], anchor) if self._has_flags else anchor
         if found := text.match(_BOUNDARY):
             return self._passed_over(), _SPELLINGS[found[0]]
         if found := text.match(_BACK_REFERENCE):

@@ -21,6 +21,8 @@ _MAX_NESTING = 8  # Of the JSON that prose after a call is known to quote.
 _UNMARKED_END = re.compile(
     rf'(?:["\d\]}}]|true|false|null)\s*+}}(?:\s*+(?:\Z|<)|[^\S\n]*+\n\s*+[^{re.escape(NOT_PROSE)}])'
 )
+_FENCED = re.compile(r"^ *+```.*?\n *+```", re.DOTALL | re.MULTILINE)
+_BEFORE_CODE = re.compile(r"\n[^\S\n]*+(?=[^\w\s<]|[\d_])")
 
 
 def is_rest_of_call(text: str, marks: Marks) -> bool:
@@ -42,6 +44,8 @@ def _has_end_of_call(text: str, start: int, marks: Marks) -> bool:
     closing = "|".join(map(re.escape, lines_of(marks.end_call, marks.end)))
     if re.search(rf"}}\s*({closing})", text[start:]):
         return True
+    # Between two fences, a line that begins with no letter is more of the code, and no prose after a call.
+    text = _FENCED.sub(lambda block: _BEFORE_CODE.sub("\n;", block[0]), text)
     for whole in (_PAIR_WITHOUT_QUOTES, _FLAT_OBJECT):  # In this order: the second takes quotes away.
         for _ in range(_MAX_NESTING):  # A call may lack its closing mark, but prose may quote whole objects.
             text = whole.sub("0", text)

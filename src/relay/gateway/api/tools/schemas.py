@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 
 import jsonschema_rs
 
-from relay.gateway.api.tools.older_schemas import allow_nulls, modernise
+from relay.gateway.api.tools.older_schemas import allow_nulls, leave_named_draft, modernise
 from relay.gateway.api.tools.schema_edits import editing
 from relay.gateway.errors import bad_field
 from relay.grammar.calls.parameters import NOTES
@@ -51,10 +51,10 @@ def held_schema(schema: Part, field: str, whose: str) -> bytes:
         with editing(bare) as parts:
             for part, keyword in product(parts, NOTES):
                 part.pop(keyword, None)
-            allow_nulls(parts)
             too_old = _DRAFTS.keys() - _drafts_for(parts)
             if any(each.split("/")[-2] in str(bare.get("$schema")) for each in too_old):
-                del bare["$schema"]
+                leave_named_draft(parts)
+            allow_nulls(parts)
         if flaw_in_schema(bare, as_named=True):
             with editing(bare) as parts:
                 modernise(parts)

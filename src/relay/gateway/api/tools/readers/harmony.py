@@ -11,7 +11,9 @@ from relay.grammar.calls.formats import END_MESSAGE, HEADER_MARKS, MESSAGE
 
 _RECIPIENT = re.compile(r"to=(functions\.)?([^\s<]+)")
 _UNMARKED_ANSWER = re.compile(r"<\|channel\|>final\s+([^\s<].*)", re.DOTALL)
-_HEADER = re.compile(r"^(<\|start\|>assistant)?\s*(<\|channel\|>(final|commentary|analysis))?\s*")
+_HEADER = re.compile(
+    r"^(<\|start\|>(assistant|user|system|developer)?)?\s*(<\|channel\|>(final|commentary|analysis)?)?\s*"
+)
 _FINAL = "<|channel|>final"
 _OPENINGS = (*HEADER_MARKS, "to=")
 _ENDS = ("<|call|>", "<|return|>", END_MESSAGE)
@@ -51,12 +53,13 @@ class HarmonyReader(Reader):
         yield from self._rest_as_text()
 
     def _recipient(self, header: str) -> Step[str | None]:
-        """Harmony has a `python` of its own, which takes bare code. JSON is for a tool, whatever its name."""
+        """Harmony has a `python` of its own, which takes bare code. JSON for any other name is a call."""
         found = _RECIPIENT.findall(header)
         for prefix, name in found:
             if prefix or (name in self._syntax.tools and name != "python"):
                 return str(name)
-        if others := [name for _, name in found if name not in ("assistant", "user", "all")]:
+        no_tools = {"assistant", "user", "all", "python"}.difference(self._syntax.tools)
+        if others := [name for _, name in found if name not in no_tools]:
             yield from self._scanner.spaces()
             if (yield from self._scanner.peek()) == "{":
                 return str(others[0])

@@ -66,16 +66,26 @@ class TagsReader(NamedReader):
             arguments(as_json("".join(written), parameter, self._marks))
 
     def _content(self, sink: Sink) -> Step[None]:
-        """An XML file may hold the closing tag, so what follows that decides."""
+        """An XML file may hold the closing tag, so what follows that decides.
+
+        But a tag that the value never opened may be its end with a slip after it, so the call is not whole.
+        """
         assert self._marks.parameter
         scanner, after = self._scanner, self._marks.parameter[2]
         followers = [*self._marks.after_value, *self._neighbours]
-        while tag := (yield from scanner.until([after, after.strip()], sink)):
+        opening, unclosed = after.strip().replace("/", "").removesuffix(">"), 0
+        while tag := (yield from scanner.until([after, after.strip(), opening], sink)):
+            if tag == opening:
+                sink(tag)
+                unclosed += (yield from scanner.peek()) in " \t\r\n=>"
+                continue
             spaces = yield from scanner.spaces()
             mark = yield from scanner.accept(*followers)
             is_over = mark or not (yield from scanner.peek())
             scanner.put_back(spaces + (mark or ""))
             if is_over:
                 return
+            require(unclosed > 0)
+            unclosed -= 1
             sink(tag)
         raise NotWhole
