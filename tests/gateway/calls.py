@@ -97,5 +97,8 @@ def may_write(model: ServedModel, text: str, **fields) -> bool:
     """After an empty thought, if the template has opened one."""
     request = parse(model, reasoning_effort="none", **fields)
     thought = "</think>\n\n" * bool(request.syntax and request.syntax.reasoning == "open")
-    grammar = request.prompts[0].job.sampling.grammar
-    return not grammar or allows(model, grammar, thought + text)
+    return allows(model, request.prompts[0].job.sampling.grammar, thought + text)
+
+
+def is_unguided(model: ServedModel, **fields) -> bool:
+    return parse(model, **fields).prompts[0].job.sampling.grammar is None

@@ -19,7 +19,7 @@ from relay.grammar.calls.formats import MARKS, CallFormat
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
 from tests.gateway.arguments import MODEL, NULL, ONLY_F, RATE, allowed, arguments_in, call_with
-from tests.gateway.calls import TEXT, WITH_TAGS, may_write, tool, written
+from tests.gateway.calls import TEXT, WITH_TAGS, is_unguided, may_write, tool, written
 from tests.gateway.calls import gateway_for as gateway_for
 from tests.gateway.conversations import HELLO, allows, grammar_of, parse
 from tests.gateway.driving import driven
@@ -316,13 +316,11 @@ def test_a_strict_tool_makes_no_call_of_what_names_no_tool_and_holds_each_that_d
 @pytest.mark.parametrize("stream", [False, True])
 @pytest.mark.parametrize("form", CallFormat)
 def test_a_barred_call_is_an_error_and_becomes_no_other_tools(gateway_for, form, stream):
-    (gateway := gateway_for(form)).says(
-        thought_of(gateway.model) + (call := written(form, [("g", {"a": 1})]))
-    )
+    (gateway := gateway_for(form)).says(thought_of(gateway.model) + written(form, [("g", {"a": 1})]))
 
     reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, "stream": stream, **ONLY_F})
 
-    assert may_write(gateway.model, call, **ONLY_F)
+    assert is_unguided(gateway.model, **ONLY_F)
     assert "names a tool that it may not call" in reply.text and '"g"' not in reply.text
 
 
@@ -342,7 +340,7 @@ def thought_of(model) -> str:
 def test_llamas_answer_may_begin_as_a_call_does_even_if_some_tools_are_barred(gateway_for, answer):
     model = gateway_for(CallFormat.BARE_JSON).model
 
-    assert may_write(model, answer, **ONLY_F)
+    assert is_unguided(model, **ONLY_F)
     assert blocks_of(parse(model, **ONLY_F).syntax, answer) == [("text", answer)]
 
 
@@ -360,6 +358,12 @@ def test_llamas_call_of_a_barred_tool_is_an_error_however_it_opens(gateway_for, 
     reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, **ONLY_F}).json()
 
     assert reply["error"]["code"] == "invalid_tool_call"
+    gateway.says(opening.replace('"g"', '"f"') + ': {"b": "}; "}}')
+    reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, **ONLY_F}).json()
+    assert reply["choices"][0]["message"]["tool_calls"][-1]["function"] == {
+        "name": "f",
+        "arguments": '{"b": "}; "}',
+    }
 
 
 @pytest.mark.parametrize(("spaces", "kept"), [("\n\n    ", "    "), ("\t", "\t"), (" \n", ""), (" ", "")])
@@ -393,7 +397,9 @@ def test_a_call_of_a_tool_that_does_not_exist_is_as_with_no_grammar(gateway_for,
 
     reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, **fields)
 
-    assert may_write(gateway.model, text, **fields)
+    assert (
+        is_unguided(gateway.model, **fields) if fields is ONLY_F else may_write(gateway.model, text, **fields)
+    )
     assert [call.function.name for call in reply.choices[0].message.tool_calls] == ["open"]
 
 
@@ -468,7 +474,10 @@ def test_an_integer_may_have_a_point_or_an_exponent(number):
     ],
 )
 def test_an_answer_may_have_a_calls_whole_opening_even_if_some_tools_are_barred(gateway_for, form, answer):
-    assert may_write(gateway_for(form).model, answer, **ONLY_F)
+    strict = [tool("f", True, properties={}), tool("g")]
+
+    assert is_unguided(gateway_for(form).model, **ONLY_F)
+    assert may_write(gateway_for(form).model, answer, **ONLY_F | {"tools": strict})
 
 
 def test_with_no_type_an_array_that_has_a_line_to_itself_is_the_string_that_the_template_writes_so(

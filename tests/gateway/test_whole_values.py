@@ -83,6 +83,7 @@ def test_a_quote_that_lacks_its_backslash_cuts_no_value(gateway_for, form, choic
 TOO_SHORT = [
     (NUMBER | {"minimum": 10}, 4),
     (NUMBER | {"minimum": 10}, 4.5),
+    ({"type": "number", "minimum": 10, "maximum": 100}, 5.5),
     ({"enum": [10, 20]}, 1),
     ({"type": "array", "items": NUMBER | {"multipleOf": 5}}, [5, 2]),
     (TEXT | {"format": "time"}, "10:30:00"),

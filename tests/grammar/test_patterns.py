@@ -1,6 +1,7 @@
 """Patterns are read as the validator reads them."""
 
 import json
+import re
 from random import Random
 
 import jsonschema_rs
@@ -65,6 +66,11 @@ def verdicts(seed: int, atoms: list[str], spell=str):
         )
 
 
+def without_posix_class(pattern: str) -> str:
+    """Relay reads it as letters, and the validator as a class with a bracket after it."""
+    return pattern.replace("[[:alpha:]]", "[A-Za-z]")
+
+
 SEEDS = [0, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(1, 8))]
 
 
@@ -77,8 +83,13 @@ def test_a_string_is_taken_just_if_its_pattern_is_found(seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_pattern_that_cannot_be_followed_exactly_refuses_no_valid_string(seed):
-    found = [*verdicts(seed, ATOMS + WIDENED, for_validator)]
+@pytest.mark.parametrize("spell", [without_posix_class, for_validator])
+def test_a_pattern_that_cannot_be_followed_exactly_refuses_no_valid_string(seed, spell):
+    # Beside a lookaround, the validator lets these take Unicode's digits and letters, unless respelled.
+    atoms = [
+        each for each in ATOMS if spell is for_validator or not re.search(r"\\[dw]", each, re.IGNORECASE)
+    ]
+    found = [*verdicts(seed, atoms + WIDENED, spell)]
 
     assert [each for each in found if each[1] and not each[0]] == []
     assert not all(each[0] for each in found)

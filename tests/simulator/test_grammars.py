@@ -31,7 +31,7 @@ from tests.grammar.hostile import HOSTILE
 from tests.ring.grammars import in_lark
 from tests.support.toy import lark_json
 from tools.simulator import Simulation
-from tools.simulator.models import toy_checkpoint, unsplit
+from tools.simulator.models import toy_checkpoint, unsplit, unsplit_to_dead_end
 
 TOY = toy_checkpoint()
 TOKENIZER = TOY.tokenizer()
@@ -88,6 +88,27 @@ def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
+def test_schemas_with_patterns_and_formats_give_valid_output_or_the_unsplit_models_dead_end(first):
+    schemas = {seed: draw_schema(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
+    jobs = [job_for(under(schema), seed) for seed, schema in schemas.items()]
+    expected = [unsplit_to_dead_end(TOY, job) for job in jobs]
+    failures = [[Reason.INVALID_OUTPUT] * (len(tokens) < jobs[0].max_tokens) for tokens in expected]
+
+    for mode in ("adaptive", "off"):
+        sim = Simulation(checkpoint=TOY, speculation=SpeculationConfig.parse(mode), poison=False)
+        streams = [sim.submit_job(job) for job in jobs]
+        sim.finish()
+        assert [stream.tokens for stream in streams] == expected
+        assert [[reason for _, reason in stream.failures] for stream in streams] == failures
+
+    texts = zip(schemas.values(), map(finished_text, expected), strict=True)
+    finished = [(schema, text) for schema, text in texts if text]
+    assert len(finished) > 0.8 * failures.count([]) > 0.3 * SCHEMAS_A_TEST
+    for schema, text in finished:
+        jsonschema_rs.validate(schema, json.loads(text), validate_formats=True)
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("stages", [1, 4])
 def test_a_regex_and_a_choice_are_obeyed(stages):

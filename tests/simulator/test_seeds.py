@@ -10,7 +10,12 @@ import pytest
 
 import relay
 from relay.worker.warm import warm
-from tools.simulator.random_run import FIRST_MOVING_SEED, FIRST_SCARCE_SEED, FIRST_SEED_WITH_FRONTS
+from tools.simulator.random_run import (
+    FIRST_MOVING_SEED,
+    FIRST_SCARCE_SEED,
+    FIRST_SEED_WITH_DEAD_ENDS,
+    FIRST_SEED_WITH_FRONTS,
+)
 from tools.simulator.seeds import try_seed
 
 pytestmark = pytest.mark.long
@@ -64,6 +69,11 @@ def test_random_faults_break_no_promise(first):
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED_WITH_FRONTS + 1, FIRST_SEED_WITH_FRONTS + 40, 2))
 def test_random_faults_among_fronts_too_break_no_promise(seed):
+    assert not isinstance(outcome := try_seed(seed), str), outcome
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED_WITH_DEAD_ENDS, FIRST_SEED_WITH_DEAD_ENDS + 20))
+def test_random_faults_move_no_dead_end(seed):
     assert not isinstance(outcome := try_seed(seed), str), outcome
 
 

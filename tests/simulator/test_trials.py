@@ -14,13 +14,13 @@ from relay.speculation.config import SpeculationConfig
 from tests.support.toy import TOKENIZER, TOY
 from tools.simulator import Simulation
 from tools.simulator.jobs import with_trials
-from tools.simulator.models import tiny_checkpoint, unsplit
+from tools.simulator.models import tiny_checkpoint, unsplit, unsplit_to_dead_end
 
 (END,) = TOY.config.end_of_text
 
 
-def job_on(checkpoint, seed: int, max_tokens: int = 40) -> Job:
-    return Job("a", (1, 2, 3 + seed), max_tokens, with_trials(Sampling(seed), checkpoint))
+def job_on(checkpoint, seed: int, max_tokens: int = 40, with_dead_ends: bool = False) -> Job:
+    return Job("a", (1, 2, 3 + seed), max_tokens, with_trials(Sampling(seed), checkpoint, with_dead_ends))
 
 
 def on_trial(checkpoint, job: Job, tokens: list[int]) -> int:
@@ -70,6 +70,23 @@ def test_nor_do_lost_verdicts_and_a_failover_among_them(victim):
     sim.crash("gateway-0" if victim == "gateway" else sim.stage(victim))
 
     assert_exact(sim)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("speculation", ["off", "adaptive", "fixed:4"])
+@pytest.mark.parametrize("model", ["toy", "hybrid", "windowed"])
+def test_nor_do_they_move_a_dead_end(model, speculation):
+    checkpoint = TOY if model == "toy" else tiny_checkpoint(kinds=model)
+    sim = Simulation(checkpoint=checkpoint, speculation=SpeculationConfig.parse(speculation))
+    sim.network.message_faults.chance = 0.1
+    streams = [sim.submit_job(job_on(checkpoint, seed, with_dead_ends=True)) for seed in range(6)]
+
+    sim.finish()
+
+    assert [each.tokens for each in streams] == [
+        unsplit_to_dead_end(checkpoint, each.job) for each in streams
+    ]
+    assert any(each.is_invalid for each in streams)
 
 
 def test_a_stream_may_be_resumed_or_limited_at_any_token_even_within_a_trial():

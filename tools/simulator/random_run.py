@@ -32,6 +32,7 @@ FIRST_SCARCE_SEED = 200
 FIRST_MOVING_SEED, MAX_MOVES = 20_000, 3  # From this one on, stages are also drained and moved on purpose.
 FIRST_SEED_WITH_FRONTS = 30_000  # From this one on, every second run has fronts.
 FIRST_SEED_WITH_CELLS, MAX_CELL_FAULTS = 60_000, 3  # From this one on, those have several cells.
+FIRST_SEED_WITH_DEAD_ENDS = 10**7  # From here on, some streams must end with `invalid_output`.
 FLOOD_STREAMS, FLOOD_TOKENS = 60, 6
 FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
@@ -90,7 +91,7 @@ class RandomRun:
         self._rng, self._tell, self._dearer = Random(seed), tell, dearer
         self._on_toy = kinds == "attention" and seed % TOY_EVERY_SEEDS == TOY_EVERY_SEEDS - 1
         self._checkpoint = toy_checkpoint() if self._on_toy else tiny_checkpoint(kinds=kinds, layers=layers)
-        self._jobs = Jobs(self._rng, self._checkpoint)
+        self._jobs = Jobs(self._rng, self._checkpoint, seed >= FIRST_SEED_WITH_DEAD_ENDS)
         self._answers = Answers(
             self._rng, self._checkpoint.config.vocabulary, self._rng.choice([0.3, 0.6, 0.85])
         )
@@ -187,7 +188,10 @@ class RandomRun:
 
     def _submit(self, after_s: float = 0, most_tokens: int | None = None) -> Stream:
         job, output = self._jobs.draw()
-        job = replace(job, max_tokens=len(output := output[:most_tokens]))
+        job, output = (
+            replace(job, max_tokens=min(job.max_tokens, most_tokens or job.max_tokens)),
+            output[:most_tokens],
+        )
         self._answers.by_seed[job.sampling.seed] = (*job.prompt, *output)
         stream = self.sim.submit_job(job, after_s)
         self._expected[stream] = output
@@ -246,7 +250,7 @@ class RandomRun:
 
         def crash_under_a_stream() -> None:
             stream = self._submit()
-            sim.run_until(lambda: stream.tokens, "a first token")
+            sim.run_until(lambda: stream.tokens or stream.is_invalid, "a first token")
             if not stream.ended():
                 for ring in sim.plans:
                     name = sim.stage(self._rng.randrange(sim.stages), ring)
@@ -304,7 +308,7 @@ class RandomRun:
             is_cut = stream.cancelled or (self._is_scarce and (stream.is_out_of_room or stream.is_too_large))
             if stream.tokens != (expected[: len(stream.tokens)] if is_cut else expected):
                 raise SimulationError(f"stream {number} got {stream.tokens}, not {expected}")
-            for at_s, reason in stream.failures:
+            for at_s, reason in stream.failures[: -1 if stream.is_invalid else None]:
                 if reason not in (Reason.FULL, *NO_ROOM) and at_s > healed_s + SETTLING_S:
                     raise SimulationError(
                         f"stream {number} failed as {reason} {at_s - healed_s:.1f} s after healing"
