@@ -56,6 +56,7 @@ class Gossiper:
         self.name = name
         self.roster = self._saved = folder.roster
         self._digest = self.roster.digest()
+        self._file_stamp: tuple[int, ...] = ()
         self.key_store = KeyStore(folder)
         self.etcd, self.runs_etcd, self._must_hear_all = EtcdState(), False, True
         self._catching_up = catching_up
@@ -152,19 +153,30 @@ class Gossiper:
     def merge(self, roster: Roster) -> None:
         """It is on disk by the time this returns. If that raises OSError, it holds all the same."""
         before, saved = self.roster, self._saved
-        if (merged := before.merge(roster)) != before:
+        if (merged := before.merge(self._with_file(roster))) != before:
             self.roster, self._digest = merged, merged.digest()
         try:
             if self.roster is not saved:
                 self._folder.save_roster(self.roster)
-                self._saved = self.roster
+                self._saved, self._file_stamp = self.roster, self._stamp_of_file()
         finally:
             if self.roster is not before or self._saved is not saved:  # It may have files to write too.
                 self._on_change(before, self.roster)
 
+    def _with_file(self, roster: Roster) -> Roster:
+        """A file that somebody has put back is one more copy, and may be the only one."""
+        with suppress(OSError):  # Then there is nothing to keep.
+            if (stamp := self._stamp_of_file()) != self._file_stamp:
+                roster, self._file_stamp = roster.merge(self._folder.roster), stamp
+        return roster
+
+    def _stamp_of_file(self) -> tuple[int, ...]:
+        stat = self._folder.roster_file.stat()
+        return stat.st_ino, stat.st_size, stat.st_ctime_ns
+
     def record(self, change: Roster) -> None:
         """For a change that begins here. If it cannot be saved, this raises OSError and it is not made."""
-        self._folder.save_roster(self.roster.merge(change))
+        self._folder.save_roster(self.roster.merge(change).merge(self._folder.roster))
         self.merge(change)
 
     async def hear(self, theirs: Gossip) -> Gossip:
@@ -260,7 +272,7 @@ class Gossiper:
             await self.key_store.save(check=turn % SAVES_A_CHECK == 0)
             if turn % SAVES_A_ROSTER_CHECK == 0:
                 with suppress(OSError):  # Until the next turn.
-                    self.merge(self._folder.roster)  # A file that was put back is one more copy.
+                    self.merge(Roster())
                     self._folder.save_roster(self.roster)
             await asyncio.sleep(SAVE_EVERY_S)
 
