@@ -46,6 +46,17 @@ def found_cluster(folder: StateFolder, site: str) -> Identity:
     return identity
 
 
+def recover_gateway(folder: StateFolder) -> Identity | None:
+    """One whose identity is damaged admits itself again, since the others may be waiting to sync with it."""
+    if not (roster := folder.roster).gateways:
+        return None
+    name = roster.name_of(certificates.key_digest(_own_key(folder).public_key()))
+    has_authorities = all(
+        any(each.glob("*.pem")) for each in (folder.node_authority, folder.registrar_authority)
+    )
+    return found_cluster(folder, "") if name in roster.gateways and has_authorities else None
+
+
 def enrol(
     folder: StateFolder, token: Token, site: str | None, address: str, terminal: Terminal, role: Role
 ) -> Identity:

@@ -1,7 +1,7 @@
 """`relay remove`, as a registrar does it.
 
-A gateway that runs could be removing this one, so that takes the lock. No other machine's removal needs etcd,
-which may have lost its quorum with the very gateways that are to be removed.
+A gateway that runs could be removing this one, so that takes the lock, unless it is forced. No other removal
+needs etcd, which may have lost its quorum with the very gateways that are to be removed.
 """
 
 from contextlib import nullcontext
@@ -25,11 +25,11 @@ async def remove(
     if (name := machine_of(node)) not in gossiper.roster.everyone:
         await commands.sync()
     change = removal_of(node, gossiper.roster)
-    is_running = await gossiper.answers(name)
-    async with commands.exclusively() if is_running else nullcontext():
+    takes_turn = accountant is not None and await gossiper.answers(name)
+    async with commands.exclusively() if takes_turn else nullcontext():
         if caller in gossiper.roster.removed:
             raise UserError(f"nothing has changed: {caller} has just been removed")
-        if accountant and is_running and name != gossiper.name:
+        if accountant and takes_turn and name != gossiper.name:
             try:
                 await accountant.take_over(name)
             except ApiError as error:

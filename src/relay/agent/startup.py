@@ -242,7 +242,7 @@ def _get_admitted(
     role: Role,
 ) -> Identity:
     """To a machine that is already in, the token only says which cluster is meant, and where it may be."""
-    identity = folder.identity
+    identity = folder.identity or enrolment.recover_gateway(folder)
     if identity and identity.pin != token.pin:
         raise UserError(f"{folder.path} is of another cluster than this token; choose another --state-dir")
     _check_site(identity, site, folder)
