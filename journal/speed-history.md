@@ -174,6 +174,20 @@ The later 2.72 is from another machine, where on was 2% faster and off 1% slower
 So `storm` and the easy requests were 5% below `9fe4d89`. Sharing the machine slowed both versions: alone, `storm` made 29.6, where
 `9fe4d89` once made 29.5 to 29.9.
 
+## After the fixes to usage and carried streams, `207d4350`
+
+They cost `steady` nothing that three runs can show: its median is inside the range of `df50ad1e`. The two commits ran in turn on a virtual machine of 32 cores,
+with speculation on, a fresh cluster each time and no warm-up. All 300 streams of every run were exact.
+
+| `steady` | median, each run | their median (range) | slowest 1% | total | first token p99, s |
+|---|---|---|---|---|---|
+| `df50ad1e` | 13.45, 14.09, 13.75 | **13.75** (13.45 to 14.09) | 10.35, 10.80, 10.83 | 2,503, 2,565, 2,538 | 0.77, 0.62, 0.61 |
+| `207d4350` | 14.12, 13.65, 13.81 | **13.81** (13.65 to 14.12) | 10.90, 10.63, 10.59 | 2,550, 2,519, 2,522 | 0.70, 0.72, 0.62 |
+
+The gateway's peak memory rose from 243 MB to between 248 and 256, and the front's from 153 to 158.
+
+    relay bench --workload steady.jsonl.gz --speculation adaptive
+
 ## The first real model
 
 At commit 9911cd2, SmolLM2 with the drafters of that time answered 21 HumanEval problems, on an overloaded machine. With 8 streams, completing a function
