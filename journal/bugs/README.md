@@ -30,23 +30,27 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L191](l191-one-change-took-anothers-model.md) | A setting cancelled a replacement, and a flag of `relay serve` replaced an unrelated model | mended |  |
 | [L201](l201-drain-left-usage-behind.md) | `relay drain` returned before the usage had been copied | mended |  |
 | [L205](l205-ctrl-c-lost-whole-replies.md) | Ctrl-C lost the usage of replies that were not streamed | mended |  |
-| [L300](l300-a-front-dropped-its-counts.md) | A front dropped its counts | mended |  |
-| [L301](l301-a-full-disk-lost-usage-at-a-drain.md) | On a full disk, a drain or SIGTERM lost all unsaved usage | mended |  |
-| [L302](l302-a-removal-lost-usage.md) | `relay remove` of a running gateway lost its last usage | mended |  |
-| [L303](l303-a-hung-agent-copied-nothing.md) | A gateway whose agent hung copied no usage | mended |  |
-| [L304](l304-a-live-backup-did-not-restore.md) | A backup of a live `accounts/` did not restore | mended |  |
-| [L305](l305-a-flipped-bit-changed-bills.md) | One flipped bit erased usage, or billed another tenant | mended |  |
+| [L300](l300-a-front-dropped-its-counts.md) | A front dropped its counts | mended | yes |
+| [L301](l301-a-full-disk-lost-usage-at-a-drain.md) | On a full disk, a drain or SIGTERM lost all unsaved usage | mended | yes |
+| [L302](l302-a-removal-lost-usage.md) | `relay remove` of a running gateway lost its last usage | mended | yes |
+| [L303](l303-a-hung-agent-copied-nothing.md) | A gateway whose agent hung copied no usage | mended | yes |
+| [L304](l304-a-live-backup-did-not-restore.md) | A backup of a live `accounts/` did not restore | mended | yes |
+| [L305](l305-a-flipped-bit-changed-bills.md) | One flipped bit erased usage, or billed another tenant | mended | yes |
 | [L306](l306-days-closed-without-a-gateway.md) | The lines of a gateway that was away for three days were lost | mended |  |
 | [L310](l310-old-disk-undoes-commands.md) | An old disk on the machine of `relay serve` undid confirmed models and settings | mended |  |
 | [L311](l311-infinite-flag-undoes-settings.md) | With a flag of `inf`, every reboot undid `relay config set` | mended |  |
 | [L312](l312-edited-template-undoes-commands.md) | After an edit of the template, a restart undid settings and brought a replaced template back | mended |  |
 | [L313](l313-moved-copy-ignored.md) | `relay model replace` by a moved copy recorded nothing | mended |  |
 | [L314](l314-half-applied-settings.md) | A `relay config set` that failed stayed half applied | mended |  |
-| [L360](l360-rejected-call-was-run.md) | An agent ran a call that Relay went on to reject, and overwrote a file | mended |  |
-| [L371](l371-flipped-bit-in-keys.md) | One flipped bit in a gateway's keys moved a key to another tenant, on every gateway | mended |  |
-| [L372](l372-flipped-bit-in-the-roster.md) | One flipped bit in a gateway's roster removed the only model, on every gateway | mended |  |
+| [L360](l360-rejected-call-was-run.md) | An agent ran a call that Relay went on to reject, and overwrote a file | mended | yes |
+| [L371](l371-flipped-bit-in-keys.md) | One flipped bit in a gateway's keys moved a key to another tenant, on every gateway | mended | yes |
+| [L372](l372-flipped-bit-in-the-roster.md) | One flipped bit in a gateway's roster removed the only model, on every gateway | mended | yes |
 | [L377](l377-an-emptied-ledger-looked-new.md) | An emptied `accounts.sqlite` lost all usage in silence | mended |  |
 | [L462](l462-first-keys-printed-unconfirmed.md) | `serve` printed keys that only its own disk held | mended |  |
+| [L383](l383-removal-with-a-hung-agent.md) | Removing a gateway whose agent hangs can lose its last two seconds of usage | **open** |  |
+| [L384](l384-a-second-sync-was-believed.md) | A sync of the accounts after one that had failed was taken for success | mended |  |
+| [L510](l510-random-key-refused-for-its-tenant.md) | After the upgrade, a random key got a 401 because of its tenant's name | mended |  |
+| [L513](l513-repaired-roster-overwritten.md) | A running gateway overwrote a roster that had been repaired and put back | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -114,10 +118,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W170](w170-resume-across-models.md) | A stream that was resumed by its tokens alone could go on with another model's | mended |  |
 | [W171](w171-another-model-answers.md) | A request for a model whose files a gateway lacked could be answered by another | mended |  |
 | [W337](w337-own-client-lost-a-function-call.md) | Relay's own client lost a `function_call` | mended |  |
-| [W300](w300-forged-resumes-were-free.md) | Any text could be read for nothing as a `resume` | mended |  |
-| [W301](w301-a-finished-answers-resume-counted-twice.md) | The resume of an answer that the gateway had finished counted twice | mended |  |
-| [W302](w302-identical-streams-shared-a-bill.md) | Identical streams shared one bill, and a later hang-up was free | mended |  |
-| [W303](w303-resumed-choices-counted-again.md) | Each resumed choice counted the request and its prompt again | mended |  |
+| [W300](w300-forged-resumes-were-free.md) | Any text could be read for nothing as a `resume` | mended | yes |
+| [W301](w301-a-finished-answers-resume-counted-twice.md) | The resume of an answer that the gateway had finished counted twice | mended | yes |
+| [W302](w302-identical-streams-shared-a-bill.md) | Identical streams shared one bill, and a later hang-up was free | mended | yes |
+| [W303](w303-resumed-choices-counted-again.md) | Each resumed choice counted the request and its prompt again | mended | yes |
 | [W304](w304-a-retry-was-billed-twice.md) | A request that a proxy sent again was billed twice | mended |  |
 | [W305](w305-a-renamed-tenant-was-billed-twice.md) | Editing a key's tenant billed its open streams to both | mended |  |
 | [W306](w306-billed-for-what-was-never-sent.md) | Tokens that were never sent, and prompts that were never read, were billed | mended |  |
@@ -125,22 +129,22 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W308](w308-usage-was-short-in-silence.md) | `relay usage` was short in silence | mended |  |
 | [W309](w309-whole-answers-recorded-as-disconnected.md) | Answers that Relay's own client read whole were on record as `disconnected` | mended |  |
 | [W310](w310-changed-limit-did-not-hold.md) | A changed limit did not hold while an older stream was open | mended |  |
-| [W311](w311-limits-were-passed.md) | A limit was passed when a core paused, when it was first set, and when a gateway joined | mended |  |
+| [W311](w311-limits-were-passed.md) | A limit was passed when a core paused, when it was first set, and when a gateway joined | mended | yes |
 | [W312](w312-tenant-within-its-limit-was-refused.md) | A tenant within its limit got a 429 | mended |  |
-| [W320](w320-paused-front-serves-replaced-model.md) | A machine that was paused through a replacement answered with the replaced model | mended |  |
+| [W320](w320-paused-front-serves-replaced-model.md) | A machine that was paused through a replacement answered with the replaced model | **partly mended** |  |
 | [W321](w321-model-changes-with-no-command.md) | A Hub branch changed the weights at a restart, and a template's wrapping went into prompts | **partly mended** |  |
-| [W330](w330-answer-cut-and-called-finished.md) | An answer was cut short, and ended `length` | mended |  |
-| [W331](w331-resume-mixed-two-models.md) | A `resume` by tokens alone mixed two models | mended |  |
-| [W332](w332-file-cut-at-its-own-tag.md) | A forced call cut a file at the file's own `</parameter>` | mended |  |
-| [W333](w333-check-laxer-than-guide.md) | A strict call or answer broke its schema, and was a success | mended |  |
-| [W334](w334-nullable-was-dropped.md) | Under `nullable: true`, the model's `null` became `1` | mended |  |
-| [W335](w335-finished-value-was-lengthened.md) | A value that the model had finished was lengthened until it was valid | mended |  |
-| [W336](w336-left-out-of-the-prompt.md) | The model was not shown what the client sent, and nothing said so | mended |  |
+| [W330](w330-answer-cut-and-called-finished.md) | An answer was cut short, and ended `length` | mended | yes |
+| [W331](w331-resume-mixed-two-models.md) | A `resume` by tokens alone mixed two models | mended | yes |
+| [W332](w332-file-cut-at-its-own-tag.md) | A forced call cut a file at the file's own `</parameter>` | mended | yes |
+| [W333](w333-check-laxer-than-guide.md) | A strict call or answer broke its schema, and was a success | mended | yes |
+| [W334](w334-nullable-was-dropped.md) | Under `nullable: true`, the model's `null` became `1` | mended | yes |
+| [W335](w335-finished-value-was-lengthened.md) | A value that the model had finished was lengthened until it was valid | mended | yes |
+| [W336](w336-left-out-of-the-prompt.md) | The model was not shown what the client sent, and nothing said so | mended | yes |
 | [W350](w350-resumed-scores-mixed-two-models.md) | A prompt's scores came from two models | mended |  |
 | [W361](w361-barred-call.md) | A barred tool's call reached the client, or became another tool's | mended |  |
-| [W362](w362-result-shown-as-another-calls.md) | A result was shown as another call's, and parts of a message vanished | mended |  |
+| [W362](w362-result-shown-as-another-calls.md) | A result was shown as another call's, and parts of a message vanished | mended | yes |
 | [W363](w363-stop-missed-a-special-token.md) | A stop string never matched a special token | mended |  |
-| [W364](w364-harmony-reply-vanished.md) | In Harmony, a call or an answer became an empty reply | mended |  |
+| [W364](w364-harmony-reply-vanished.md) | In Harmony, a call or an answer became an empty reply | mended | yes |
 | [W366](w366-settings-in-config-json.md) | Sampling settings in `config.json` were dropped | mended |  |
 | [W368](w368-llama-cpp-chunks-had-no-fingerprint.md) | Llama.cpp's streams had their fingerprint only at the end | mended |  |
 | [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | **open** |  |
@@ -153,6 +157,18 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
 | [W470](w470-second-resume-never-ended.md) | A chat that was resumed twice got an error in place of `length` | mended |  |
 | [W471](w471-waiting-chat-never-ended.md) | A chat that waited for a new ring got an error in place of `length` | mended |  |
+| [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | **open** |  |
+| [W381](w381-an-abandoned-twin-is-not-billed.md) | An abandoned answer is not billed if an identical one is resumed | **open** |  |
+| [W382](w382-a-resumes-reading-is-not-billed.md) | A resume's prompt, and the replay that checks it, are not billed | **open** |  |
+| [W480](w480-slip-goes-into-value.md) | A slip after a closing tag went into the value | mended |  |
+| [W483](w483-nullable-takes-values-away.md) | `nullable` failed or replaced a valid answer | mended |  |
+| [W484](w484-valid-format-refused.md) | Strings that their RFCs allow were changed or refused | mended |  |
+| [W486](w486-harmony-marks-in-answer.md) | Harmony's marks reached the answer | mended |  |
+| [W487](w487-history-gains-a-call.md) | A past turn gained a call in the prompt | mended |  |
+| [W490](w490-gateways-disagree-after-an-upgrade.md) | A gateway that is upgraded later has other totals than the first | **open** |  |
+| [W491](w491-an-empty-resume-counted-again.md) | A resume with no token counted again | mended |  |
+| [W492](w492-a-resume-behind-many-alike.md) | A resume counted again if 32 shorter requests of its prompt came between | mended |  |
+| [W493](w493-identical-streams-that-break-twice.md) | Identical streams that each break twice are billed too much | **open** |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -229,26 +245,26 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H204](h204-endless-users.md) | Without keys, each new `user` took room on every gateway for ever | mended |  |
 | [H196](h196-awaiting-too-few-machines.md) | A change that could not work kept the service down while it awaited a machine | mended |  |
 | [H172](h172-names-collide-at-scale.md) | In a large cluster a joiner was refused, since its name was taken | mended |  |
-| [H304](h304-two-commands-at-once.md) | Two drains at once left no gateway, and two removals no model | mended |  |
+| [H304](h304-two-commands-at-once.md) | Two drains at once left no gateway, and two removals no model | mended | yes |
 | [H320](h320-innocent-requests-are-blamed.md) | After a few failures in a row, innocent requests were blamed | mended |  |
-| [H323](h323-stage-stays-on-a-small-spare.md) | A stage went to, or stayed on, a spare that failed its streams | mended |  |
+| [H323](h323-stage-stays-on-a-small-spare.md) | A stage went to, or stayed on, a spare that failed its streams | mended | yes |
 | [H324](h324-a-copy-evicts-its-original.md) | A copy of a worker's disk put the original out of the cluster | mended |  |
-| [H326](h326-haproxy-keeps-abandoned-requests.md) | Behind `deploy/haproxy.cfg`, a hang-up freed nothing | mended |  |
+| [H326](h326-haproxy-keeps-abandoned-requests.md) | Behind `deploy/haproxy.cfg`, a hang-up freed nothing | mended | yes |
 | [H327](h327-no-alert-for-one-model.md) | One of two models was down, and no alert fired | mended |  |
 | [H328](h328-etcd-was-not-named.md) | An `ETCD_*` variable stopped the cluster, and etcd's troubles were blamed on others | mended |  |
-| [H300](h300-gateway-without-the-spec.md) | A gateway that had missed a change served nothing if no other was left | mended |  |
+| [H300](h300-gateway-without-the-spec.md) | A gateway that had missed a change served nothing if no other was left | **partly mended** |  |
 | [H301](h301-deleted-model-stops-reboot.md) | Deleting a replaced model stopped the next reboot, and every join | mended |  |
 | [H302](h302-edited-template-stops-service.md) | After an edit of the template, a core's restart stopped the service | mended |  |
 | [H303](h303-api-closed-after-scaling-in.md) | After scaling in, the API stayed closed at the next reboot | mended |  |
 | [H305](h305-changes-that-do-not-end.md) | `relay model cancel` left 503s, and `replace` could wait without end | mended |  |
 | [H306](h306-stage-lost-after-the-switch.md) | A stage that was lost just after a switch gave 503s | mended |  |
-| [H307](h307-rings-of-each-cell.md) | `rings` was applied to each cell, and an added model never got a second ring | mended |  |
-| [H310](h310-carried-streams-were-admitted-again.md) | A core's loss failed streams that a front carried | mended |  |
+| [H307](h307-rings-of-each-cell.md) | `rings` was applied to each cell, and an added model never got a second ring | **partly mended** |  |
+| [H310](h310-carried-streams-were-admitted-again.md) | A core's loss failed streams that a front carried | mended | yes |
 | [H311](h311-trial-on-the-smaller-ring.md) | With no fault, a stream ended `cache_too_small` on the smaller of two rings | mended |  |
-| [H312](h312-patterns-read-twice.md) | Patterns were read in two dialects, and a `$ref` to `Page[Item]` was refused | mended |  |
-| [H313](h313-prose-after-an-unclosed-call.md) | A whole call without its closing tag was a 500 before a backtick or a digit | mended |  |
+| [H312](h312-patterns-read-twice.md) | Patterns were read in two dialects, and a `$ref` to `Page[Item]` was refused | mended | yes |
+| [H313](h313-prose-after-an-unclosed-call.md) | A whole call without its closing tag was a 500 before a backtick or a digit | mended | yes |
 | [H314](h314-tool-runner-was-refused.md) | The `tool_runner` of Anthropic's SDK got a 400 at its first request | mended |  |
-| [H321](h321-own-client-starved-or-retried.md) | Relay's own client starved in a queue, and retried final errors | mended |  |
+| [H321](h321-own-client-starved-or-retried.md) | Relay's own client starved in a queue, and retried final errors | mended | yes |
 | [H322](h322-choices-waited-behind-each-other.md) | An idle cluster refused a request whose choices waited behind each other | mended |  |
 | [H325](h325-silence-after-the-last-token.md) | A stream had no keep-alive for 15 s after its last token | mended |  |
 | [H330](h330-what-others-defaults-do.md) | What systemd, the proxies, the SDKs and `fsync` do by default | mended |  |
@@ -262,16 +278,23 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H430](h430-overflow-blamed-on-the-worker.md) | A prompt on which the model overflowed ended its worker, four times | mended |  |
 | [H472](h472-haproxy-turned-to-a-hung-front.md) | With no front healthy, HAProxy sent requests to one that hung | mended |  |
 | [H352](h352-full-disk-misses-orders.md) | Nodes on a full disk learned of no new gateway or setting | mended |  |
-| [H353](h353-full-front-holds-up-a-change.md) | A front on a full disk served a replaced model, and held the command up | mended |  |
+| [H353](h353-full-front-holds-up-a-change.md) | A front on a full disk served a replaced model, and held the command up | **partly mended** |  |
 | [H356](h356-model-waits-for-a-full-spare.md) | A model that had lost its only machine waited for a spare with a full disk | mended |  |
 | [H373](h373-busy-port-moved-the-registrar.md) | A busy port moved the only gateway's registrar for good | mended |  |
 | [H374](h374-removed-workers-folder-shadowed-another.md) | A removed worker's folder kept its neighbour from starting | mended |  |
-| [H375](h375-damaged-small-file-stopped-a-machine.md) | A small damaged file stopped a machine, with a traceback | mended |  |
+| [H375](h375-damaged-small-file-stopped-a-machine.md) | A small damaged file stopped a machine, with a traceback | mended | yes |
 | [H463](h463-timeout-of-zero-was-taken.md) | `stall-s=0` was taken, and failed every request | mended |  |
 | [H474](h474-client-retried-an-older-gateways-error.md) | The client retried a final error from a gateway of 0.5 | mended |  |
 | [H394](h394-a-long-wait-was-called-a-stall.md) | A request that had only waited its turn ended `stalled` | mended |  |
 | [H473](h473-carried-stream-did-not-ask-for-room.md) | A carried stream failed beside a spare that could hold it | mended |  |
 | [H329](h329-overload-feeds-itself.md) | An overload of the gateways' agents feeds itself | **open** |  |
+| [H481](h481-code-after-call-fails-it.md) | A block of code after a call failed the call | mended |  |
+| [H482](h482-named-draft-dropped.md) | One newer keyword switched off the draft that a schema named | mended |  |
+| [H485](h485-prose-after-forced-call.md) | A forced call in tags fails if long prose would follow it | **open** |  |
+| [H488](h488-anchors-make-check-backtrack.md) | `\A` and `\z` made the final check backtrack | mended |  |
+| [H494](h494-removal-failed-at-an-old-gateway.md) | `relay remove` failed if a gateway of 0.5 was the one to answer | mended |  |
+| [H495](h495-whole-totals-were-called-short.md) | Whole totals were called short while a gateway's disk was full | mended |  |
+| [H514](h514-damaged-identity-stopped-every-gateway.md) | One gateway's damaged `identity.json` kept all from serving after they had restarted | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -294,10 +317,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S30](s30-weights-reach-a-front.md) | Weights that no layer reads reached a front | mended |  |
 | [S31](s31-front-fills-a-core.md) | A front could fill a core's memory with questions | mended |  |
 | [S300](s300-second-revoke-confirmed-nothing.md) | On a full disk, a second `relay keys revoke --not-in` exited 0, and the key worked after a restart | mended |  |
-| [S301](s301-revoke-by-tenant-missed-a-key.md) | `relay keys revoke --tenant` exited 0, and missed a confirmed key | mended |  |
+| [S301](s301-revoke-by-tenant-missed-a-key.md) | `relay keys revoke --tenant` exited 0, and missed a confirmed key | mended | yes |
 | [S302](s302-piped-revocation-left-keys.md) | `relay keys revoke -` exited 0, and a key that it was given still worked | mended |  |
 | [S304](s304-hung-agent-among-seven.md) | Among seven gateways, one whose agent hung went on taking a revoked key | mended |  |
-| [S305](s305-a-title-became-a-key.md) | A title, a header row or a name before a UUID became a key | mended |  |
+| [S305](s305-a-title-became-a-key.md) | A title, a header row or a name before a UUID became a key | mended | yes |
 | [S303](s303-scaled-out-gateway-opens-alone.md) | After scaling out, a gateway on an old disk opened alone and took a revoked key | mended |  |
 | [S306](s306-costs-with-no-bound.md) | A front, a schema or a large body could cost more than its bound | mended |  |
 | [S410](s410-old-copies-bring-keys-back.md) | A key that was deleted under 0.3 or 0.4 can come back from a copy of that time | **open** |  |
@@ -307,6 +330,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S378](s378-another-port-dropped-the-keys.md) | `relay serve` with another `--port` served anyone | mended |  |
 | [S460](s460-own-key-goes-to-any-listener.md) | The local operator's key goes to whatever listens on the port | **open** |  |
 | [S461](s461-damaged-secret-gave-a-known-key.md) | An emptied `operator-secret` gave an operator's key that anyone could work out | mended |  |
+| [S385](s385-a-front-can-misreport.md) | A front that is taken over can misreport usage | **open** |  |
+| [S386](s386-a-grant-can-be-used-again.md) | A front that is taken over can run an admitted job again for a day | **open** |  |
+| [S511](s511-swapped-pair-with-a-marked-name.md) | `key-bank sk-…` made the tenant's name a key | mended |  |
+| [S512](s512-forced-removal-needed-etcd.md) | `relay remove --force` of a running gateway was refused without etcd | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
