@@ -89,6 +89,17 @@ On `steady`, the accounts were 21 of 276 samples of the core's interpreter, and 
 With 10,000 more tenants, each with a key and settings but idle, `steady`'s median was 10.21 and 10.59 tokens a second, against 9.71 and 9.95 without them (`python -m experiments.tenants many`).
 The whole cluster shared three cores, so the noise is far over the 1% that was to be shown. The core used no more CPU, and `/metrics` had 27.8 kB either way.
 
+With the ledger rewritten and each job hashed and sealed, short requests get about 4% fewer answers. That is inside the range of `df50ad1e`, as both commits slowed from run to run,
+but the later one was behind in every pair, by 2.3%, 3.8% and 3.1%. It also used 7% more CPU over a whole run, start-up and clients included. The figures cover every change between the two commits.
+
+| build | answers a second, each run | median (range) | CPU seconds, each run |
+|---|---|---|---|
+| `df50ad1e` | 476.8, 447.5, 401.5 | **447.5** (401.5 to 476.8) | 76.7, 78.2, 79.4 |
+| `207d4350` | 465.6, 430.5, 388.9 | **430.5** (388.9 to 465.6) | 84.5, 83.6, 83.0 |
+
+The commits ran in turn on a virtual machine of 32 cores, each time as a fresh `relay serve toy` with a key from `relay keys create`. From one process, 32 clients asked `/v1/completions` for four tokens,
+with a new prompt each time. Answers were counted for only 8 s, after 2 s of load, so the ledger was nearly empty. No counted request failed.
+
 ## Spans
 
 They are made from the finished record, so no token's path has any tracing. They were seen to arrive, under the caller's trace, at Arize Phoenix 23.7, which is an OTLP collector. OpenTelemetry's own collector was not tried.
