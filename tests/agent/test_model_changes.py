@@ -10,52 +10,22 @@ from pathlib import Path
 import psutil
 import pytest
 
-from relay.agent import following, model_files
 from relay.agent.following import Follower
 from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
-from relay.control.joining.client import NoAnswerError
 from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty, SpecSource
 from relay.errors import UserError
 from relay.processes import wait_until
 from relay.terminal import Terminal
+from tests.agent.fickle_gateway import FickleGateway
+from tests.agent.fickle_gateway import gateway as gateway
 from tests.agent.machines import power_off
 from tests.agent.model_files import Gateway, contents, join
 from tests.agent.model_files import folder as folder
 from tools.machines import Machines
-from tools.random_model import write_random_checkpoint
 
 LIMIT_S = 120  # A piece that nobody has is asked for for longer.
-
-
-class FickleGateway(Gateway):
-    def __init__(self) -> None:
-        super().__init__()
-        self.withholds, self.has_withheld, self.holes = False, False, 0
-
-    def ask(self, *_: object) -> ClusterSpec:
-        return self.replica.spec
-
-    ask_any = ask
-
-    def send(self, address: str, route: str, headers: dict[str, str]) -> bytes:
-        if self.withholds or route.removeprefix("files/") not in self.replica.paths:
-            self.has_withheld = True
-            raise NoAnswerError("the cluster has no such file")
-        content, self.holes = super().send(address, route, headers), self.holes - 1
-        return bytes(len(content)) if self.holes >= 0 else content
-
-    def serve_next(self, folder: Path, name: str) -> ClusterSpec:
-        return self.serve(write_random_checkpoint(folder / name, layers=len(name)))
-
-
-@pytest.fixture
-def gateway(monkeypatch: pytest.MonkeyPatch) -> FickleGateway:
-    gateway = FickleGateway()
-    for module in model_files, following:
-        monkeypatch.setattr(module, "Registrars", lambda _: gateway)
-    return gateway
 
 
 Until = Callable[[Callable[[], object]], Awaitable[None]]

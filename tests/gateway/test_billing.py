@@ -1,26 +1,16 @@
 """Each answer is billed once, however it is broken and resumed, and all other work is billed (P113, P206)."""
 
-import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from random import Random
 
 import pytest
 
 from relay.gateway.accounts.totals import Counts
 from relay.placement.record import Reason
-from tests.gateway.billing import Gateways, gateways
+from tests.gateway.billed import bill as bill
+from tests.gateway.billing import Gateways
 
 pytestmark = pytest.mark.untimed
-
-
-@pytest.fixture
-def bill(tmp_path) -> Callable[[Callable[[Gateways], Awaitable[object]]], Counts]:
-    async def after(story) -> Counts:
-        async with gateways(tmp_path, 3) as cluster:
-            await story(cluster)
-            return await cluster.bill()
-
-    return lambda story: asyncio.run(after(story))
 
 
 @pytest.mark.parametrize("shared", [0, 190])

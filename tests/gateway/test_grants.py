@@ -2,36 +2,18 @@
 
 import asyncio
 import time
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.gateway.desk import ModelLimits, RealDesk
 from relay.gateway.errors import ApiError
-from relay.gateway.keys import ApiKeys
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.grants import LIFE_S, Grant
-from relay.gateway.protocol.messages import Hello, Start
-from relay.options import ApiOptions
-from relay.ring.messages import Job
 from tests.gateway.billing import report_of
-
-FRONT = Hello("", "a", "http://a:1", 0, demands_keys=True)
-KEY = "sk-0123456789abcdef0123456789abcdef"
-START = Start(1, (KEY,), Job("anyone", (1, 2), 9, Sampling(1, prompt_logprobs=1)), (), Label("serial"))
-
-
-@pytest.fixture
-def desk_with(tmp_path):
-    def desk(keys: str, accounts=None) -> RealDesk:
-        (path := tmp_path / "keys").write_text(f"{keys}\n")
-        rings, api = SimpleNamespace(), ApiOptions(api_keys=path)
-        return RealDesk(rings, ApiKeys(api, 1), ModelLimits(100, 100), None, None, accounts, None, "toy")
-
-    return desk
+from tests.gateway.desks import FRONT, KEY, START
+from tests.gateway.desks import desk_with as desk_with
 
 
 @pytest.fixture

@@ -8,7 +8,6 @@ from functools import partialmethod
 from itertools import permutations
 from pathlib import Path
 from random import Random
-from typing import NamedTuple
 
 import msgspec
 import pytest
@@ -24,9 +23,9 @@ from relay.gateway.accounts.totals import Counts, Heading, Row, Usage, day_of
 from relay.gateway.protocol.bills import Label, Summary
 from relay.gateway.protocol.messages import Report
 from tests.gateway.billing import accounts_in, copy_some, gateways, report_of, save, total, write
+from tests.gateway.old_pages import ACME, OldPage
 
 MONDAY, TUESDAY = (Heading(day, "acme", "toy") for day in ("2026-01-05", "2026-01-06"))
-ACME = Caller("acme", None, "toy", "")
 COMPLETE = Summary("/v1/completions", 200, "complete", 0, 0, 0, 0)
 # One of two gateways of Relay 0.5 left this at a power cut. Its own `relay usage` gave these, right or wrong.
 OLD_ACCOUNTS = Path(__file__).parent / "old_accounts" / "0.5.tar.xz"
@@ -251,25 +250,6 @@ def test_the_accounts_of_relay_0_5_open_with_the_same_totals_and_records(tmp_pat
 
         old.close_days("9")
         assert old.usage() == OLD_USAGE
-
-
-class OldRow(NamedTuple):
-    heading: Heading
-    counts: Counts
-    line: str
-    digest: str
-    resumed_tokens: int
-    is_open: bool
-    is_complete: bool
-
-
-class OldPage(msgspec.Struct):
-    """All that a gateway of Relay 0.5 reads, keeps and passes on."""
-
-    book: str
-    after: int
-    version: int
-    rows: list[tuple[int, OldRow]]
 
 
 def test_books_that_pass_through_a_gateway_of_relay_0_5_keep_their_totals(tmp_path, other):

@@ -12,12 +12,12 @@ from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.absences import PATIENCE_S
 from relay.terminal import Notes
+from tests.agent.fickle_gateway import FickleGateway
+from tests.agent.fickle_gateway import gateway as gateway
 from tests.agent.model_files import folder as folder
 from tests.agent.model_files import join
 from tests.agent.operations import Site, full_disks, write_template
 from tests.agent.operations import site as site
-from tests.agent.test_model_changes import FickleGateway
-from tests.agent.test_model_changes import gateway as gateway
 from tests.control.pool_world import TICK_S, World, needs
 from tests.gateway.paper_front import PaperFront, pool_of
 from tests.gateway.paper_front import cut_off as cut_off

@@ -17,12 +17,12 @@ from relay.gateway.accounts.pages import Page
 from relay.gateway.accounts.totals import Counts
 from relay.gateway.desk import RealDesk
 from relay.gateway.errors import ApiError
-from tests.agent.test_copying_books import Agents
+from tests.agent.book_agents import Agents
+from tests.gateway.billed import bill as bill
 from tests.gateway.billing import Gateways, copy_some, report_of, save, total
-from tests.gateway.test_billing import bill as bill
-from tests.gateway.test_grants import FRONT, KEY, START
-from tests.gateway.test_grants import desk_with as desk_with
-from tests.gateway.test_usage_books import ACME, OldPage
+from tests.gateway.desks import FRONT, KEY, START
+from tests.gateway.desks import desk_with as desk_with
+from tests.gateway.old_pages import ACME, OldPage
 from tests.known_issues.marks import known_issue
 
 pytestmark = pytest.mark.untimed
