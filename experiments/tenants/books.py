@@ -56,7 +56,7 @@ def main(folder: Path, tenants: int, days: int, broken: int, finished: int = MAX
     with timed("a new spare"):
         Spare(folder / "ours").follow(ours)
     with timed("a copy to an empty disk"):
-        while pages := ours.pages_for(copy.versions()):
+        while pages := ours.pages_for(copy.books()):
             copy.merge(pages)
     for each in sorted((folder / "ours").iterdir()):
         print(f"{each.name}: {each.stat().st_size / 1e6:.0f} MB")

@@ -1,6 +1,6 @@
-# W490: A gateway that is upgraded later has other totals than the first
+# W490: A gateway that is upgraded later had other totals than the first
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -9,15 +9,22 @@ Found by an independent test of the accounts. One gateway served while the other
 ## Cause
 
 0.5 stores a page without its marks and its summed lines, but at the page's version. So it never asks for them again, and it passes that copy on.
+After four days it also closes a day from such lines, and of two closings the greater counted.
 
 ## Fix
 
-None. Two were weighed, and neither was built. Keeping new books from 0.5 leaves them on one disk. Fetching them afresh at the upgrade may fetch from another gateway of 0.5, or from a copy that is behind. A copy needs a second version, for how far it is whole.
+A copy of a book has a second version, after which it is plain. A page says how far it has details, in a field that 0.5 drops. So an upgraded gateway knows what it lacks, and fetches it before it gives a total.
+Plain pages are still taken, since a gateway of 0.5 may have the only copy.
+
+A closing by 0.5 is set aside if it is just what the lines come to without their details. The closing that replaces it says so.
+
+Keeping new books from 0.5 was weighed, but would leave them on one disk.
 
 ## Test
 
-`tests/known_issues/test_usage.py` is expected to fail.
+`tests/gateway/test_upgraded_books.py`.
 
 ## Cost
 
-None.
+What was served during the upgrade is copied twice. A gateway gives 0.5's totals until it is upgraded. If every disk that had some details is lost, all gateways agree on what 0.5 would have billed for those requests.
+The greater closing still counts if 0.5 made its own from other lines, or if it alone counted something on that day. That takes gateways of two versions for four days.

@@ -43,7 +43,7 @@ def total(database: Database, *days: str) -> Counts:
 
 
 def copy_some(source: Database, target: Database) -> bool:
-    target.merge(pages := source.pages_for(target.versions()))
+    target.merge(pages := source.pages_for(target.books()))
     return bool(pages)
 
 

@@ -4,6 +4,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from relay.gateway.accounts.database import Database
+from relay.gateway.accounts.pages import Books, Page
 from relay.gateway.accounts.tabs import Caller
 from relay.gateway.accounts.totals import Counts, Heading
 
@@ -27,3 +29,9 @@ class OldPage(msgspec.Struct):
     after: int
     version: int
     rows: list[tuple[int, OldRow]]
+
+
+def plain_pages(database: Database) -> list[Page]:
+    """Its books, once they have passed through a gateway of Relay 0.5."""
+    kept = msgspec.json.decode(msgspec.json.encode(database.pages_for(Books({}))), type=list[OldPage])
+    return msgspec.json.decode(msgspec.json.encode(kept), type=list[Page])

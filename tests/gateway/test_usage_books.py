@@ -9,13 +9,12 @@ from itertools import permutations
 from pathlib import Path
 from random import Random
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from relay.gateway.accounts.book import Book
 from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.pages import PAGE_ROWS, Page
+from relay.gateway.accounts.pages import PAGE_ROWS, Books
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import MAX_RECORDS
 from relay.gateway.accounts.tabs import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, Tab
@@ -23,7 +22,7 @@ from relay.gateway.accounts.totals import Counts, Heading, Row, Usage, day_of
 from relay.gateway.protocol.bills import Label, Summary
 from relay.gateway.protocol.messages import Report
 from tests.gateway.billing import accounts_in, copy_some, gateways, report_of, save, total, write
-from tests.gateway.old_pages import ACME, OldPage
+from tests.gateway.old_pages import ACME, plain_pages
 
 MONDAY, TUESDAY = (Heading(day, "acme", "toy") for day in ("2026-01-05", "2026-01-06"))
 COMPLETE = Summary("/v1/completions", 200, "complete", 0, 0, 0, 0)
@@ -91,7 +90,12 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
             copy_some(source, target)
 
         assert list(map(total, copies)) == [sent] * 3
-        kept = {row.line for page in copies[0].pages_for({}) for _, row in page.entries if not row.is_summed}
+        kept = {
+            row.line
+            for page in copies[0].pages_for(Books({}))
+            for _, row in page.entries
+            if not row.is_summed
+        }
         assert 1 < len(kept) < 45  # The rest are in the sums.
 
     asyncio.run(story())
@@ -150,7 +154,7 @@ def test_a_stream_resumed_the_next_day_counts_once_even_after_its_day_is_closed(
         copy_some(closer, copier)
         assert one.usage(by_day=True) == other.usage(by_day=True) == expected
     assert total(one, TUESDAY.day) == Counts(1, 9, 0, 2)
-    assert not any(row.digest == "digest" for page in one.pages_for({}) for _, row in page.entries)
+    assert not any(row.digest == "digest" for page in one.pages_for(Books({})) for _, row in page.entries)
 
 
 def test_a_stream_that_is_resumed_again_and_again_is_not_free(one):
@@ -238,7 +242,7 @@ def test_closing_a_day_keeps_its_total_and_leaves_no_line(tmp_path):
         for step in (database.forget_summed, database.close_days):
             step(day_of(time.time(), 1))
             assert total(database) == due
-        assert not any(row.digest for page in database.pages_for({}) for _, row in page.entries)
+        assert not any(row.digest for page in database.pages_for(Books({})) for _, row in page.entries)
 
 
 def test_the_accounts_of_relay_0_5_open_with_the_same_totals_and_records(tmp_path, other):
@@ -265,7 +269,6 @@ def test_books_that_pass_through_a_gateway_of_relay_0_5_keep_their_totals(tmp_pa
     (tmp_path / "accounts").rename(tmp_path / "0")
     asyncio.run(story())
     with closing(Database(tmp_path / "0")) as upgraded:
-        kept = msgspec.json.decode(msgspec.json.encode(upgraded.pages_for({})), type=list[OldPage])
-        other.merge(msgspec.json.decode(msgspec.json.encode(kept), type=list[Page]))
+        other.merge(plain_pages(upgraded))
 
         assert other.usage() == upgraded.usage() == [Usage("acme", "toy", 3, 25, 0, 307), *OLD_USAGE]

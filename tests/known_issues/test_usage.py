@@ -6,42 +6,26 @@ from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from relay.agent.removal import remove
 from relay.control.joining.tenants import Tenant
 from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.pages import Page
 from relay.gateway.accounts.totals import Counts
 from relay.gateway.desk import RealDesk
 from relay.gateway.errors import ApiError
 from tests.agent.book_agents import Agents
 from tests.gateway.billed import bill as bill
-from tests.gateway.billing import Gateways, copy_some, report_of, save, total
+from tests.gateway.billing import Gateways, report_of, save
 from tests.gateway.desks import FRONT, KEY, START
 from tests.gateway.desks import desk_with as desk_with
-from tests.gateway.old_pages import ACME, OldPage
+from tests.gateway.old_pages import ACME
 from tests.known_issues.marks import known_issue
 
 pytestmark = pytest.mark.untimed
 
 Bill = Callable[[Callable[[Gateways], Awaitable[None]]], Counts]
-
-
-@known_issue("W490")
-def test_a_gateway_that_is_upgraded_later_has_the_same_totals(bill: Bill, tmp_path: Path) -> None:
-    async def story(cluster: Gateways) -> None:
-        await cluster.answer(resume=(await cluster.answer()).resume(50))
-
-    due = bill(story)
-    with closing(Database(tmp_path / "0")) as first, closing(Database(tmp_path / "later")) as later:
-        kept = msgspec.json.decode(msgspec.json.encode(first.pages_for({})), type=list[OldPage])
-        later.merge(msgspec.json.decode(msgspec.json.encode(kept), type=list[Page]))
-        copy_some(first, later)
-
-        assert total(later) == due
 
 
 @known_issue("W493")

@@ -120,9 +120,9 @@ class Accountant:
             self._unwritten, self._unwritten_s = theirs.unwritten, time.monotonic() + UNWRITTEN_S
 
         def answer(database: Database) -> Books:
-            versions = self._merge(database, theirs.pages)
-            pages = database.pages_for(theirs.versions) if theirs.wants_pages else []
-            return Books(versions, pages, unwritten=self._own_unwritten)
+            ours = self._merge(database, theirs.pages)
+            pages = database.pages_for(theirs) if theirs.wants_pages else []
+            return replace(ours, pages=pages, unwritten=self._own_unwritten)
 
         return await self.folder.use(answer)
 
@@ -217,34 +217,32 @@ class Accountant:
 
     async def _fetch(self, address: str) -> Books:
         """Until we have all that it had as this began. Returns its first answer."""
-        ours = await self.folder.use(Database.versions)
-        first = theirs = await self._ask(address, "books", Books, Books(ours))
+        ours = await self.folder.use(Database.books)
+        first = theirs = await self._ask(address, "books", Books, ours)
         for _ in range(MAX_PAGES):
             if theirs.pages:
                 ours = await self.folder.use(partial(self._merge, pages=theirs.pages))
-            if _covers(ours, first.versions):
+            if ours.covers(first):
                 return first
-            theirs = await self._ask(address, "books", Books, Books(ours))
+            theirs = await self._ask(address, "books", Books, ours)
         raise NoAnswerError(f"{address} has books without end")
 
     async def _give(self, address: str, unwritten: Mapping[str, int] = MappingProxyType({})) -> None:
         """Until it has all that we had as this began, and what only our core could have given it."""
-        wanted, pages = {**unwritten}, list[Page]()
-        for book, version in (await self.folder.use(Database.versions)).items():
-            wanted[book] = max(version, wanted.get(book, 0))
+        wanted, pages = await self.folder.use(Database.books), list[Page]()
         for _ in range(MAX_PAGES):
             theirs = await self._ask(address, "books", Books, Books({}, pages, wants_pages=False))
-            if _covers(theirs.versions, wanted):
+            if theirs.covers(wanted) and _covers(theirs.versions, unwritten):
                 return
-            if not (pages := await self.folder.use(partial(Database.pages_for, theirs=theirs.versions))):
+            if not (pages := await self.folder.use(partial(Database.pages_for, theirs=theirs))):
                 break
         raise NoAnswerError(UNWRITTEN)
 
-    def _merge(self, database: Database, pages: list[Page]) -> dict[str, int]:
+    def _merge(self, database: Database, pages: list[Page]) -> Books:
         if pages:
             database.merge(pages)
             sync(self.folder.path)
-        return database.versions()
+        return database.books()
 
     async def _ask(self, address: str, path: str, reply: type[Result], request: object) -> Result:
         """Raises NoAnswerError or RefusedError."""

@@ -25,7 +25,7 @@ from relay.gateway.accounts.database import (
     sync,
     those_set_aside,
 )
-from relay.gateway.accounts.pages import Page
+from relay.gateway.accounts.pages import Books, Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.tail import Tail
 from relay.gateway.accounts.totals import SUM, Counts, Entry, Row, day_of
@@ -121,7 +121,7 @@ class Book:
 
         def read() -> list[Page]:
             with closing(Database(self._folder)) as database:
-                return database.pages_for(database.versions() | {self.tail.book: after})
+                return database.pages_for(Books(database.versions() | {self.tail.book: after}))
 
         return [self.tail.page(after)] if after >= self.tail.floor else await asyncio.to_thread(read)
 

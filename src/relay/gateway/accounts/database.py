@@ -11,7 +11,7 @@ import os
 import secrets
 import sqlite3
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -20,9 +20,10 @@ import msgspec
 
 from relay.gateway.accounts import schema
 from relay.gateway.accounts.answers import answers_in, serial_of
-from relay.gateway.accounts.pages import PAGE_ROWS, Page
+from relay.gateway.accounts.closings import with_closings
+from relay.gateway.accounts.pages import PAGE_ROWS, Books, Held, Page
 from relay.gateway.accounts.records import Part
-from relay.gateway.accounts.schema import MAX_RECORDS, DamageError
+from relay.gateway.accounts.schema import IS_LINE, MAX_RECORDS, DamageError
 from relay.gateway.accounts.totals import OLD_LINES, SUM, Counts, Entry, Heading, Row, Usage, add_up
 
 FILE = "accounts.sqlite"
@@ -30,8 +31,7 @@ LOCK_TIMEOUT_S = 10.0
 CHECKPOINT_TIMEOUT_S = 0.5  # Writers wait while it waits for readers.
 MAX_SUMMED_LINES = 200_000  # Of finished choices, so many of the latest can be told from a new answer.
 
-_IS_LINE = f"line > '{OLD_LINES}'"
-_UNSUMMED = f"FROM counts WHERE {_IS_LINE} AND NOT is_summed"
+_UNSUMMED = f"FROM counts WHERE {IS_LINE} AND NOT is_summed"
 _MATTERS = f"""(
     NOT is_summed OR body IN (SELECT body {_UNSUMMED})
     OR digest IN (SELECT digest {_UNSUMMED} AND (resumed_tokens OR body IS NOT NULL))
@@ -90,29 +90,63 @@ class Database:
     def versions(self) -> dict[str, int]:
         return {row[0]: row[1] for row in schema.read(self._sql, "books", "true")}
 
-    def pages_for(self, theirs: Mapping[str, int]) -> list[Page]:
-        """Some of what a copy with these versions lacks."""
+    def _books(self, condition: str = "true", *values: object) -> Books:
+        versions, plain = (
+            {row[0]: row[1] for row in schema.read(self._sql, table, condition, *values)}
+            for table in ("books", "plain")
+        )
+        return Books(versions, plain=plain)
+
+    def books(self) -> Books:
+        with self._transaction("DEFERRED"):
+            return self._books()
+
+    def pages_for(self, theirs: Books) -> list[Page]:
+        """Some of what that copy lacks."""
         pages, room = list[Page](), PAGE_ROWS
         with self._transaction("DEFERRED"):
-            for book, version in self.versions().items():
-                if room > 0 and (after := theirs.get(book, 0)) < version:
-                    pages.append(self._page(book, after, version, room))
+            for book in (books := self._books()).versions:
+                if room > 0 and not (held := theirs.held(book)).covers(ours := books.held(book)):
+                    after = held.detailed if held.detailed < ours.detailed else held.version
+                    pages.append(self._page(book, after, ours, room))
                     room -= len(pages[-1].rows) + len(pages[-1].summed)
         return pages
 
-    def _page(self, book: str, after: int, version: int, room: int) -> Page:
+    def _page(self, book: str, after: int, ours: Held, room: int) -> Page:
         closed = "book = ? AND is_open = 0 AND version > ?"
         query = f"SELECT version FROM counts WHERE {closed} ORDER BY version LIMIT 1 OFFSET ?"
-        (version,) = self._sql.execute(query, (book, after, room)).fetchone() or (version,)
+        (version,) = self._sql.execute(query, (book, after, room)).fetchone() or (ours.version,)
         rows = [*self._rows(f"{closed} AND version <= ?", book, after, version)]
-        return Page.of(book, after, version, [*rows, *self._rows("book = ? AND is_open = 1", book)])
+        rows += self._rows("book = ? AND is_open = 1", book)
+        return Page.of(book, after, version, min(version, ours.detailed), rows)
 
     def merge(self, pages: Iterable[Page]) -> None:
         for page in pages:
             with self._transaction():
-                if page.after <= self._version_of(page.book) < page.version:
-                    self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [page.book])
-                    self._put(page.book, page.version, page.entries)
+                held = self._books("book = ?", page.book).held(page.book)
+                if (now := held.with_page(page)) != held:
+                    self._merge(page, held, now)
+
+    def _merge(self, page: Page, held: Held, now: Held) -> None:
+        """A page may bring later rows, or the details of those that we have, or both."""
+        book, entries = page.book, page.entries
+        if now.detailed > held.detailed:  # A line that it lacks has gone into a closed day.
+            replaced = f"book = ? AND is_open = 0 AND version > ? AND version <= ? AND {IS_LINE}"
+            self._sql.execute(f"DELETE FROM counts WHERE {replaced}", (book, held.detailed, now.detailed))
+        else:
+            entries = [(version, row) for version, row in entries if row.is_open or version > held.version]
+        if page.version == now.version:
+            self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [book])
+        else:
+            later = self._rows("book = ? AND version > ?", book, now.detailed)
+            kept = {(row.line, row.heading) for _, row in later}
+            entries = [
+                (at, row) for at, row in entries if not (row.is_open or (row.line, row.heading) in kept)
+            ]
+        self._put(book, now.version, entries)
+        self._sql.execute("DELETE FROM plain WHERE book = ?", [book])
+        if now.detailed < now.version:
+            schema.put(self._sql, "plain", [(book, now.detailed)])
 
     def open_rows(self) -> int:
         query = "SELECT count(*) FROM counts WHERE book IN (SELECT book FROM books) AND is_open = 1"
@@ -122,21 +156,24 @@ class Database:
         return map(schema.entry_of, schema.read(self._sql, "counts", condition, *values))
 
     def _lines(self) -> Iterator[Row]:
-        return (row for _, row in self._rows(f"{_IS_LINE} AND {_MATTERS}"))
+        return (row for _, row in self._rows(f"{IS_LINE} AND {_MATTERS}"))
 
-    def _totals(self, line: str, since: str, until: str) -> Iterator[tuple[Heading, Counts]]:
-        rows = schema.read(self._sql, "counts", "line = ? AND day BETWEEN ? AND ?", line, since, until)
+    def _sums(self, since: str, until: str) -> Iterator[tuple[Heading, Counts]]:
+        rows = schema.read(self._sql, "counts", "line = ? AND day BETWEEN ? AND ?", SUM, since, until)
         return ((Heading(*row[2:5]), Counts(*row[5:9])) for row in rows)
+
+    def _closings(self, since: str, until: str) -> list[Row]:
+        return [row for _, row in self._rows("line = ? AND day BETWEEN ? AND ?", OLD_LINES, since, until)]
 
     def usage(self, since: str = "", until: str = "9", *, by_day: bool = False) -> list[Usage]:
         """From one day to another, with both."""
         with self._transaction("DEFERRED"):
-            lines = add_up(answer[:2] for answer in answers_in(self._lines()))
-            for heading, counts in self._totals(OLD_LINES, since, until):
-                lines[heading] = counts.at_least(lines.get(heading, Counts()))
+            lines = list(self._lines())
+            answers = add_up(answer[:2] for answer in answers_in(lines))
+            of_lines = (row[:2] for row in with_closings(answers, lines, self._closings(since, until)))
             totals = add_up(
                 (heading if by_day else Heading("", heading.tenant, heading.model), counts)
-                for rows in (self._totals(SUM, since, until), lines.items())
+                for rows in (self._sums(since, until), of_lines)
                 for heading, counts in rows
                 if since <= heading.day <= until and any(counts)
             )
@@ -148,9 +185,10 @@ class Database:
 
         Call it only with every gateway's lines: any that came later would not be added.
         """
-        old = [answer for answer in answers_in(self._lines()) if answer.heading.day <= until]
-        known, totals = set(self._totals(OLD_LINES, "", until)), add_up(answer[:2] for answer in old)
-        if news := [Row(*each, OLD_LINES) for each in totals.items() if any(each[1]) and each not in known]:
+        with self._transaction("DEFERRED"):
+            lines, known = list(self._lines()), set(self._closings("", until))
+        old = [answer for answer in answers_in(lines) if answer.heading.day <= until]
+        if news := set(with_closings(add_up(answer[:2] for answer in old), lines, known)) - known:
             with self._transaction():
                 self._put(new_book(), 1, [(1, row) for row in news])
         for start in range(0, len(old), PAGE_ROWS):
@@ -162,7 +200,7 @@ class Database:
             each.lines for each in answers_in(self._lines()) if len(set(map(serial_of, each.lines))) > 1
         )
         followed = {line for lines in answers for line in lines}
-        rows = (row for _, row in self._rows(f"{_IS_LINE} AND is_summed") if row.line not in followed)
+        rows = (row for _, row in self._rows(f"{IS_LINE} AND is_summed") if row.line not in followed)
         lines = sorted((row.heading.day, row.detail.began_ms, row.line) for row in rows if row.detail)
         surplus = len(lines) - MAX_SUMMED_LINES
         old = [line for place, (day, _, line) in enumerate(lines) if day <= until or place < surplus]

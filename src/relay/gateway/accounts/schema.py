@@ -12,13 +12,14 @@ from typing import Any
 
 import msgspec
 
-from relay.gateway.accounts.totals import Counts, Entry, Heading, Row
+from relay.gateway.accounts.totals import OLD_LINES, Counts, Entry, Heading, Row
 from relay.gateway.protocol.details import Detail, Ending
 
-FORMAT = 1
+FORMAT = 2
 # The latest are kept. Refusals are apart, so that no stranger's flood can push out the others.
 MAX_RECORDS = {"served": 200_000, "refused": 50_000}
-SEALED = "books", "counts"
+SEALED = "books", "counts", "plain"
+IS_LINE = f"line > '{OLD_LINES}'"
 ROWS_A_STATEMENT = 50  # Each step of one waits for the GIL, and an old SQLite takes only 999 values.
 
 _FIRST_FORMAT = [
@@ -39,14 +40,15 @@ _FIRST_FORMAT = [
 ]
 _SEALS = [
     *(f"ALTER TABLE counts ADD {each}" for each in ("detail BLOB", "body BLOB", "is_summed DEFAULT 0")),
-    *(f"ALTER TABLE {table} ADD seal DEFAULT 0" for table in SEALED),
+    *(f"ALTER TABLE {table} ADD seal DEFAULT 0" for table in ("books", "counts")),
     "CREATE TABLE seals AS SELECT 0 AS total",
-    *(
-        f"""CREATE TRIGGER {table}_{event} AFTER {event} ON {table}
-        BEGIN UPDATE seals SET total = total {change}; END"""
-        for table in SEALED
-        for event, change in (("insert", "+ new.seal"), ("delete", "- old.seal"))
-    ),
+]
+_PLAIN = "CREATE TABLE plain (book TEXT PRIMARY KEY, version INTEGER, seal) WITHOUT ROWID"  # As in `Books`.
+_TRIGGERS = [
+    f"""CREATE TRIGGER IF NOT EXISTS {table}_{event} AFTER {event} ON {table}
+    BEGIN UPDATE seals SET total = total {change}; END"""
+    for table in SEALED
+    for event, change in (("insert", "+ new.seal"), ("delete", "- old.seal"))
 ]
 _decode_detail = msgspec.msgpack.Decoder(Detail).decode
 
@@ -68,11 +70,15 @@ def format_of(sql: sqlite3.Connection) -> int:
 
 def migrate(sql: sqlite3.Connection) -> None:
     """In a transaction. A new file goes the same way as one of Relay 0.5, which had no seals."""
-    if format_of(sql) < FORMAT:
-        for statement in (*_FIRST_FORMAT, *_SEALS, f"PRAGMA user_version = {FORMAT}"):
-            sql.execute(statement)
-        for table in SEALED:
-            put(sql, table, [row[:-1] for row in sql.execute(f"SELECT * FROM {table}")])
+    if (found := format_of(sql)) >= FORMAT:
+        return
+    for statement in (*(() if found else (*_FIRST_FORMAT, *_SEALS)), _PLAIN, *_TRIGGERS):
+        sql.execute(statement)
+    for table in () if found else SEALED:
+        put(sql, table, [row[:-1] for row in sql.execute(f"SELECT * FROM {table}")])
+    whole = f"SELECT book FROM counts WHERE {IS_LINE} GROUP BY book HAVING count(detail) = count(*)"
+    put(sql, "plain", sql.execute(f"SELECT book, 0 FROM books WHERE book NOT IN ({whole})").fetchall())
+    sql.execute(f"PRAGMA user_version = {FORMAT}")
 
 
 def put(sql: sqlite3.Connection, table: str, rows: Iterable[Sequence[object]]) -> None:

@@ -10,6 +10,7 @@ import os
 import zlib
 from collections.abc import Iterator
 from contextlib import suppress
+from copy import deepcopy
 from pathlib import Path
 from typing import IO
 
@@ -17,7 +18,7 @@ import msgspec
 
 from relay.durable import replacing
 from relay.gateway.accounts.database import FILE, Database, sync
-from relay.gateway.accounts.pages import Page
+from relay.gateway.accounts.pages import Books, Page
 
 SPARE_FILE = "usage.spare"
 LENGTH_BYTES = 4
@@ -27,22 +28,22 @@ SLACK_BYTES = 4 * 2**20  # It is written afresh once it is this much larger than
 class Spare:
     def __init__(self, folder: Path) -> None:
         self._folder, self._path = folder, folder / SPARE_FILE
-        self.versions: dict[str, int] = {}
-        self._sound_bytes = 0
+        self._books, self._sound_bytes = Books({}, plain={}), 0
 
     def pages(self) -> Iterator[Page]:
         """Up to any damage. Read them all before any other use."""
-        self.versions, self._sound_bytes = {}, 0
+        self._books, self._sound_bytes = Books({}, plain={}), 0
         with suppress(FileNotFoundError, zlib.error, msgspec.DecodeError), self._path.open("rb") as file:
             size_bytes = os.fstat(file.fileno()).st_size
             while 0 < (length := int.from_bytes(file.read(LENGTH_BYTES))) < size_bytes:
                 page = msgspec.msgpack.decode(zlib.decompress(file.read(length)), type=Page)
-                self.versions[page.book], self._sound_bytes = page.version, file.tell()
+                self._books.note(page)
+                self._sound_bytes = file.tell()
                 yield page
 
     def is_ahead_of(self, database: Database) -> bool:
         theirs = database.versions()
-        return any(theirs.get(book, 0) < version for book, version in self.versions.items())
+        return any(theirs.get(book, 0) < version for book, version in self._books.versions.items())
 
     def follow(self, database: Database) -> None:
         size_bytes = self._path.stat().st_size if self._path.exists() else None
@@ -52,23 +53,23 @@ class Spare:
             for left in self._folder.glob("*.partial"):
                 left.unlink()
             with replacing(self._path) as file:
-                versions, size_bytes = self._append(file, database, {}), file.tell()
-            self.versions, self._sound_bytes = versions, size_bytes
-        elif database.versions() != self.versions:
+                books, size_bytes = self._append(file, database, Books({}, plain={})), file.tell()
+            self._books, self._sound_bytes = books, size_bytes
+        elif not self._books.covers(database.books()):
             with self._path.open("ab") as file:
-                versions = self._append(file, database, self.versions)
+                books = self._append(file, database, self._books)
                 file.flush()
                 os.fsync(file.fileno())
-                self.versions, self._sound_bytes = versions, file.tell()
+                self._books, self._sound_bytes = books, file.tell()
 
-    def _append(self, file: IO[bytes], database: Database, versions: dict[str, int]) -> dict[str, int]:
-        """Returns the versions that the file then has."""
-        wanted = database.versions()
-        while any(versions.get(book, 0) < version for book, version in wanted.items()):
-            pages = database.pages_for(versions)
+    def _append(self, file: IO[bytes], database: Database, books: Books) -> Books:
+        """Returns what the file then has."""
+        wanted, books = database.books(), deepcopy(books)
+        while not books.covers(wanted):
+            pages = database.pages_for(books)
             sync(self._folder)
             for page in pages:
                 packed = zlib.compress(msgspec.msgpack.encode(page), level=1)
                 file.write(len(packed).to_bytes(LENGTH_BYTES) + packed)
-            versions = versions | {page.book: page.version for page in pages}
-        return versions
+                books.note(page)
+        return books

@@ -49,12 +49,8 @@ class Tail:
     def page(self, after: int) -> Page:
         closed = [entry for entry in self.changed(after) if not entry[1].is_open]
         version = closed[PAGE_ROWS][0] if len(closed) > PAGE_ROWS else self.version
-        return Page.of(
-            self.book,
-            after,
-            version,
-            [*(each for each in closed if each[0] <= version), *self._open.values()],
-        )
+        entries = [*(each for each in closed if each[0] <= version), *self._open.values()]
+        return Page.of(self.book, after, version, version, entries)
 
     def forget(self, version: int, day: str) -> None:
         """The closed rows up to that version, and the sums of days before that, which take no more."""

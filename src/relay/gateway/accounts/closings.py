@@ -1,0 +1,32 @@
+"""What a day's lines come to, once some gateways have *closed* it: replaced them with their total. No I/O.
+
+A closing may be all that is left of some lines, so the greater total counts. But Relay 0.5 closes a day from
+plain lines, by which an answer may count twice. Its total is set aside if we have the lines that it was made
+from, or a closing that `is_complete`: one by a gateway that had them.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping
+
+from relay.gateway.accounts.answers import answers_in
+from relay.gateway.accounts.totals import OLD_LINES, Counts, Heading, Row, add_up
+
+
+def with_closings(
+    answers: Mapping[Heading, Counts], lines: Iterable[Row], closings: Iterable[Row]
+) -> Iterator[Row]:
+    """The closing that each heading would now get. `answers` are what the lines come to."""
+    complete, doubtful = dict[Heading, Counts](), dict[Heading, Counts]()
+    for row in closings:
+        totals = complete if row.is_complete else doubtful
+        totals[row.heading] = row.counts.at_least(totals.get(row.heading, row.counts))
+    tenants = {heading.tenant for heading in doubtful.keys() - complete.keys()}
+    plain = (
+        row._replace(detail=None) for row in lines if row.heading.tenant in tenants and not row.is_summed
+    )
+    as_plain = add_up(answer[:2] for answer in answers_in(plain))
+    for heading in answers.keys() | complete.keys() | doubtful.keys():
+        counts = answers.get(heading, Counts()).at_least(complete.get(heading, Counts()))
+        if heading in complete or doubtful.get(heading) in (None, as_plain.get(heading)):
+            yield Row(heading, counts, OLD_LINES, is_complete=True)
+        else:
+            yield Row(heading, counts.at_least(doubtful[heading]), OLD_LINES)
