@@ -5,16 +5,15 @@ import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 
 import pytest
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.errors import UserError
-from relay.gateway.api.admission import ALL_KEPT_BYTES
+from relay.gateway.api.admission import ALL_KEPT_BYTES, MAX_OPEN_CHOICES
 from relay.gateway.api.request_handler import KEEP_ALIVE_S
-from relay.gateway.errors import error_for
 from relay.gateway.server import open_listener
-from relay.placement.record import Reason
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from tests.gateway.readings import HALF_CHARACTERS, TOKENIZER, Reading, connect, metric, reference, request
@@ -32,13 +31,15 @@ def lone():
 
 def test_a_full_ring_refuses_with_429_until_streams_end(lone):
     greedy = request(max_tokens=8000, n=64, stream=True, speculation="off")
-    with connect(lone.url) as http:
-        held = []
-        while not held or held[-1].status_code == 200:
-            held.append(http.send(http.build_request("POST", "/v1/completions", json=greedy), stream=True))
-        # On slow cores a request becomes late in the queue before the front has its fill of streams.
-        is_late = str(error_for(Reason.FULL)).encode() in held[-1].read()
-        assert (held[-1].status_code, held[-1].headers["Retry-After"]) == (429, "25" if is_late else "1")
+    most = MAX_OPEN_CHOICES // 64
+    with connect(lone.url) as http, ThreadPoolExecutor(most) as threads:
+        # Together: one that came to a full ring would wait, and the next would meet the queue's bound.
+        requests = (http.build_request("POST", "/v1/completions", json=greedy) for _ in range(most))
+        held = list(threads.map(partial(http.send, stream=True), requests))
+        refused = http.post("/v1/completions", json=greedy)
+
+        assert [each.status_code for each in held] == [200] * most
+        assert (refused.status_code, refused.headers["Retry-After"]) == (429, "1")
 
     with connect(lone.url) as http:
         lone.wait_until(lambda: metric(http, "vllm:kv_cache_usage_perc") == 0)
