@@ -1,23 +1,23 @@
-# S460: the local operator's key goes to whatever listens on the port
+# S460: the local operator's key went to whatever listened on the port
 
-State: open
+State: mended
 
 ## How it showed
 
-An independent test of the operator's tools found it by reading, and a test with a stand-in server confirms it.
+An independent test of the operator's tools found it by reading, and a test with a stand-in server confirmed it.
 
 ## Cause
 
-So that it needs no key on a gateway's machine, `relay status` answers a 401 from a local port with a key that is derived from `operator-secret` and the port. An agent sends the same to its own API. Neither knows who listens: it may be another user's program while Relay is stopped, or a tunnel. The key lasts, and is good from anywhere, as the tenant `operator`. It is no admin key.
+So that it needs no key on a gateway's machine, `relay status` answered a 401 from a local port with a key that is derived from `operator-secret` and the port. An agent sent the same to its own API. Neither knew who listened: it may be another user's program while Relay is stopped, or a tunnel.
 
 ## Fix
 
-None yet. Checking the listener's user misses a tunnel, and taking the key only from loopback misses a proxy. The gateway should prove that it has the secret before it is sent anything. Deleting `operator-secret` from `~/.local/state/relay`, and restarting, ends a key that has leaked.
+The listener is first sent a challenge, and must answer with a hash of that, of the key and of its own address. So a stranger can neither use an old answer nor ask the gateway for one. Checking the listener's user would miss a tunnel, and taking the key only from loopback would miss a proxy.
 
 ## Test
 
-`test_a_stranger_on_the_port_is_given_no_key_that_a_gateway_would_take`, which is expected to fail.
+`tests/gateway/test_own_key.py`.
 
 ## Cost
 
-None so far.
+One more local request for each. `relay status` of 0.6 needs a key for a gateway that still runs 0.5, and for one behind a local proxy.

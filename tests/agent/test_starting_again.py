@@ -13,7 +13,7 @@ from relay.agent.first_keys import make_first_keys
 from relay.agent.state_folder import Identity, StateFolder
 from relay.control.joining.roster import Roster
 from relay.disk import state_home
-from relay.gateway.keys import SECRET_VARIABLE, own_key
+from relay.gateway.own_key import SECRET_VARIABLE, own_key
 from relay.options import ApiOptions
 from relay.processes import LOOPBACK, Ports, last_line
 from relay.transport.tcp import listen_on, split_address

@@ -20,7 +20,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from relay.gateway.keys import own_headers
+from relay.gateway.own_key import OwnKey
 from relay.processes import LOOPBACK
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
@@ -92,7 +92,7 @@ def run_trial(
             statuses = run_attack(seconds)
             records = traffic.records()
         stages_kept = _stages(cluster) == stages
-        metrics = httpx.get(f"{cluster.url}/metrics", headers=own_headers(cluster.url), timeout=60)
+        metrics = httpx.get(f"{cluster.url}/metrics", auth=OwnKey(cluster.url), timeout=60)
         lag_ms = _loop_lag_ms(metrics.raise_for_status().text)
     served = [record for record in records if record.token_ids]
     return Outcome(

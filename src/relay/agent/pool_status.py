@@ -14,7 +14,7 @@ from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import NotYetError
 from relay.control.joining.cell_gateways import gateways_of
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.gateway.keys import own_headers
+from relay.gateway.own_key import OwnKey
 from relay.transport.http_client import AsyncClient
 
 TIMEOUT_S = 2.0
@@ -43,8 +43,8 @@ class PoolStatus:
         raise NotYetError("none of its gateways answers")
 
     async def _ask_own_front(self, pool: str) -> bytes:
-        headers = own_headers(self._own_url)
-        async with AsyncClient(headers=headers, verify=False, timeout=TIMEOUT_S, trust_env=False) as http:
+        auth = OwnKey(self._own_url)
+        async with AsyncClient(auth=auth, verify=False, timeout=TIMEOUT_S, trust_env=False) as http:
             try:
                 return (
                     (await http.get(f"{self._own_url}/status?pool={pool}&here=1")).raise_for_status().content

@@ -13,8 +13,8 @@ from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.control.joining.roster import Roster
 from relay.gateway.errors import NOT_SERVING
-from relay.gateway.keys import own_headers
 from relay.gateway.monitoring.status import Status
+from relay.gateway.own_key import OwnKey
 from relay.transport.http_client import AsyncClient
 
 EVERY_S = 0.25
@@ -37,15 +37,13 @@ class Readiness:
         self._url, self._gossiper, self._etcd, self._in_use = url, gossiper, etcd, in_use
         self._tell, self._context = tell, 0
         self._drafters: list[str] = []
-        self._operator = own_headers(url)  # Before the gateway starts, which may have to inherit it.
+        self._operator = OwnKey(url)  # Before the gateway starts, which may have to inherit it.
 
     async def watch(self) -> None:
         """For ever."""
         began_s = time.monotonic()
         # The API's certificate names the host that its clients use, which we may not.
-        async with AsyncClient(
-            headers=self._operator, verify=False, timeout=TIMEOUT_S, trust_env=False
-        ) as http:
+        async with AsyncClient(auth=self._operator, verify=False, timeout=TIMEOUT_S, trust_env=False) as http:
             while True:
                 problem = await self._ask_gateway(http)
                 if problem and time.monotonic() - began_s > GRACE_S and not await self._in_use.has_quorum():

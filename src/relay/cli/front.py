@@ -34,9 +34,10 @@ def front(
     from relay.gateway.api.loader import Loader
     from relay.gateway.api.models import Models
     from relay.gateway.cores import Cores
-    from relay.gateway.keys import is_exposed, own_key
+    from relay.gateway.keys import is_exposed
     from relay.gateway.monitoring.request_metrics import FrontMetrics
     from relay.gateway.monitoring.shared_counts import SharedCounts
+    from relay.gateway.own_key import own_key
     from relay.gateway.protocol.core_table import FrontTiming, Home
     from relay.gateway.protocol.messages import Hello
     from relay.gateway.server import open_listener, serve

@@ -144,15 +144,15 @@ def _print_pool(console: "Console", cluster: "Status") -> None:
 def fetch_status(url: str, api_key: str | None, pool: str | None = None) -> bytes:
     import httpx
 
-    from relay.gateway.keys import own_headers
+    from relay.gateway.own_key import OwnKey
     from relay.transport.http_client import client_for
 
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
     try:
         with client_for(url, timeout=TIMEOUT_S, params={} if pool is None else {"pool": pool}) as http:
             response = http.get(f"{url}/status", headers=headers)
-            if response.status_code in (401, 403) and (own := own_headers(url)):
-                response = http.get(f"{url}/status", headers=own)
+            if response.status_code in (401, 403):
+                response = http.get(f"{url}/status", auth=OwnKey(url))
     except (httpx.TransportError, httpx.InvalidURL) as error:
         raise UserError(
             f"No gateway answers at {url} ({error}). Start `relay serve`, or pass --url."

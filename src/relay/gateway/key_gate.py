@@ -1,13 +1,14 @@
-"""The gate before a front's routes. It knows no key: it shows a core the client's, and does as told."""
+"""The gate before a front's routes. It judges no key: it shows a core the client's, and does as told."""
 
 from starlette.datastructures import Headers
-from starlette.responses import HTMLResponse
+from starlette.responses import HTMLResponse, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from relay.gateway.browsers import BrowserRules
 from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
 from relay.gateway.live_page import live_page
+from relay.gateway.own_key import CHALLENGE_HEADER, PROOF_HEADER, proof_of
 from relay.gateway.protocol.messages import Keys
 
 
@@ -23,9 +24,13 @@ class KeyGate:
 
     def __init__(self, app: ASGIApp, cores: Cores, without_keys: BrowserRules) -> None:
         self._app, self._cores, self._without_keys = app, cores, without_keys
+        self._own_key = cores.front.home.key
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         keys = keys_in(headers := Headers(scope=scope))
+        if scope["path"] == "/health" and self._own_key and CHALLENGE_HEADER in headers:
+            proof = proof_of(self._own_key, headers[CHALLENGE_HEADER], scope["server"][0])
+            return await Response(status_code=204, headers={PROOF_HEADER: proof})(scope, receive, send)
         try:
             if (tenant := await self._cores.tenant_of(keys, scope["path"])) is None:
                 self._without_keys.check(scope["method"], headers)

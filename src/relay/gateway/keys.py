@@ -5,30 +5,22 @@ takes none that is revoked. Once the cluster has had a key or such a file, it de
 """
 
 import hmac
-import os
-import secrets
-import threading
 from collections.abc import Iterable
-from contextlib import suppress
-from urllib.parse import urlsplit
 
 import structlog
 
 from relay.control.joining.key_shapes import why_no_key
 from relay.control.joining.keyring import OPERATOR, Issue, Keyring, digest_of, id_of
-from relay.disk import state_home, write_whole
 from relay.gateway.access import AgentsWord
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX
 from relay.gateway.keys_file import KeysFile, read_lines
+from relay.gateway.own_key import own_key
 from relay.options import ApiOptions
-from relay.transport.tcp import is_loopback, is_own
+from relay.transport.tcp import is_loopback
 
 OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
 NOBODY = ""  # The tenant of whoever asks for /health with no valid key.
-SECRET_BYTES = 32
-SECRET_VARIABLE = "_RELAY_OPERATOR_SECRET"
-_CHOOSING_SECRET = threading.Lock()  # The agents of `relay up` are threads.
 GUESSABLE = (
     "A client was refused the key {0}, which is a word that anyone could guess. "
     "If it is yours, give it one from `relay keys create TENANT`. Then: relay keys revoke {0}"
@@ -107,32 +99,6 @@ class ApiKeys:
         if issue and issue.is_admin and path.startswith((ADMIN_PREFIX, *OPERATORS_PATHS)):
             return issue  # Whatever the file lists, or this gateway could take no command.
         return self.of_cluster.look_up(digest, self.file.tenants if self.file else None)
-
-
-def own_key(port: int) -> str:
-    """An operator's key for this user's gateway on this port, so that `relay status` needs none here."""
-    return hmac.new(_own_secret(), str(port).encode(), "sha256").hexdigest()
-
-
-def _own_secret() -> bytes:
-    """With no home to keep it in, it is only for this process and those that it starts from now on."""
-    if SECRET_VARIABLE not in os.environ:
-        path = state_home() / "operator-secret"
-        with suppress(OSError):
-            if not path.exists():
-                write_whole(path, secrets.token_bytes(SECRET_BYTES), keep_existing=True)
-            if len(path.read_bytes().strip(b"\0")) < SECRET_BYTES // 2:  # Cut or zeroed, so easy to guess.
-                write_whole(path, secrets.token_bytes(SECRET_BYTES))
-            return path.read_bytes()
-    with _CHOOSING_SECRET:
-        return os.environ.setdefault(SECRET_VARIABLE, secrets.token_hex(SECRET_BYTES)).encode()
-
-
-def own_headers(url: str) -> dict[str, str]:
-    """Headers that carry `own_key`, if `url` leads to this machine."""
-    parts = urlsplit(url)
-    key = own_key(parts.port) if parts.port and is_own(parts.hostname or "") else None
-    return {"Authorization": f"Bearer {key}"} if key else {}
 
 
 def is_exposed(api: ApiOptions) -> bool:

@@ -7,9 +7,9 @@ from typing import Any
 import httpx
 import msgspec
 
-from relay.gateway.keys import own_headers, own_key
 from relay.gateway.keys_file import read_keys
 from relay.gateway.monitoring.status import Status
+from relay.gateway.own_key import OwnKey, own_key
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import NodeState
 
@@ -56,7 +56,7 @@ def _get(url: str, path: str) -> httpx.Response | None:
     try:
         # It is on this machine: loading the system's authorities would only cost time.
         reply = httpx.get(
-            url + path, headers=own_headers(url), timeout=PROBE_TIMEOUT_S, trust_env=False, verify=False
+            url + path, auth=OwnKey(url), timeout=PROBE_TIMEOUT_S, trust_env=False, verify=False
         )
         return reply.raise_for_status()
     except httpx.HTTPError:

@@ -12,9 +12,9 @@ import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from relay.errors import UserError
-from relay.gateway.keys import own_headers
 from relay.gateway.keys_file import read_keys
 from relay.gateway.monitoring.status import Status
+from relay.gateway.own_key import OwnKey
 
 ANSWER_S = 1.0
 FIRST_ANSWER_S = 10.0
@@ -63,7 +63,7 @@ class Gateways:
         views = []
         for url in self.urls:
             with suppress(httpx.HTTPError):
-                reply = self._get(f"{url}/status", ANSWER_S, own_headers(url))
+                reply = self._get(f"{url}/status", ANSWER_S, OwnKey(url))
                 views.append(msgspec.json.decode(reply.content, type=Status))
         return max(views, key=lambda view: (sum(r.generation for r in view.rings), view.ready), default=None)
 
@@ -72,15 +72,15 @@ class Gateways:
         total = 0.0
         for url in self.urls:
             with suppress(httpx.HTTPError):
-                text = self._get(f"{url}/metrics", FIRST_ANSWER_S, own_headers(url)).text
+                text = self._get(f"{url}/metrics", FIRST_ANSWER_S, OwnKey(url)).text
                 samples = (each for family in text_string_to_metric_families(text) for each in family.samples)
                 total += sum(each.value for each in samples if each.name == metric)
         return total
 
-    def _get(self, url: str, timeout_s: float, headers: dict[str, str] | None = None) -> httpx.Response:
+    def _get(self, url: str, timeout_s: float, auth: OwnKey | None = None) -> httpx.Response:
         # The environment names authorities, as it does for the streams, but no proxy.
         authorities = httpx.create_ssl_context() if url.startswith("https:") else False
         reply = httpx.get(
-            url, headers=headers or self.headers, timeout=timeout_s, trust_env=False, verify=authorities
+            url, headers=self.headers, auth=auth, timeout=timeout_s, trust_env=False, verify=authorities
         )
         return reply.raise_for_status()
