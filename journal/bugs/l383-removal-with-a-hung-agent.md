@@ -1,6 +1,6 @@
-# L383: Removing a gateway whose agent hangs can lose its last two seconds of usage
+# L383: Removing a gateway whose agent hangs could lose its last two seconds of usage
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,15 @@ A gateway whose agent does not answer is taken for one that is down, and is shut
 
 ## Fix
 
-None. The core would have to be asked directly. Take the gateway out of the load balancer, and let its replies end, before removing it.
+The removal fails, and says why. If a gateway's agent is silent, its core's place in etcd shows whether it still serves. One that answers, but does not stop when asked, is not removed either.
+Draining the core through etcd was weighed, but without its agent nothing could confirm that its last page had been copied.
 
 ## Test
 
-`tests/known_issues/test_usage.py` is expected to fail.
+`test_a_gateway_that_serves_while_its_agent_hangs_is_removed_only_once_it_has_stopped` in `tests/agent/test_keeping_usage.py`, and
+`test_usage_is_not_called_taken_over_from_a_gateway_that_cannot_be_asked_to_stop` in `tests/agent/test_copying_books.py`.
 
 ## Cost
 
-None.
+Removing a gateway that has just died waits up to 5 s for its lease to lapse. A running gateway of 0.5 must be stopped first, or be removed with `--force`.
+While etcd has no quorum, a silent gateway is still taken to be down, since removing it may be what restores the quorum. A gateway of 0.5 that carries out a removal makes no such check.

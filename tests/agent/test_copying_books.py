@@ -4,10 +4,12 @@ import asyncio
 import time
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from relay.agent.accounts import UsageQuery
+from relay.control.joining.client import NotFoundError
 from relay.gateway.accounts.book import Book
 from relay.gateway.accounts.courier import Courier
 from relay.gateway.accounts.database import Database
@@ -58,6 +60,16 @@ def test_what_a_gateway_serves_until_it_has_stopped_is_taken_over(tmp_path):
         await agents.of["a"].take_over("b")
 
         assert agents.requests_on("a") == 3
+
+    asyncio.run(story())
+
+
+def test_usage_is_not_called_taken_over_from_a_gateway_that_cannot_be_asked_to_stop(tmp_path):
+    async def story() -> None:
+        agents = Agents(tmp_path, "ab")
+        agents.of["b"].pause = Mock(side_effect=NotFoundError("as from Relay 0.5"))
+        with pytest.raises(ApiError, match="SIGTERM"):
+            await agents.of["a"].take_over("b")
 
     asyncio.run(story())
 

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from relay.agent.accounts_folder import AccountsFolder
 from relay.agent.gossip import Gossiper
-from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
+from relay.control.joining.client import NoAnswerError, NotFoundError, RefusedError, Registrars
 from relay.gateway.accounts.database import Database, damage_notice, sync, those_set_aside
 from relay.gateway.accounts.limiter import Limiter
 from relay.gateway.accounts.pages import COPY_EVERY_S, PARTNERS, Books, Page
@@ -35,7 +35,7 @@ UNWRITTEN_S = 5 * COPY_EVERY_S  # A core that cannot write says so more often th
 MAX_PAGES = 10_000  # In one exchange.
 ENDING_S = 0.3  # A request's record is written within this time of its reply.
 HAND_OVER_TRIES = 3  # A busy gateway may miss one call.
-PAUSING_S = 15.0  # For a gateway's front and core to stop.
+PAUSING_S = 60.0  # For a gateway's front and core to stop.
 
 SILENT = "it does not answer, so what it had not yet copied is missing until it is back"
 UNWRITTEN = "it holds usage in memory that no disk has taken; make room on its disk"
@@ -168,11 +168,22 @@ class Accountant:
         """From a gateway that runs, before it is removed. Nothing that it says afterwards is believed."""
         await self.hand_over(machine)  # Stopping it would lose what is only in its memory.
         address = self._gossiper.roster.gateways[machine].address
-        with suppress(NoAnswerError, RefusedError, TimeoutError):  # Protocol 10 cannot be asked to stop.
+        try:
             async with asyncio.timeout(PAUSING_S):
-                while not await self._ask(address, "pause", bool, {}):  # noqa: ASYNC110
+                while not await self._has_paused(address):  # noqa: ASYNC110
                     await asyncio.sleep(ENDING_S)
+        except (NotFoundError, RefusedError, TimeoutError):  # Protocol 10 cannot be asked.
+            problem = f"{machine} did not stop when asked, so its latest usage would be lost"
+            raise ApiError(503, "not_confirmed", f"{problem}; send it SIGTERM first") from None
         await self.hand_over(machine)
+
+    async def _has_paused(self, address: str) -> bool:
+        try:
+            return await self._ask(address, "pause", bool, {})
+        except NotFoundError:
+            raise
+        except NoAnswerError:
+            return False
 
     async def _gather(self) -> list[Gap]:
         """Fetches every gateway's books. One that cannot write may have given its own to any other."""

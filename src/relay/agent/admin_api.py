@@ -147,8 +147,8 @@ class AdminApi:
     async def _remove(self, caller_of: Callable[[web.Request], Holder], request: web.Request) -> object:
         """Not under `/admin`, since it takes a gateway's certificate, and no key."""
         body, caller = await _body(request, _Removal), machine_of(caller_of(request).name)
-        accountant = None if body.force else self._accountant
-        await removal.remove(self._commands, self._gossiper, body.node, caller, accountant)
+        for_usage = () if body.force else (self._accountant, self._drains)
+        await removal.remove(self._commands, self._gossiper, body.node, caller, *for_usage)
         return body
 
     async def _list_config(self, _: web.Request) -> object:

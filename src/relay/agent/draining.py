@@ -3,22 +3,25 @@
 import asyncio
 import time
 from collections.abc import Container, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
 from relay.agent.commands import Commands
 from relay.agent.etcd_connection import EtcdConnection, pool_prefix, with_edition
 from relay.agent.etcd_in_use import EtcdInUse
+from relay.agent.etcd_rules import ELECTION_S
 from relay.agent.gossip import Gossiper
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Json, Snapshot, put
 from relay.control.joining.roster import FRONT_SUFFIX, machine_of
+from relay.control.membership import LEASE_S
 from relay.control.plan import Member, View
 from relay.gateway.errors import ApiError
 
 LIMIT_S = 600.0
 LOOK_EVERY_S = 0.25
+LAPSE_S = 2 * LEASE_S + ELECTION_S  # A new leader of etcd gives every lease its whole time again.
 REQUEST_LEASE_S = 30  # A node goes on draining once it has seen the request, so that need not last.
 
 
@@ -56,6 +59,22 @@ class Drains:
                     etcd, asked_s = self._etcd.opened.connection, now_s
                     await etcd.ask("kv/txn", success=await _requests(etcd, members))
                 await asyncio.sleep(LOOK_EVERY_S)
+
+    async def outlasts_its_lease(self, name: str) -> bool:
+        """Whether that node runs. One that has just stopped takes seconds. False if etcd cannot say."""
+        deadline_s = time.monotonic() + LAPSE_S
+        with suppress(EtcdError):
+            while await self._is_member(name):
+                if time.monotonic() > deadline_s:
+                    return True
+                await asyncio.sleep(LOOK_EVERY_S)
+        return False
+
+    async def _is_member(self, name: str) -> bool:
+        for pool in self._gossiper.roster.catalog.live:
+            if name in (await self._etcd.opened.connection.view(pool)).members:
+                return True
+        return False
 
     async def _is_busy(self, pool: str, member: Member) -> bool:
         is_live = pool in self._gossiper.roster.catalog.live
