@@ -12,7 +12,15 @@ Only a front knows what its clients were sent, so a core believes its counts, fo
 
 ## Fix
 
-None. A cap at the core's own count stops no liar, which can say that the stream was carried. Cores would have to seal their counts for each other. A record's `generated_tokens` shows a difference.
+None is possible while usage is what clients were told (P113), since only the front sees that. For each check that was tried on paper, an honest front sends the very messages that a liar would:
+
+| check | the honest front that it would bill wrongly |
+|---|---|
+| At least what the core generated | One that is killed with a whole reply unsent, or drops a slow reader's backlog. Its client had nothing, or little. |
+| At most what this core generated | One that carried the stream from a core that is lost, with its count. |
+| At most what any core has sealed | One that answers a `resume` with all of its tokens, or an `echo` with `max_tokens` 0. No ring runs, and the client is told of them all. |
+
+Nor would a cap protect a tenant: the front has its key, and can spend real tokens with it. A record's `generated_tokens` is the cores' own count, and shows a front that lies as a habit.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # S386: A front that is taken over can run an admitted job again for a day
 
-State: open
+State: partly mended
 
 ## How it showed
 
@@ -10,14 +10,19 @@ From a review of the accounts' design.
 
 A grant lets any core carry a stream without asking the one that admitted it, which may be lost. So it outlasts a revocation and passes limits, and no core remembers that its job has ended.
 
+A front could also send any text as the stream's committed tokens, and so have new prompts answered, without end.
+
 ## Fix
 
-None. All cores would have to know of every spent grant. `relay remove` shuts the front out.
+Each core remembers where a carried stream went on from. The grant is then good there only for those tokens and more, and for 32 runs from one place. An honest front's tokens only grow, and it gives up after nine losses.
+
+The rest has no fix. A core that is cut off may finish a job whose tokens never reach the front. The next core must take that stream on, whatever has become of its key or limit (P114, P213),
+and it sees just what a lying front would show it. So each life of each core can be made to go on with one text of that job, within its `max_tokens`. `relay remove` shuts the front out.
 
 ## Test
 
-`tests/known_issues/test_usage.py` is expected to fail.
+`test_a_grant_carries_its_stream_only_onwards` and the next, in `tests/gateway/test_grants.py`. The rest is expected to fail in `tests/known_issues/test_usage.py`.
 
 ## Cost
 
-None.
+A core keeps about 300 bytes for each of the latest 200,000 streams that were carried to it.

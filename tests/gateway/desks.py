@@ -1,10 +1,12 @@
 """A core's desk, and a front's request to it."""
 
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
 from relay.backend.interface import Sampling
+from relay.control.plan import View
 from relay.gateway.desk import ModelLimits, RealDesk
 from relay.gateway.keys import ApiKeys
 from relay.gateway.protocol.bills import Label
@@ -21,7 +23,9 @@ START = Start(1, (KEY,), Job("anyone", (1, 2), 9, Sampling(1, prompt_logprobs=1)
 def desk_with(tmp_path):
     def desk(keys: str, accounts=None) -> RealDesk:
         (path := tmp_path / "keys").write_text(f"{keys}\n")
-        rings, api = SimpleNamespace(), ApiOptions(api_keys=path)
-        return RealDesk(rings, ApiKeys(api, 1), ModelLimits(100, 100), None, None, accounts, None, "toy")
+        rings, api = SimpleNamespace(view=View()), ApiOptions(api_keys=path)
+        return RealDesk(
+            rings, ApiKeys(api, 1), ModelLimits(100, 100), None, None, accounts, MagicMock(), "toy"
+        )
 
     return desk

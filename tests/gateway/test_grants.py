@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from relay.backend.interface import Sampling
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label
-from relay.gateway.protocol.grants import LIFE_S, Grant
-from tests.gateway.billing import report_of
+from relay.gateway.protocol.grants import LIFE_S, MAX_REPEATS, Grant
+from relay.placement.record import Record
+from tests.gateway.billing import accounts_in, report_of
 from tests.gateway.desks import FRONT, KEY, START
 from tests.gateway.desks import desk_with as desk_with
 
@@ -44,6 +45,39 @@ def test_a_grant_admits_no_other_stream(desk_with, grant, changes):
 def test_an_altered_grant_admits_nothing(desk_with, grant, changes):
     with pytest.raises(ApiError, match="valid API key"):
         desk_with(f"{KEY} acme").grant_for(FRONT, replace(START, keys=(), grant=replace(grant, **changes)))
+
+
+@pytest.fixture
+def carry(desk_with, grant, tmp_path):
+    """To a core that no longer takes its key."""
+    desk = desk_with(f"{KEY}0 other", accounts_in(tmp_path))
+
+    def run(*committed: int, generated: int = 1) -> None:
+        start = replace(START, committed=committed, grant=grant, is_carried=True)
+        with desk.admitted(FRONT, start, desk.grant_for(FRONT, start)) as admitted:
+            admitted.on_accepted(Record(start.job, [*committed, *[7] * generated], 0, 0))
+
+    return run
+
+
+@pytest.mark.parametrize("other", [(5,), (5, 9), (9, 6, 7)])
+def test_a_grant_carries_its_stream_only_onwards(carry, other):
+    carry(5)
+    carry(5, 6)
+
+    with pytest.raises(ApiError, match="valid API key"):
+        carry(*other)
+
+
+def test_a_grant_is_spent_by_generating_the_same_tokens_again_and_again(carry):
+    for _ in range(100):
+        carry(generated=0)  # As while no ring is up.
+    for length in range(3):
+        for _ in range(MAX_REPEATS):
+            carry(*[5] * length)
+
+    with pytest.raises(ApiError, match="valid API key"):
+        carry(5, 5)
 
 
 def test_a_grant_lapses(grant):

@@ -25,7 +25,7 @@ from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import Problem, StreamError
 from relay.gateway.keys import ApiKeys
 from relay.gateway.protocol.bills import Line
-from relay.gateway.protocol.grants import Grant, digest_of_job
+from relay.gateway.protocol.grants import Carried, Grant, digest_of_job
 from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Report, Standing, Start
 from relay.gateway.rings import Rings
 from relay.grammar import forms
@@ -92,7 +92,7 @@ class RealDesk:
         self._rings, self._keys, self._limits, self._answer = rings, keys, limits, answer
         self._form_checker, self._form_turns = form_checker, Turns(1)
         self._sound_forms: OrderedDict[tuple[str, bytes], None] = OrderedDict()  # By tenant and digest.
-        self._choices, self._tokens = Ledger(), Ledger()
+        self._choices, self._tokens, self._carried = Ledger(), Ledger(), Carried()
 
     def standing(self) -> Standing:
         return replace(
@@ -113,7 +113,8 @@ class RealDesk:
 
     def grant_for(self, front: Hello, start: Start) -> Grant:
         asked, shown = (start.label.serial, start.choice, digest_of_job(start.job)), start.grant
-        if shown and shown.admits(*asked, time.time()) and shown.is_sealed(self._secret):
+        is_good = shown and shown.admits(*asked, time.time()) and shown.is_sealed(self._secret)
+        if shown and is_good and self._carried.may_go_on(shown, start.committed):
             return shown
         of_key, key = self.tenant_of(front, start.keys, JOBS_PATH), self._keys.id_among(start.keys)
         tenant = start.job.tenant if of_key is None else of_key
@@ -140,6 +141,8 @@ class RealDesk:
             self._tenants_limits.holding(replace(start, job=job)) as hold,
         ):
             yield _Admitted(job, hold, metered)
+        if start.is_carried and metered.generated_tokens:
+            self._carried.on_generated(grant, start.committed)
 
     async def on_report(self, front: Hello, report: Report) -> None:
         await self._accounts.on_report(report, self._caller_of(front, report))

@@ -7,17 +7,20 @@ nor use one for another job.
 
 import hashlib
 import hmac
-from typing import Annotated
+from collections import OrderedDict
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from relay.fields import Count, Seconds, Text
+from relay.fields import Count, Seconds, Text, Tokens
 from relay.gateway.protocol.bills import Word
 from relay.ring.messages import Job
 
 LIFE_S = 24 * 3600  # A stream that is carried later than this is admitted as a new one is.
+MAX_REPEATS = 32  # A front gives a stream up long before it has lost so many links with no token between.
+MAX_CARRIED = 200_000  # A core remembers the latest.
 
 Digest = Annotated[bytes, Meta(max_length=32)]
 
@@ -46,6 +49,36 @@ class Grant(Struct, frozen=True, array_like=True, gc=False):
 
     def admits(self, serial: str, choice: int, job: bytes, now_s: float) -> bool:
         return (self.serial, self.choice, self.job) == (serial, choice, job) and now_s < self.at_s + LIFE_S
+
+
+class _Place(NamedTuple):
+    length: int
+    digest: bytes
+
+    @classmethod
+    def after(cls, tokens: Tokens) -> "_Place":
+        return cls(len(tokens), hashlib.sha256(msgspec.msgpack.encode(tokens)).digest())
+
+
+class Carried:
+    """Where each stream that was carried to this core last went on from, and how often.
+
+    A stream's committed tokens only grow. So a grant that comes with any others is being used again.
+    """
+
+    def __init__(self) -> None:
+        self._by_seal = OrderedDict[bytes, tuple[_Place, int]]()
+
+    def may_go_on(self, grant: Grant, committed: Tokens) -> bool:
+        place, repeats = self._by_seal.get(grant.seal, (_Place.after(()), 0))
+        is_spent = len(committed) == place.length and repeats >= MAX_REPEATS
+        return _Place.after(committed[: place.length]) == place and not is_spent
+
+    def on_generated(self, grant: Grant, committed: Tokens) -> None:
+        place, (last, repeats) = _Place.after(committed), self._by_seal.pop(grant.seal, (None, 0))
+        self._by_seal[grant.seal] = place, repeats + 1 if place == last else 1
+        if len(self._by_seal) > MAX_CARRIED:
+            self._by_seal.popitem(last=False)
 
 
 def digest_of_job(job: Job) -> bytes:
