@@ -20,4 +20,4 @@ The last of `tests/gateway/test_tenant_limits.py`, and `test_more_choices_than_t
 
 ## Cost
 
-A request that reaches the arbiter before the news of the hang-up is still refused.
+A request that reaches the arbiter before the news of the hang-up was still refused: [H520](h520-a-request-outran-its-hang-up.md).

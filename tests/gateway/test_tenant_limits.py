@@ -16,7 +16,7 @@ from relay.control.joining.keyring import Keyring
 from relay.control.joining.tenants import SetTenant, Tenant
 from relay.errors import UserError
 from relay.gateway.accounts.limiter import FORGET_S, KEPT_S, Call, Limiter, Ruling, Use
-from relay.gateway.accounts.limits import Limits, over_limit
+from relay.gateway.accounts.limits import Hold, Limits, over_limit
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.messages import Start
@@ -217,6 +217,41 @@ def test_the_arbiter_hears_of_a_hang_up_without_waiting_for_a_timer():
 
     arbiter = Arbiter(max_streams=1)
     assert with_a_core(arbiter, story)
+
+
+def test_a_request_that_outruns_the_news_of_a_hang_up_is_not_refused():
+    class Late(Arbiter):
+        async def __call__(self, call: Call) -> Ruling:
+            ruling = await super().__call__(call)
+            self.tell("far", 0, ended(left, 1))
+            return ruling
+
+    arbiter = Late(max_streams=1)
+    left = arbiter.new()
+    assert arbiter.allows(left, 0, "far")
+    assert with_a_core(arbiter, starts)
+
+
+@pytest.mark.parametrize("tokens_per_s", [10, 20, 50])
+def test_long_answers_that_start_together_keep_to_the_limit(tokens_per_s):
+    arbiter, holds, by_second = Arbiter(tokens_per_minute=60_000), list[Hold](), list[int]()
+    start = Start(1, (), Job("acme", (1,), 4000, Sampling(1)), (), Label())
+    for at_s in range(600):
+        for hold in holds:
+            hold.record.tokens += [1] * tokens_per_s
+            hold.is_open = len(hold.record.tokens) < 4000
+        by_second.append(len(holds) * tokens_per_s)
+        arbiter.tell("core", at_s, *(hold.take_use() for hold in holds))
+        holds = [hold for hold in holds if hold.is_open]
+        while arbiter.limiter.hear(Call("core", [], False, [(new := Hold(start)).claim]), at_s).denials == [
+            None
+        ]:
+            new.on_told()
+            new.record = Record(start.job, [], 0, 0)
+            holds.append(new)
+
+    minutes = [sum(by_second[at_s : at_s + 60]) / 60_000 for at_s in range(540)]
+    assert max(minutes) <= 1.3 and sum(by_second) >= 0.9 * 600_000
 
 
 def test_a_first_limit_counts_the_streams_that_are_open():

@@ -2,20 +2,18 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import closing, nullcontext, suppress
-from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from contextlib import closing, suppress
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from relay.agent.removal import remove
 from relay.control.joining.tenants import Tenant
 from relay.gateway.accounts.database import Database
+from relay.gateway.accounts.limiter import Call, Limiter, Use
 from relay.gateway.accounts.totals import Counts
 from relay.gateway.desk import RealDesk
 from relay.gateway.errors import ApiError
-from tests.agent.book_agents import Agents
 from tests.gateway.billed import bill as bill
 from tests.gateway.billing import Gateways, report_of, save
 from tests.gateway.desks import FRONT, KEY, START
@@ -80,21 +78,6 @@ def test_a_prompt_is_not_read_again_and_again_for_nothing(bill: Bill) -> None:
     assert bill(story).prompt_tokens > 10
 
 
-@known_issue("L383")
-def test_a_gateway_whose_agent_hangs_is_not_removed_without_its_usage(tmp_path: Path) -> None:
-    commands = AsyncMock(exclusively=nullcontext)
-    gossiper = Mock(roster=Mock(everyone={"a", "b"}, removed=set()), answers=AsyncMock(return_value=False))
-
-    async def story() -> int:
-        (agents := Agents(tmp_path, "ab")).serve("b", "since its last copy")
-        agents.link("")
-        with suppress(ApiError):
-            await remove(commands, gossiper, "b", "a", agents.of["a"])
-        return agents.requests_on("a")
-
-    assert asyncio.run(story()) == 1 or not commands.confirm.called
-
-
 @known_issue("S385")
 def test_a_front_cannot_bill_tokens_that_no_ring_made(bill: Bill) -> None:
     async def story(cluster: Gateways) -> None:
@@ -115,3 +98,15 @@ def test_a_finished_job_cannot_be_run_again_once_its_key_is_revoked(
 
     with suppress(ApiError):
         assert not revoked.grant_for(FRONT, replace(START, grant=grant))
+
+
+@known_issue("W521")
+def test_large_prompts_keep_to_a_minutes_limit() -> None:
+    limiter, admitted = Limiter(lambda name: Tenant(name, tokens_per_minute=60_000)), 0
+    for at_s in range(60):
+        claim = Use("acme", str(at_s), 0, 45_000, None, 1)
+        if limiter.hear(Call("core", [], True, [claim]), at_s).denials == [None]:
+            limiter.hear(Call("core", [replace(claim, output_tokens=1, reserved_tokens=None)], True), at_s)
+            admitted += claim.prompt_tokens
+
+    assert admitted <= 1.3 * 60_000

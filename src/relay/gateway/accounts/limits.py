@@ -19,10 +19,11 @@ from relay.gateway.errors import ApiError, bad_field
 from relay.gateway.protocol.messages import Start
 from relay.placement.record import Record
 
-# Of each choice's output, so many count against a limit from its start. What it does not use is refunded.
+# Of each choice's output, the next so many always count against a limit. What it does not use is refunded.
 RESERVED_TOKENS = 512
 CALL_EVERY_S = 0.5
 TIMEOUT_S = 1.0
+HANG_UP_S = 0.3  # For the news of one to reach the arbiter, by way of another front and core.
 ALONE_S = 2.0  # After a call has failed. By then the agents have chosen another arbiter.
 assert CALL_EVERY_S + TIMEOUT_S < FORGET_S
 
@@ -36,7 +37,8 @@ class Hold:
         job, label, committed = start.job, start.label, len(start.committed)
         self.record: Record | None = None  # Once a ring has accepted it.
         self.verdict: asyncio.Future[Denial | None] | None = None
-        self.is_open, self.is_told = True, False
+        self.is_open, self.is_told, self.was_denied = True, False, False
+        self._max_tokens = job.max_tokens
         self._carried = committed if start.is_carried else None
         reserved = min(job.max_tokens, (0 if start.is_carried else committed) + RESERVED_TOKENS)
         names = job.tenant, label.serial or secrets.token_hex(12), start.choice
@@ -58,7 +60,8 @@ class Hold:
         output = len(self.record.tokens) if self.record else self._carried
         paid = next(each for each in (self._paid, self._carried, output, 0) if each is not None)
         self.on_told(output)
-        reserved = self.claim.reserved_tokens if self.is_open else None
+        ahead = min(self._max_tokens, (output or 0) + RESERVED_TOKENS)
+        reserved = max(ahead, self.claim.reserved_tokens or 0) if self.is_open else None
         return replace(self.claim, output_tokens=output, reserved_tokens=reserved, paid_tokens=paid)
 
 
@@ -79,8 +82,7 @@ class Limits:
         hold, is_limited = Hold(start), self._look_up(start.job.tenant).is_limited
         if is_limited and not start.is_carried:
             hold.verdict = asyncio.get_running_loop().create_future()
-            self._claims.append(hold)
-            self._has_news.set()
+            self._claim(hold)
         else:
             self._open.add(hold)
             if is_limited:
@@ -93,6 +95,10 @@ class Limits:
             if hold.is_told:  # A client that has hung up may be asking another gateway already.
                 self._tell(hold)
                 self._last_calls[hold.claim.serial] = self._next_call
+
+    def _claim(self, hold: Hold) -> None:
+        self._claims.append(hold)
+        self._has_news.set()
 
     def _tell(self, hold: Hold) -> None:
         self._news.append(hold)
@@ -141,6 +147,10 @@ class Limits:
 
     def _on_denials(self, claims: list[Hold], denials: list[Denial | None]) -> None:
         for hold, denial in zip(claims, denials, strict=True):
+            if denial and denial.limit == "requests" and not hold.was_denied:
+                hold.was_denied = True
+                asyncio.get_running_loop().call_later(HANG_UP_S, self._claim, hold)
+                continue
             assert hold.verdict
             hold.verdict.set_result(denial)
             if not denial:
