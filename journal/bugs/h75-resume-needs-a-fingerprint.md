@@ -1,6 +1,6 @@
 # H75: A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,12 @@ It is the cost of mending [W75](w75-resume-of-a-cut-prompt.md), which gave wrong
 
 ## Fix
 
-None yet. Send the stream's `system_fingerprint` with the `resume`.
+The accounts name each answer by its prompt as it was cut ([W391](w391-tokens-alone-on-a-smaller-cluster.md)). The prompt is cut to each size that the cluster has recorded. If just one of those answers is known, the `resume` is of that one.
 
 ## Test
 
-`tests/known_issues/test_resuming.py` is expected to fail. `tests/gateway/test_truncation.py` expects the 400 for the same two cases.
+The last two of `tests/gateway/test_truncation.py`, and the second of `tests/agent/test_shrunken_cache.py`.
 
 ## Cost
 
-None.
+If none is known, or the same request was served under two sizes, it still gets the 400.

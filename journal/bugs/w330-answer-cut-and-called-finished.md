@@ -1,6 +1,6 @@
 # W330: an answer was cut short, and ended `length`
 
-State: mended, but for [W391](w391-tokens-alone-on-a-smaller-cluster.md)
+State: mended
 
 ## How it showed
 

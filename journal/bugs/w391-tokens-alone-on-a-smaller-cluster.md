@@ -1,6 +1,6 @@
 # W391: a chat that is resumed by its tokens alone on a smaller cluster ends `length` early
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,16 @@ Nothing in the request says what room its answer began with, and the tokens are 
 
 ## Fix
 
-None can be right in both cases: the same request on the cluster that began it must end `length` there. Send the `system_fingerprint`.
+The same request must end `length` on the cluster that began it, so a cluster has to know which answers it began. Its accounts already did. Each line of usage now has the size that its reply's fingerprint had (`gateway/accounts/origins.py`).
+A `resume` by tokens alone that may fill the cache asks for it, and goes on as if it had brought that fingerprint. One that the accounts do not know is owed the model's whole context, and so ends `cache_too_small`.
+
+That also mends what [W42](w42-new-setting-cuts-an-answer.md) cost: an answer that began under the smaller cache ends `length`, though the cluster once had a larger.
 
 ## Test
 
-`tests/known_issues/test_resuming.py` is expected to fail.
+`test_a_chat_that_began_elsewhere_is_not_given_this_clusters_room_even_by_a_second_resume`, and the first of `tests/agent/test_shrunken_cache.py`.
 
 ## Cost
 
-None.
+An index on the accounts, and one question to a core. An answer whose gateway died before its first line reached another gets `cache_too_small` where `length` was right.
+If one tenant sent the same prompt and seed to both clusters, the resume is taken for the one that began here.

@@ -38,7 +38,7 @@ def test_a_new_setting_does_not_make_a_cut_answer_look_finished(machines: Machin
     machines.wait_until(small.is_serving)
     room = context_of(small)
     assert room < CONTEXT
-    body = {"prompt": [5] * (room - 8), "max_tokens": 100, "seed": 1, "ignore_eos": True}
+    body = {"prompt": [5] * (room - 8), "max_tokens": 100, "seed": 1, "allowed_token_ids": [5]}
 
     reply = httpx.post(
         f"{small.url}/v1/completions",
@@ -49,10 +49,22 @@ def test_a_new_setting_does_not_make_a_cut_answer_look_finished(machines: Machin
 
     assert reply["error"]["code"] == "cache_too_small"
 
+    def chat(**fields: object) -> dict:
+        body = {"messages": [{"role": "user", "content": " self" * words}], "seed": 1, "ignore_eos": True}
+        return httpx.post(
+            f"{small.url}/v1/chat/completions", json=body | fields, timeout=None, trust_env=False
+        ).json()
 
-def test_a_cut_prompt_is_resumed_only_by_its_fingerprint_under_a_larger_cache(
-    machines: Machines, model: Path
-) -> None:
+    words = 100
+    words += room - 8 - chat(max_tokens=1)["usage"]["prompt_tokens"]
+    (whole,) = chat(return_token_ids=True)["choices"]
+    resume = {"token_ids": whole["token_ids"][:2]}
+    (rest,) = chat(return_token_ids=True, resume=resume)["choices"]
+    assert (rest["token_ids"], rest["finish_reason"]) == (whole["token_ids"][2:], "length")
+    assert chat(resume=resume, user="began elsewhere")["error"]["code"] == "cache_too_small"
+
+
+def test_a_cut_prompt_is_resumed_as_it_was_cut_under_a_larger_cache(machines: Machines, model: Path) -> None:
     def ask(machine: Machine, **fields: object) -> httpx.Response:
         return httpx.post(f"{machine.url}/v1/completions", json=body | fields, timeout=None, trust_env=False)
 
@@ -77,7 +89,7 @@ def test_a_cut_prompt_is_resumed_only_by_its_fingerprint_under_a_larger_cache(
     (rest,) = ask(large, **resume).json()["choices"]
 
     assert (rest["prompt_token_ids"], rest["token_ids"]) == (body["prompt"][-50:], whole["token_ids"][2:])
-    assert ask(large, min_tokens=8, resume=tokens_alone).json()["error"]["param"] == "resume"
+    assert ask(large, min_tokens=8, resume=tokens_alone).json()["choices"] == [rest]
 
 
 def test_the_last_of_two_gateways_cuts_a_prompt_as_the_other_did(machines: Machines, model: Path) -> None:

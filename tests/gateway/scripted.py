@@ -1,7 +1,9 @@
 """A gateway's request path in this process, over a ring that gives the tokens which a test chooses."""
 
 import asyncio
+import math
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from functools import cache
 
@@ -22,6 +24,7 @@ from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.gateway.monitoring.shared_counts import SharedCounts
+from relay.gateway.protocol.details import tenants_digest
 from relay.placement.record import Reason
 
 END = 0  # The toy's end-of-text.
@@ -61,13 +64,21 @@ class History:
     """Implements `ContextHistory`."""
 
     def __init__(self) -> None:
-        self._contexts = set[int]()
+        self._contexts, self._sizes = set[int](), defaultdict(set)
 
     async def record_context(self, context: int) -> None:
         self._contexts.add(context)
 
     async def past_contexts(self) -> set[int]:
         return self._contexts
+
+    async def began_under(self, digest: str) -> int | None:
+        return max(self._sizes[digest], key=lambda size: size or math.inf, default=None)
+
+    def on_report(self, report) -> None:
+        for line in report.lines:
+            if not line.resumed_tokens:
+                self._sizes[tenants_digest(line.digest, report.tenant)].add(line.detail.began_under)
 
 
 class ScriptedGateway:
@@ -100,10 +111,11 @@ class ScriptedGateway:
         return stream
 
     async def settle(self, report, bill) -> bool:
+        self.report(report, bill)
         return True
 
     def report(self, report, bill) -> None:
-        """It keeps no book."""
+        self._history.on_report(report)
 
     async def serve(self, path: str, body: bytes, send) -> None:
         has_ended, self.out_of_time, self.has_closed_a_stream = (asyncio.Event() for _ in range(3))
@@ -118,7 +130,7 @@ class ScriptedGateway:
                 has_ended.set()
 
         try:
-            request = await fitted(self._parsed(path, body), self._admissions.context, self._history)
+            request = await fitted(self._parsed(path, body), self.model.name, self._admissions, self._history)
             self._admissions.check_share(request)
             request = self._admissions.with_room(request)
             choices = make_choices(request, self.model)

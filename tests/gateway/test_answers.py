@@ -9,6 +9,7 @@ import anthropic
 import openai
 import pytest
 
+from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.open_model import OpenModel
 from relay.gateway.api.routes import ROUTES, open_preprocessor
 from relay.gateway.api.served_model import ServedModel
@@ -106,7 +107,9 @@ def test_the_echo_of_a_prompt_that_is_cut_to_the_cache_is_what_was_kept(gateway)
     parsed = ROUTES["/v1/completions"].prepare(json.dumps(body).encode(), gateway.model, None)
     model = opened(gateway.model, open_preprocessor(lambda: gateway.model))
 
-    cut = asyncio.run(model.with_echoes_cut(asyncio.run(fitted(parsed, 64, History()))))
+    cut = asyncio.run(
+        model.with_echoes_cut(asyncio.run(fitted(parsed, "toy", AdmissionControl(gateway, 64), History())))
+    )
 
     assert cut.prompts[0].echo == gateway.model.decode(body["prompt"][-60:])
 

@@ -51,6 +51,16 @@ def test_an_errors_prefix_is_refused_by_another_model(gateway):
     assert reply.json()["error"]["code"] == "fingerprint_mismatch"
 
 
+def test_a_chat_that_began_elsewhere_is_not_given_this_clusters_room_even_by_a_second_resume(gateway):
+    gateway.cache_slots = [256]
+    error = gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7]}}).json()["error"]
+    room = gateway.terms.room_slots
+
+    gateway.http.post(CHAT, json=BODY | {"resume": error["committed"]})
+
+    assert gateway.terms.room_slots == room > 500
+
+
 def test_tokens_whose_check_broke_off_are_not_handed_back_as_this_models(gateway):
     gateway.follows_other_tokens, gateway.age_s = True, 60
 
@@ -86,6 +96,7 @@ def test_llama_cpps_first_chunk_has_the_fingerprint_to_resume_with(gateway):
 
 def test_a_resume_by_tokens_alone_passes_its_room_on_to_the_next(gateway):
     gateway.cache_slots = [256]
+    gateway.http.post(CHAT, json=BODY)
     committed = gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7]}}).json()["error"][
         "committed"
     ]

@@ -40,15 +40,15 @@ def test_a_stream_resumes_from_the_prompt_that_it_began_with(gateway, began_unde
     [
         ([128, 256], 200, 99),
         ([], 128, 99),
-        ([64], 64, None),
-        ([64], 128, None),
+        ([64], 64, 60),
+        ([64], 128, 60),
         ([64, 128], 128, None),
         ([64, 80], 80, None),
-        ([64], CHECKPOINT.config.context, None),
-        ([64, CHECKPOINT.config.context], 64, None),  # Nothing records that the cache was large for a while.
+        ([64], CHECKPOINT.config.context, 60),
+        ([64, CHECKPOINT.config.context], 64, None),
     ],
 )
-def test_a_resume_by_its_tokens_alone_is_refused_if_its_prompt_may_have_been_cut_to_a_cache(
+def test_a_resume_by_its_tokens_alone_is_refused_only_if_its_prompt_was_cut_in_several_ways(
     gateway, served_under, resumed_under, kept
 ):
     gateway.tokens = [7, 8, 9, 10]
@@ -63,3 +63,11 @@ def test_a_resume_by_its_tokens_alone_is_refused_if_its_prompt_may_have_been_cut
         assert reply.json()["choices"][0]["prompt_token_ids"] == PROMPT[-kept:]
     else:
         assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]
+
+
+def test_tokens_alone_are_refused_if_their_prompt_may_have_been_cut_and_nothing_says_whether(gateway):
+    gateway.http.post("/v1/completions", json=BODY | {"user": "another"}).raise_for_status()
+
+    reply = gateway.http.post("/v1/completions", json=BODY | {"resume": {"token_ids": [7]}})
+
+    assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]

@@ -33,6 +33,7 @@ def gateway(
     from relay.control.host import RealHost
     from relay.control.orders import OrdersFile
     from relay.gateway.access import AgentsWord
+    from relay.gateway.accounts.origins import Origins
     from relay.gateway.accounts.tabs import Accounts
     from relay.gateway.core import run_core
     from relay.gateway.keys import ApiKeys
@@ -48,4 +49,5 @@ def gateway(
     )
     pools = Pools(host, GatewaySettings(name, site, advertise, emulated), OrdersFile(orders))
     accounts = Accounts(name, accounts_dir)
-    uvloop.run(run_core(host, pools, ApiKeys(api, port, word), word, accounts, drain_s))
+    origins = Origins(accounts_dir, accounts.book)
+    uvloop.run(run_core(host, pools, ApiKeys(api, port, word), word, accounts, origins, drain_s))

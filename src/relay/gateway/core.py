@@ -15,6 +15,7 @@ from relay.control.host import RealHost
 from relay.gateway.access import AgentsWord
 from relay.gateway.accounts.courier import Courier
 from relay.gateway.accounts.limits import Limits
+from relay.gateway.accounts.origins import Origins
 from relay.gateway.accounts.tabs import Accounts
 from relay.gateway.core_routes import CoreRoutes
 from relay.gateway.desk import ModelLimits, RealDesk, open_form_checker
@@ -35,7 +36,13 @@ log = structlog.get_logger()
 
 
 async def run_core(
-    host: RealHost, pools: Pools, keys: ApiKeys, word: AgentsWord, accounts: Accounts, drain_s: float
+    host: RealHost,
+    pools: Pools,
+    keys: ApiKeys,
+    word: AgentsWord,
+    accounts: Accounts,
+    origins: Origins,
+    drain_s: float,
 ) -> None:
     """Returns after SIGTERM once its streams have ended or moved, or after SIGINT once its own front has."""
     prepare_loop()
@@ -55,7 +62,7 @@ async def run_core(
 
     def desk_for(pool: OpenPool) -> RealDesk:
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)
-        routes = CoreRoutes(pool.rings, word, limits.context, status, registry)
+        routes = CoreRoutes(pool.rings, word, limits.context, status, registry, origins)
         return RealDesk(
             pool.rings, keys, limits, form_checker, routes.answer, accounts, tenants_limits, pool.facts.name
         )

@@ -10,8 +10,9 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, gener
 
 from relay.control.joining.keyring import OPERATOR
 from relay.gateway.access import AgentsWord
+from relay.gateway.accounts.origins import Origins
 from relay.gateway.errors import ApiError, not_serving
-from relay.gateway.interface import ADMIN_PREFIX, CONTEXTS_PATH, Problem
+from relay.gateway.interface import ADMIN_PREFIX, CONTEXTS_PATH, ORIGINS_PATH, Problem
 from relay.gateway.monitoring.status import Status
 from relay.gateway.protocol.messages import Answer, Ask
 from relay.gateway.rings import Rings
@@ -28,9 +29,10 @@ class CoreRoutes:
         most_context: int,
         status: Callable[[str], Status | None],
         registry: CollectorRegistry,
+        origins: Origins,
     ) -> None:
         self._rings, self._word, self._most_context = rings, word, most_context
-        self._status, self._registry = status, registry
+        self._status, self._registry, self._origins = status, registry, origins
         self._turn = asyncio.Lock()
 
     async def answer(self, ask: Ask, tenant: str | None) -> Answer:
@@ -41,6 +43,8 @@ class CoreRoutes:
             return _json(ask, {"status": "ok", "max_model_len": self._context})
         if ask.path == CONTEXTS_PATH:
             return _json(ask, await self._contexts(ask))
+        if ask.path == ORIGINS_PATH:
+            return _json(ask, await self._origins.began_under(ask.body.decode(errors="replace")))
         if ask.path.startswith(ADMIN_PREFIX) and {".", ".."}.isdisjoint(ask.path.split("/")):
             return await self._ask_agent(ask)  # Dots would lead to its other routes.
         async with self._turn:  # Each takes milliseconds, so only one runs in a pass of the event loop.

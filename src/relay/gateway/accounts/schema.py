@@ -44,6 +44,7 @@ _SEALS = [
     "CREATE TABLE seals AS SELECT 0 AS total",
 ]
 _PLAIN = "CREATE TABLE plain (book TEXT PRIMARY KEY, version INTEGER, seal) WITHOUT ROWID"  # As in `Books`.
+_BY_DIGEST = "CREATE INDEX IF NOT EXISTS by_digest ON counts (digest)"
 _TRIGGERS = [
     f"""CREATE TRIGGER IF NOT EXISTS {table}_{event} AFTER {event} ON {table}
     BEGIN UPDATE seals SET total = total {change}; END"""
@@ -72,7 +73,7 @@ def migrate(sql: sqlite3.Connection) -> None:
     """In a transaction. A new file goes the same way as one of Relay 0.5, which had no seals."""
     if (found := format_of(sql)) >= FORMAT:
         return
-    for statement in (*(() if found else (*_FIRST_FORMAT, *_SEALS)), _PLAIN, *_TRIGGERS):
+    for statement in (*(() if found else (*_FIRST_FORMAT, *_SEALS)), _PLAIN, _BY_DIGEST, *_TRIGGERS):
         sql.execute(statement)
     for table in () if found else SEALED:
         put(sql, table, [row[:-1] for row in sql.execute(f"SELECT * FROM {table}")])

@@ -4,7 +4,6 @@ What must always hold: a request joins the book's sums only if no other book can
 """
 
 import asyncio
-import hashlib
 import secrets
 import time
 from collections.abc import Iterator
@@ -25,6 +24,7 @@ from relay.gateway.accounts.spans import Spans, open_spans
 from relay.gateway.accounts.totals import OPEN_DAYS, Counts, Heading, Row, day_of
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label, Line, Summary
+from relay.gateway.protocol.details import tenants_digest
 from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Report, Start
 from relay.logs import USAGE_LOST
@@ -67,7 +67,7 @@ class Tab:
         of_prompt = (detail.prompt_tokens, detail.cached_tokens) if is_first else (0, 0)
         counts = Counts(int(is_first and line.choice == 0), *of_prompt, line.output_tokens)
         name = f"{line.choice}/{self.label.serial}"
-        digest = hashlib.sha256(f"{line.digest}\n{self.caller.tenant}".encode()).hexdigest()[:32]
+        digest = tenants_digest(line.digest, self.caller.tenant)
         row = Row(heading, counts, name, digest, line.resumed_tokens, is_open=True, detail=detail)
         row = self.lines[line.choice] = max(row, self.lines.get(line.choice, row), key=recency)
         return row

@@ -55,14 +55,19 @@ class AdmissionControl:
         """
         self.check_room(request)
         needed = self._needed_slots(request)
-        if request.has_fingerprint:
+        if request.is_by_tokens_alone and request.must_fit:
+            return replace(request, room_slots=_longest(request))
+        if request.has_fingerprint or request.resumed:
             return replace(request, room_slots=min(needed, request.began_under or needed))
-        if request.resumed or not (request.cut_to or self.cluster.cache_slots):
+        if not (request.cut_to or self.cluster.cache_slots):
             # We cannot tell. Unless all of it had to fit, the core that accepts it is to say.
             return replace(request, room_slots=_longest(request) if request.must_fit else 0)
         context = request.cut_to or self.context
         began_under = context if request.cut_to or context < needed else None
         return replace(request, room_slots=min(needed, context), began_under=began_under)
+
+    def may_fill_cache(self, request: ParsedRequest) -> bool:
+        return max(self.cluster.cache_slots, default=0) < self._needed_slots(request)
 
     def began_under(self, request: ParsedRequest, room_slots: int) -> int | None:
         """As in `ParsedRequest`, for one whose room a core has had to say."""

@@ -13,10 +13,10 @@ import structlog
 from relay.control.orders import Orders, OrdersFile
 from relay.errors import UserError
 from relay.gateway.api.addressee import Addressee, guessed_model
+from relay.gateway.api.fingerprints import without_cut
 from relay.gateway.api.open_model import OpenModel
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
 from relay.gateway.api.preprocessor import Preprocessor
-from relay.gateway.api.truncation import without_cut
 from relay.gateway.cores import Cores
 from relay.gateway.errors import model_not_found, not_serving
 from relay.gateway.interface import DRAINING, Problem

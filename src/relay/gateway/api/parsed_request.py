@@ -91,6 +91,11 @@ class ParsedRequest(Struct, frozen=True, tag=True):
         return self.prompts[0].job.tenant
 
     @property
+    def is_by_tokens_alone(self) -> bool:
+        """It resumes an answer, and does not say on which model or under what KV cache that began."""
+        return bool(self.resumed) and not self.has_fingerprint
+
+    @property
     def warms_cache(self) -> bool:
         """It asks for nothing back, and so only that its prompt be prefilled."""
         return self.prompts[0].stop_criteria.max_tokens == 0 and not self.options.echoes_prompt

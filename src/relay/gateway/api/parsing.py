@@ -9,10 +9,10 @@ from relay.backend.interface import Sampling
 from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody
 from relay.gateway.api.content import flatten
 from relay.gateway.api.detokenizer import StopCriteria
+from relay.gateway.api.fingerprints import cut_in_fingerprint, fingerprint_with_cut
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt, ReplyOptions, Truncation
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import OutputConstraint
-from relay.gateway.api.truncation import cut_in_fingerprint, fingerprint_with_cut
 from relay.gateway.errors import bad_field, context_exceeded
 from relay.grammar.states import GrammarError
 from relay.ring.messages import Job

@@ -13,7 +13,6 @@ from functools import partial
 from operator import attrgetter
 from typing import Protocol
 
-import msgspec
 import structlog
 from starlette.datastructures import Headers, MutableHeaders
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -24,7 +23,7 @@ from relay.gateway.api.replies import Reply
 from relay.gateway.errors import ApiError
 from relay.gateway.key_gate import keys_in
 from relay.gateway.protocol.bills import MAX_REQUEST_ID_CHARS, Label, Line, Summary
-from relay.gateway.protocol.details import Detail, Ending, marks_of
+from relay.gateway.protocol.details import Detail, Ending, choices_digest, hash_of_prompt, marks_of
 from relay.gateway.protocol.errands import Bill, Item
 from relay.gateway.protocol.messages import Report
 from relay.placement.record import Reason
@@ -71,7 +70,7 @@ class Receipt:
         return round(time.monotonic() - self._arrived_s, 4)
 
     def on_parsed(self, request: ParsedRequest, choices: Sequence[Choice], reply: Reply) -> None:
-        self._request, self._choices = request, choices
+        self._request, self._choices, self._reply = request, choices, reply
         names = self._bill.label.serial, self._given_id or reply.id
         self._bill.label = Label(*names, len(choices), request.prompt_tokens, reply.model_name)
 
@@ -126,9 +125,7 @@ class Receipt:
         assert self._request
         job, first = choice.job, choice.index - choice.index % len(self._request.seeds)
         if first not in self._prompts:
-            asked = msgspec.msgpack.encode((self._bill.label.model, job.prompt))
-            self._prompts[first] = hashlib.sha256(asked).digest()
-        seed = f"{job.sampling.seed:x}" if job.sampling.temperature else ""  # A greedy `resume` needs none.
+            self._prompts[first] = hash_of_prompt(self._bill.label.model, job.prompt)
         resumed = len(self._request.resumed)
         counts = tokens > resumed or self._ending == Ending.COMPLETE
         detail = Detail(
@@ -142,8 +139,9 @@ class Receipt:
             _CLOCK,
             self._began_ms,
             self._ended_ms,
+            self._reply.began_under or 0,
         )
-        return Line(choice.index, self._prompts[first].hex()[:24] + seed, resumed, tokens, detail)
+        return Line(choice.index, choices_digest(self._prompts[first], job.sampling), resumed, tokens, detail)
 
 
 def _now_ms() -> int:

@@ -1,4 +1,4 @@
-"""Checks a `resume` that names no fingerprint, where its stream may have begun on another model.
+"""Checks a `resume` that names no fingerprint, since its stream may have begun on another model.
 
 Output is a function of the request. So if this model writes those very tokens, going on mixes nothing.
 """

@@ -11,9 +11,9 @@ import msgspec
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
+from relay.gateway.api.fingerprints import fingerprint_with_cut, without_cut
 from relay.gateway.api.parsed_request import ParsedRequest, ignored_header
 from relay.gateway.api.served_model import ModelFacts
-from relay.gateway.api.truncation import fingerprint_with_cut, without_cut
 from relay.gateway.errors import ApiError
 
 Json = dict[str, Any]
@@ -38,6 +38,7 @@ class Reply(ABC):
         self.headers = ignored_header(request.options.ignored)
         self.model_name = model.name
         self.blocks = Blocks()  # Those of this reply, in a dialect that sends blocks.
+        self.began_under = request.began_under
         self._fingerprint = fingerprint_with_cut(model.system_fingerprint, request.began_under)
         # While resumed tokens are being checked, no error may hand them back under this model's fingerprint.
         self.is_vouched_for = True
@@ -46,6 +47,7 @@ class Reply(ABC):
 
     def on_began_under(self, context: int | None) -> None:
         """If its request could not say, this comes before the first token."""
+        self.began_under = context
         self._fingerprint = fingerprint_with_cut(without_cut(self._fingerprint), context)
 
     def first_events(self) -> bytes:

@@ -139,11 +139,12 @@ class Api:
                 whole.headers.update(ignored_header(parsed.ignored))
                 return whole
             assert route.reply is not None
-            if parsed.truncation:
+            if parsed.truncation or parsed.is_by_tokens_alone:
                 admissions.check_share(parsed)
                 with model.in_use(), admissions.counting(parsed):  # It may wait for the other gateways.
                     history = ClustersHistory(admissions.cluster, request.scope["keys"])
-                    parsed = await model.with_echoes_cut(await fitted(parsed, admissions.context, history))
+                    parsed = await fitted(parsed, model.facts.name, admissions, history)
+                    parsed = await model.with_echoes_cut(parsed)
             admissions.check_share(parsed)
             parsed = admissions.with_room(parsed)
             choices = make_choices(parsed, model.facts)

@@ -1,9 +1,10 @@
-"""`truncate_prompt_tokens: -1` where the KV cache sets the context, which only the event loop knows.
+"""Fits a request to the KV cache that its answer begins under, which only the event loop knows.
 
-The cache's size changes with a failover. What must always hold: a stream is resumed from the prompt that it
-began with. So a reply whose prompt was cut to the cache has that size after its `system_fingerprint`, as has
-one that may fill the cache. A `resume` that lacks it is cut to the model's context, and is refused if the
-cluster may have cut it shorter.
+The cache's size changes with a failover. What must always hold: a stream is resumed with the prompt and the
+room that it began with. So a reply whose prompt `truncate_prompt_tokens: -1` cut to the cache has that size
+after its `system_fingerprint`, as has one that may fill the cache. For a `resume` with no fingerprint, the
+cluster's accounts are asked. If they do not know its answer, that has the whole of the model's context, and
+it is refused if the cluster may have cut its prompt.
 """
 
 from collections.abc import Set
@@ -12,34 +13,25 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
+from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt
 from relay.gateway.cores import Cells
 from relay.gateway.errors import bad_field
-from relay.gateway.interface import CONTEXTS_PATH
+from relay.gateway.interface import CONTEXTS_PATH, ORIGINS_PATH
+from relay.gateway.protocol.details import choices_digest, hash_of_prompt, tenants_digest
 from relay.gateway.protocol.messages import Ask, Keys
-
-_BEFORE_SIZE = "_cut"
-
-
-def fingerprint_with_cut(fingerprint: str, cut_to: int | None) -> str:
-    return f"{fingerprint}{_BEFORE_SIZE}{cut_to}" if cut_to else fingerprint
-
-
-def without_cut(fingerprint: str) -> str:
-    return fingerprint.partition(_BEFORE_SIZE)[0]
-
-
-def cut_in_fingerprint(fingerprint: str) -> int | None:
-    size = fingerprint.partition(_BEFORE_SIZE)[2]
-    return int(size) if size.isdecimal() and len(size) < 10 else None
 
 
 class ContextHistory(Protocol):
-    """The sizes of KV cache that the cluster has cut prompts to. Both methods raise ApiError."""
+    """What the cluster remembers of its KV caches' sizes. Each method raises ApiError."""
 
     async def record_context(self, context: int) -> None: ...
 
-    async def past_contexts(self) -> Set[int]: ...
+    async def past_contexts(self) -> Set[int]:
+        """Those that it has cut prompts to."""
+
+    async def began_under(self, digest: str) -> int | None:
+        """As in `Detail`, or None if it is not known to have begun that choice."""
 
 
 class ClustersHistory:
@@ -55,24 +47,64 @@ class ClustersHistory:
         answer = await self._cells.ask(Ask(0, self._keys, CONTEXTS_PATH))
         return msgspec.json.decode(answer.body, type=frozenset[int])
 
+    async def began_under(self, digest: str) -> int | None:
+        answer = await self._cells.ask(Ask(0, self._keys, ORIGINS_PATH, body=digest.encode()))
+        size: int | None = msgspec.json.decode(answer.body, type=int | None)
+        return size
 
-async def fitted(request: ParsedRequest, context: int, history: ContextHistory) -> ParsedRequest:
+
+async def fitted(
+    request: ParsedRequest, model: str, admissions: AdmissionControl, history: ContextHistory
+) -> ParsedRequest:
     """With as much of each prompt as leaves room for the output, if it asks for that."""
+    if request.is_by_tokens_alone:
+        return await _as_it_began(request, model, admissions, history)
     if (asked := request.truncation) is None:
         return request
-    needed = asked.output_tokens + max(len(each.job.prompt) for each in request.prompts)
-    if not asked.context and (request.resumed or request.scored_tokens):
-        if min(await history.past_contexts(), default=needed) < needed:
-            raise bad_field(
-                "resume", "needs its stream's system_fingerprint, which says where its prompt was cut"
-            )
+    if (context := asked.context or admissions.context) >= _uncut_slots(request):
         return request
-    if (context := asked.context or context) >= needed:
-        return request
-    if (kept := context - asked.output_tokens) < 1:
+    if context <= asked.output_tokens:
         raise bad_field("truncate_prompt_tokens", f"must leave between 1 and {context} tokens")
     if not asked.context:
         await history.record_context(context)
+    return _cut_to(context, request)
+
+
+async def _as_it_began(
+    request: ParsedRequest, model: str, admissions: AdmissionControl, history: ContextHistory
+) -> ParsedRequest:
+    cuts: list[ParsedRequest] = []
+    if asked := request.truncation:
+        sizes = range(asked.output_tokens + 1, _uncut_slots(request))
+        cuts = [_cut_to(each, request) for each in await history.past_contexts() if each in sizes]
+    if not cuts and (request.must_fit or not admissions.may_fill_cache(request)):
+        return request
+    ways = [(each, await history.began_under(_digest_of(each, model))) for each in (request, *cuts)]
+    if len(known := [(each, size) for each, size in ways if size is not None]) == 1:
+        begun, size = known[0]
+        # A size that would cut this prompt is that of another request, which asked for less output.
+        return replace(begun, began_under=begun.cut_to or (size if size >= _uncut_slots(request) else None))
+    if cuts:
+        raise bad_field(
+            "resume", "needs its stream's system_fingerprint, which says where its prompt was cut"
+        )
+    return request
+
+
+def _digest_of(request: ParsedRequest, model: str) -> str:
+    job = request.prompts[0].job
+    return tenants_digest(choices_digest(hash_of_prompt(model, job.prompt), job.sampling), job.tenant)
+
+
+def _uncut_slots(request: ParsedRequest) -> int:
+    """The least context under which none of its prompts is cut."""
+    longest = max(len(each.job.prompt) for each in request.prompts)
+    return request.truncation.output_tokens + longest if request.truncation else longest
+
+
+def _cut_to(context: int, request: ParsedRequest) -> ParsedRequest:
+    assert request.truncation
+    kept = context - request.truncation.output_tokens
     return replace(request, prompts=tuple(_last(kept, each) for each in request.prompts), cut_to=context)
 
 

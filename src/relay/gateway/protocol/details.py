@@ -11,9 +11,11 @@ from enum import IntEnum
 from itertools import pairwise
 from typing import Annotated
 
+import msgspec
 from msgspec import Meta, Struct
 
-from relay.fields import Count
+from relay.backend.interface import Sampling
+from relay.fields import Count, Tokens
 
 MARK_BYTES = 4
 
@@ -40,10 +42,25 @@ class Detail(Struct, frozen=True, array_like=True, gc=False):
     clock: Count  # Stands for the machine that gave the next two.
     began_ms: Milliseconds
     ended_ms: Milliseconds = 0  # Only of a whole reply that failed.
+    began_under: Count = 0  # The KV cache's size in its reply's fingerprint, if that has one.
 
     def skew_ms(self, other: "Detail", between_machines_ms: int) -> int:
         """By how much their times may disagree."""
         return 0 if self.clock == other.clock else between_machines_ms
+
+
+def hash_of_prompt(model: str, prompt: Tokens) -> bytes:
+    return hashlib.sha256(msgspec.msgpack.encode((model, prompt))).digest()
+
+
+def choices_digest(prompt_hash: bytes, sampling: Sampling) -> str:
+    """As in a `Line`. A greedy `resume` needs no seed."""
+    return prompt_hash.hex()[:24] + (f"{sampling.seed:x}" if sampling.temperature else "")
+
+
+def tenants_digest(digest: str, tenant: str | None) -> str:
+    """A choice's digest, as the accounts have it."""
+    return hashlib.sha256(f"{digest}\n{tenant}".encode()).hexdigest()[:32]
 
 
 def marks_of(tokens: Sequence[int], resumed: int, length: int, salt: bytes) -> bytes:
