@@ -1,6 +1,6 @@
 # W331: a `resume` by tokens alone mixed two models
 
-State: mended, but for [W390](w390-tokens-alone-on-a-new-cluster.md)
+State: mended. The fix gave way to that of [W390](w390-tokens-alone-on-a-new-cluster.md)
 
 ## How it showed
 

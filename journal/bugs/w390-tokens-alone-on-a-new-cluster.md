@@ -1,6 +1,6 @@
 # W390: a new cluster goes on from another model's tokens
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,15 +12,16 @@ Such a request is the same, byte for byte, as one that resumes the cluster's own
 
 ## Fix
 
-None. Send the `system_fingerprint`, as an error's `committed` and Relay's own client do.
+Every such `resume` is now generated again first, with its tokens as drafts, and with keep-alives. The record of which models a name has had, which said when to do that, is gone.
 
-Checking every such `resume` would mend it, and is one condition in `RequestHandler._admit`. It was not chosen: on an unchanged cluster, the documented `resume` would then wait for as long as its tokens first took, if speculation is off.
-A lost front's clients would all do that work again at once.
+The accounts could often show that an answer began here, but not that its last tokens did: they lag behind the client, and name a model only by its name.
 
 ## Test
 
-`tests/known_issues/test_resuming.py` is expected to fail.
+`test_a_new_cluster_does_not_go_on_from_another_models_tokens_alone`, in `tests/gateway/test_resume_checks.py`.
 
 ## Cost
 
-None.
+On an idle ring of the toy over Harbourline's links, a `resume` after 250 tokens has its next after 1.1 s, and not 0.26 s. Without speculation it takes as long as those tokens first did.
+A lost front's clients all do that work at once, unless they send the `system_fingerprint`, as an error's `committed` and Relay's own client do.
+A `resume` that is used to put words in a model's mouth now needs the fingerprint.

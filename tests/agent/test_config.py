@@ -118,13 +118,13 @@ def test_serve_run_again_changes_the_flags_that_differ_and_founds_no_new_etcd(pa
 
 
 def test_tokens_alone_resume_a_stream_only_if_the_present_model_would_have_written_them(pair):
-    def follows_other_tokens() -> bool:
-        return any(each.follows_other_tokens for each in pair.first.folder.orders().pools)
+    def has_new_model() -> bool:
+        return any(each.names and each.id not in before for each in pair.first.folder.orders().pools)
 
-    assert not follows_other_tokens()
+    before = {each.id for each in pair.first.folder.orders().pools}
     pair.first.command.append('--override-generation-config={"temperature": 0}')
     pair.machines.reboot(pair.first)
-    pair.machines.wait_until(lambda: pair.first.has_said("Serving at") and follows_other_tokens())
+    pair.machines.wait_until(lambda: pair.first.has_said("Serving at") and has_new_model())
 
     old, new = reference(30), reference(30, temperature=0)
     with connect(pair.first.url) as http:

@@ -47,6 +47,7 @@ def test_a_second_model_is_added_and_removed_and_no_request_fails(changing: Chan
         with stock_load(url, 6, TOKENS, model="small") as small:
             changing.machines.wait_until(lambda: len(small) > 12)
         resumed = {"prompt": [7], "max_tokens": 3, "seed": 1, "user": "both", "resume": {"token_ids": [5]}}
+        resumed["allowed_token_ids"] = [5]
         for name in ("small", "toy"):  # Neither may be billed as the other's sequel.
             httpx.post(f"{url}/v1/completions", json=resumed | {"model": name}, timeout=None, trust_env=False)
         usage = json.loads(first.operate("usage", "--tenant=both", "--json").stdout)

@@ -155,7 +155,9 @@ def test_a_resumed_stream_counts_once_and_a_forged_resume_in_full(billed):
     whole = told(Stream(http, billed.gateways[2], resume={"token_ids": tokens}).until().usage)
     assert billed.usage("resumer") == whole
 
-    forged = Stream(http, billed.front, prompt="other", max_tokens=9, resume={"token_ids": [5]}).until()
+    forged = Stream(
+        http, billed.front, prompt="other", max_tokens=9, allowed_token_ids=[5], resume={"token_ids": [5]}
+    ).until()
     assert billed.usage("resumer") == whole + told(forged.usage)
 
 
@@ -290,7 +292,8 @@ def test_a_gateway_that_is_switched_off_once_it_has_drained_takes_no_usage_with_
 
 def test_damage_to_a_page_that_no_core_reads_is_repaired_from_the_other_gateways(billed):
     http, machine, machines = billed.client("torn"), billed.gateways[2], billed.machines
-    resumed = LONG | {"max_tokens": 1, "resume": {"token_ids": [5]}}  # Each leaves a row of its own.
+    # Each leaves a row of its own.
+    resumed = LONG | {"max_tokens": 1, "allowed_token_ids": [5], "resume": {"token_ids": [5]}}
     replies = (http.post(f"{machine.url}/v1/completions", json=resumed | {"seed": n}) for n in range(600))
     expected = sum((told(reply.json()["usage"]) for reply in replies), Counter())
     assert billed.usage("torn") == expected

@@ -90,7 +90,7 @@ class ScriptedGateway:
         self.age_s = 0.0  # Of each request, once it has been parsed. An old one has a slow ring.
         self.ring_count, self.cache_slots, self._history = 0, (), History()
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
-        self.check_schema, self.follows_other_tokens = _check_schema, False
+        self.check_schema = _check_schema
         self._admissions = AdmissionControl(self, model.context)
         self._metrics = RequestMetrics(SharedCounts(), model.name)
         self._parsed = cache(lambda path, body: ROUTES[path].prepare(body, model, None))

@@ -51,6 +51,14 @@ def test_an_errors_prefix_is_refused_by_another_model(gateway):
     assert reply.json()["error"]["code"] == "fingerprint_mismatch"
 
 
+def test_a_new_cluster_does_not_go_on_from_another_models_tokens_alone(gateway):
+    gateway.tokens = [7, 8, 9, 10]
+
+    reply = gateway.http.post(CHAT, json=BODY | {"max_tokens": 4, "resume": {"token_ids": [70, 80]}})
+
+    assert (reply.status_code, reply.json()["error"]["code"]) == (400, "fingerprint_mismatch")
+
+
 def test_a_chat_that_began_elsewhere_is_not_given_this_clusters_room_even_by_a_second_resume(gateway):
     gateway.cache_slots = [256]
     error = gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7]}}).json()["error"]
@@ -62,7 +70,7 @@ def test_a_chat_that_began_elsewhere_is_not_given_this_clusters_room_even_by_a_s
 
 
 def test_tokens_whose_check_broke_off_are_not_handed_back_as_this_models(gateway):
-    gateway.follows_other_tokens, gateway.age_s = True, 60
+    gateway.age_s = 60
 
     reply = gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7, 8, 9]}})
 
@@ -70,7 +78,7 @@ def test_tokens_whose_check_broke_off_are_not_handed_back_as_this_models(gateway
 
 
 def test_a_long_check_goes_on_after_the_200_and_can_still_refuse(gateway):
-    gateway.follows_other_tokens, gateway.age_s = True, 60
+    gateway.age_s = 60
 
     reply = gateway.http.post(CHAT, json=BODY | {"stream": True, "resume": {"token_ids": [7, 9]}})
 
@@ -78,8 +86,6 @@ def test_a_long_check_goes_on_after_the_200_and_can_still_refuse(gateway):
 
 
 def test_a_prompts_scores_are_not_resumed_unchecked_where_another_model_may_have_begun_them(gateway):
-    gateway.follows_other_tokens = True
-
     body = {"prompt": [5, 6, 7], "echo": True, "logprobs": 0, "stream": True, "seed": 1}
     reply = gateway.http.post(
         "/v1/completions", json=body | {"resume": {"token_ids": [], "scored_tokens": 2}}

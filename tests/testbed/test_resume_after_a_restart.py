@@ -1,24 +1,10 @@
-"""Where a state folder served before its roster began, nothing says which model wrote a stream's tokens."""
-
-from pathlib import Path
+"""A `resume` by tokens alone does not say which model wrote them."""
 
 import pytest
 
-from relay.agent.state_folder import StateFolder
-from relay.control.joining.roster import UNKNOWN_EDITION
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from tests.gateway.readings import Reading, connect, request
-
-OLD_FOLDERS = Path(__file__).parents[1] / "agent" / "old_folders"
-
-
-@pytest.mark.parametrize("version", ["0.3", "0.4"])
-def test_an_older_versions_gateway_may_have_served_anything(version):
-    roster = StateFolder(OLD_FOLDERS / version / "spec-of-first").roster
-
-    assert {roster.editions_before(name) for name in roster.gateways} == {frozenset({UNKNOWN_EDITION})}
-    assert not roster.editions_before("a newcomer")
 
 
 @pytest.mark.long

@@ -16,6 +16,7 @@ KEY, OPERATORS_KEY = "key-of-the-attacker", "key-of-an-operator"
 MIB = 2**20
 CHAT = "/v1/chat/completions"
 HELLO = [{"role": "user", "content": "hi"}]
+ANY_FINGERPRINT = "fp_" + "?" * 16  # The cluster's own, which is as long, is put in its place.
 
 
 def head(line: str, *headers: str, key: str = KEY) -> bytes:
@@ -69,8 +70,13 @@ def _submit_flood() -> list[bytes]:
     return [post(prompt=_noise(0), n=64, max_tokens=1, logit_bias=biases, prediction=prediction)]
 
 
+def _forged(tokens: list[int]) -> dict[str, object]:
+    """Without a fingerprint, it would be refused at its first token."""
+    return {"token_ids": tokens, "system_fingerprint": ANY_FINGERPRINT}
+
+
 def _long_resumes() -> list[bytes]:
-    resume = {"token_ids": [_tokenizer().token_to_id("a")] * 8000}
+    resume = _forged(_tokenizer().encode("a").ids * 8000)
     stops = ["a" * 255 + letter for letter in "bcdefghijklmnopq"]
     return [post(prompt="a", max_tokens=8000, seed=1, resume=resume, stop=stops)]
 
@@ -92,7 +98,7 @@ def _dropped_trials(lure: str, filler_bytes: int = 0, **fields: object) -> list[
 
 def _costly_replays() -> list[bytes]:
     """A stage must follow all the resumed tokens before it draws one."""
-    resume = {"token_ids": _tokenizer().encode('"' + " return self if not value else name" * 10).ids}
+    resume = _forged(_tokenizer().encode('"' + " return self if not value else name" * 10).ids)
     return _under(*map(schemas.costly_at_each_token, range(50)), seed=1, resume=resume)
 
 

@@ -30,7 +30,7 @@ from relay.testbed.traffic.record import Record
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
 from tools.attacks.attacker import Attack, carry_out
-from tools.attacks.catalogue import ATTACKS, KEY, OPERATORS_KEY
+from tools.attacks.catalogue import ANY_FINGERPRINT, ATTACKS, KEY, OPERATORS_KEY
 from tools.attacks.intruders import Intrusion, Target, intrude
 from tools.certificates import issue
 
@@ -113,7 +113,10 @@ def run_trial(
 def _aimed(attack: Attack | Intrusion, cluster: LocalCluster) -> Callable[[float], Counter[str]]:
     port = httpx.URL(cluster.url).port or 0
     if isinstance(attack, Attack):
-        payloads = attack.payloads()
+        body, key = {"prompt": "a", "max_tokens": 1}, {"Authorization": f"Bearer {KEY}"}
+        reply = httpx.post(f"{cluster.url}/v1/completions", json=body, headers=key, timeout=60)
+        fingerprint = reply.raise_for_status().json()["system_fingerprint"].encode()
+        payloads = [each.replace(ANY_FINGERPRINT.encode(), fingerprint) for each in attack.payloads()]
         return lambda seconds: uvloop.run(carry_out(attack, payloads, port, seconds))
     nodes = cluster.status()
     stage = next(node for node in nodes if node["stage"] == 1)

@@ -179,5 +179,4 @@ class Follower:
             machines=duty.machines,
             is_held=duty.is_held,
             departed=duty.departed,
-            follows_other_tokens=duty.follows_other_tokens,
         )

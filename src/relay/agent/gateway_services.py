@@ -138,10 +138,9 @@ class GatewayServices:
         """Start the registrar. Returns what must then run for as long as `stack` is open."""
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._registrars))
-        editions = self.gossiper.roster.editions_before(self._name) | {EDITION}
         self._announce()
         with suppress(OSError):  # It holds, and is saved later.
-            self.gossiper.merge(Roster(demands_keys=self._demands_keys, editions=editions))
+            self.gossiper.merge(Roster(demands_keys=self._demands_keys, editions=frozenset({EDITION})))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
         admin = AdminApi(
             folder,

@@ -28,7 +28,6 @@ class PoolOrder(Struct, frozen=True):
     machines: int = 1  # Its workers in the roster. Cells get conversations in proportion.
     is_held: bool = True  # By this machine's core.
     departed: tuple[str, ...] = ()  # Machines that have moved to other pools.
-    follows_other_tokens: bool = False  # So a stream that is resumed here may have begun with those.
 
 
 class Orders(Struct, frozen=True):

@@ -408,10 +408,6 @@ class Cells(NamedTuple):
         return self.cores.front.table.ring_count(self.spec)
 
     @property
-    def follows_other_tokens(self) -> bool:
-        return any(cell.order.follows_other_tokens for cell in self.cores.front.table.serving(self.spec))
-
-    @property
     def out_of_time(self) -> asyncio.Event:
         return self.cores.out_of_time
 

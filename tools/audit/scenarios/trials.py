@@ -76,7 +76,8 @@ def document_in(text: str, has_ended: bool) -> tuple[str, dict] | None:
 
 
 class Requests:
-    def __init__(self) -> None:
+    def __init__(self, fingerprint: str) -> None:
+        self._fingerprint = fingerprint
         self._tokenizer = Tokenizer.from_file(str(TOY / "tokenizer.json"))
         self.free: list[dict] = []  # Each has the `tokens` and the `text` of its answer.
         self.valid: list[dict] = []  # Those of them whose answer is a document.
@@ -85,7 +86,8 @@ class Requests:
         return {token: each for text, each in strengths.items() for token in self._tokenizer.encode(text).ids}
 
     def given(self, tokens: list[int]) -> dict:
-        return {"given": {"token_ids": tokens, "text": self._tokenizer.decode(tokens)} if tokens else None}
+        resume = {"token_ids": tokens, "text": self._tokenizer.decode(tokens), "system_fingerprint": self._fingerprint}
+        return {"given": resume if tokens else None}
 
     def unconstrained(self, rng: random.Random) -> dict:
         opening, path = rng.choice([*OPENINGS, "["]), rng.choice([COMPLETIONS, COMPLETIONS, CHAT])
@@ -159,8 +161,9 @@ def has_dropped_a_trial(request: dict) -> bool:
 async def trials(run: Run) -> None:
     """A ring with spares and three gateways. Stages and gateways are lost among trials that pass or are dropped."""
     run.write("scenario", also=["P109"])
-    requests = Requests()
     async with run.cluster(Up, gateways=3) as up:
+        _, reply, _ = await up.call(COMPLETIONS, {"prompt": "a", "max_tokens": 1}, limit_s=60)
+        requests = Requests(reply["system_fingerprint"])
 
         async def ask_all(make, count: int) -> list[dict]:
             return await asyncio.gather(*(run.ask(up, make(run.rng)) for _ in range(count)))

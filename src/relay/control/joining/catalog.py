@@ -158,15 +158,6 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         pool = self.current.get(id)
         return tuple(name for name in pool.names if self._lineages[name] == pool.lineage) if pool else ()
 
-    def follows_other_tokens(self, id: str) -> bool:
-        """Whether a request that it now gets may once have gone to a pool that gave other tokens."""
-        pool, others = self.pools[id], (each for at, each in self.pools.items() if at not in self.current)
-        return any(
-            each.spec[:TOKENS_DIGITS] != pool.spec[:TOKENS_DIGITS]
-            for each in others
-            if each.lineage <= pool.lineage or not set(each.names).isdisjoint(pool.names)
-        )
-
     def cells_of(self, id: str) -> list[str]:
         """That pool and its fellow cells. The first cell is first."""
         return [each for each in self.live if each.partition(".")[0] == id.partition(".")[0]]

@@ -33,9 +33,10 @@ class DutyTable:
             cores = tuple(each.core for at, each in nearest.items() if at != machine and at in holders)
             size, departed = self._sizes[id], tuple(self._departed[id])
             cores = tuple(filter(None, cores))
-            follows = catalog.follows_other_tokens(id) or len(roster.editions) > 1
             spec = catalog.pools[id].spec
-            return PoolDuty(id, spec, names, cores, machine in holders, size, departed, follows)
+            return PoolDuty(
+                id, spec, names, cores, machine in holders, size, departed, follows_other_tokens=True
+            )
 
         pools = tuple(map(duty, catalog.live if has_front else filter(None, [own])))
         needed = {each.spec: sources[each.spec] for each in pools if each.spec in sources}

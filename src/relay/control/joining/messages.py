@@ -124,7 +124,7 @@ class PoolDuty(Struct, frozen=True, omit_defaults=True):
     is_held: bool = False
     machines: int = 0
     departed: tuple[str, ...] = ()
-    follows_other_tokens: bool = False
+    follows_other_tokens: bool = False  # Unless it is told this, a front of protocol 10 checks no `resume`.
 
 
 class Duties(Struct, frozen=True):

@@ -19,8 +19,6 @@ from relay.control.joining.merging import canonical, greatest
 
 GATEWAY_SUFFIX, FRONT_SUFFIX = "-gateway", "-front"
 
-UNKNOWN_EDITION = 0  # Stands for whatever a state folder served before its present roster kept a record.
-
 
 class Gateway(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int  # Of two records of one thing, that with the higher stamp is the later.
@@ -72,11 +70,6 @@ class Roster(Struct, frozen=True, omit_defaults=True):
             catalog=self.catalog.merge(other.catalog),
             editions=self.editions | other.editions,
         )
-
-    def editions_before(self, gateway: str) -> frozenset[int]:
-        """Those that it may have served, asked as it starts."""
-        has_served_unrecorded = gateway in self.gateways and not self.editions
-        return frozenset({UNKNOWN_EDITION}) if has_served_unrecorded else self.editions
 
     def digest(self) -> bytes:
         return hashlib.sha256(canonical(self)).digest()

@@ -159,10 +159,9 @@ class RequestHandler(Response):
             choice.pass_over(part)
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
-        is_in_doubt = self._admissions.cluster.follows_other_tokens and not self._request.has_fingerprint
-        if is_in_doubt and resumed:
+        if self._request.is_by_tokens_alone:
             await self._begin_check(choice, keys)
-        elif is_in_doubt and self._request.scored_tokens:
+        elif self._request.scored_tokens and not self._request.has_fingerprint:
             raise bad_field("resume", NO_TOKENS_TO_CHECK, "fingerprint_mismatch")
         else:
             await self._start(choice, keys)

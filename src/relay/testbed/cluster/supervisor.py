@@ -32,7 +32,7 @@ from relay.agent.preflight import check_api, check_serving
 from relay.agent.serve_command import ServeCommand
 from relay.agent.state_folder import TOPOLOGY, StateFolder
 from relay.control.joining.messages import Layout
-from relay.control.joining.roster import UNKNOWN_EDITION, Roster
+from relay.control.joining.roster import Roster
 from relay.disk import adopt, claimed
 from relay.errors import UserError, first_of
 from relay.logs import LogFile
@@ -117,11 +117,8 @@ class Supervisor:
         first, *others = everyone = list(roles(self.options, self._profile, stages))
         folders = {role.name: StateFolder(self._state_dir / role.name) for role in everyone}
         origin = folders[first.name]
-        editions = frozenset(
-            [UNKNOWN_EDITION] if any(self._state_dir.glob(f"*/{origin.roster_file.name}")) else []
-        )
         machines = {name: _start_afresh(each) for name, each in folders.items()}
-        origin.save_roster(Roster(machines=machines, editions=editions))
+        origin.save_roster(Roster(machines=machines))
         gather_keys(self._state_dir, origin, self.options, self._terminal.say)
         make_first_keys(origin, self.options, self._terminal.say)
         api = replace(_part(self.options, ApiOptions), front_processes=self.options.front_processes or 1)
