@@ -18,7 +18,7 @@ import pytest
 
 from relay.agent import config, model_files
 from relay.agent.config import Config
-from relay.agent.lost_specs import make_again
+from relay.agent.lost_specs import at_hand
 from relay.agent.model_files import ModelFiles
 from relay.agent.models import Models
 from relay.agent.serve_command import ServeCommand
@@ -240,14 +240,16 @@ class Site:
         for box in self.up:
             box.files.unannounced.clear()
             box.files.keep_only({pool.spec for pool in self.sealed.catalog.live.values()})
+            box.files.look_after_links()
         return self.state
 
     async def _fetch(self) -> None:
         for id in {pool.spec for pool in self.sealed.catalog.wanted.values()}:
             for box in sorted(self.up, key=lambda box: not box.folder.replica_of(id)):
                 held = next(filter(None, (each.folder.replica_of(id) for each in (box, *self.up))), None)
-                if not held:
-                    await box.files.announce(make_again(box.folder, id, self.sealed.catalog))
+                is_lost = id not in box.files.replicas and (not held or len(self.boxes) == 1)
+                if is_lost and (made := at_hand(box.folder, id, self.sealed.catalog)) != held:
+                    await box.files.announce(made)
                 elif id not in box.files.replicas:
                     await box.files.adopt(held.spec, Notes())
 

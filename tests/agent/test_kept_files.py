@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from relay.agent.state_folder import StateFolder
+from relay.control.changes.commands import NameModel, ServeModel
 from relay.errors import UserError
 from relay.model.checkpoint import CheckpointError
 from relay.terminal import Notes
@@ -125,3 +126,23 @@ def test_a_file_that_changes_before_it_is_fetched_is_named(site: Site) -> None:
         asyncio.run(site.last.files.adopt(site.first.files.replicas[pool.spec].spec, Notes()))
 
     assert "model.safetensors" in site.last.files.unsound[pool.spec]
+
+
+def test_a_backup_from_before_a_move_finds_the_model_in_its_new_place(site: Site) -> None:
+    before, backup = site.serve(), site.first.back_up()
+    site.do(site.first.replace(shutil.copytree(site.model("a"), site.path / "new-disk" / "a")))
+    shutil.rmtree(site.model("a"))
+
+    site.first.restore(backup)
+
+    assert site.serve() == before
+
+
+def test_a_model_keeps_its_weights_when_a_copy_of_it_is_removed_and_deleted(site: Site) -> None:
+    before, copy = site.serve(), shutil.copytree(site.model("a"), site.path / "trial" / "a")
+    site.do(site.first.models.add(ServeModel(name="trial", model=str(copy), wait=False)))
+    site.do(site.first.models.remove(NameModel(name="trial", wait=False)))
+
+    shutil.rmtree(copy)
+
+    assert site.state == before

@@ -56,8 +56,8 @@ class History:
 
     def reboot(self) -> None:
         flags = {name: self.site.flags[name] for name in self.choices}
-        if flags["model"] not in self.seen["model"]:  # A new model comes with its template.
-            self.overruled["chat_template"].discard(flags["chat_template"])
+        if flags["model"] not in self.overruled["model"]:  # A new model comes with its template.
+            self._expect("chat_template", flags["chat_template"])
         for name, value in flags.items():
             self.seen[name].add(value)
             if value not in self.overruled[name]:

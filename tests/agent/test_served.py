@@ -2,10 +2,13 @@
 
 import math
 import shutil
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from relay.control.changes.commands import NameModel, ServeModel
+from relay.control.joining.catalog import Phase
 from relay.errors import UserError
 from tests.agent.operations import NAME, Site, write_template
 from tests.agent.operations import site as site
@@ -172,3 +175,106 @@ def test_there_is_a_way_back_from_a_model_that_is_lost(site: Site) -> None:
     site.first.folder.serve_command.unlink()
 
     assert site.serve()["model"] == "a"
+
+
+@on_one_gateway
+@pytest.mark.parametrize("respelt", ["{}/", "model-a/a", "link/a"])
+def test_another_spelling_of_the_same_place_is_no_new_model(
+    site: Site, respelt: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(site.model("a").parent)
+    site.serve(model="a", chat_template=(template := write_template(Path("t.jinja"), "one")))
+    chosen, template = site.do(site.first.replace(site.model("b"))), template.absolute()
+    monkeypatch.chdir(site.path)
+    Path("link").symlink_to("model-a")
+
+    assert site.serve(model=respelt.format(site.model("a")), chat_template=template) == chosen
+
+
+@on_one_gateway
+def test_a_new_model_that_is_withdrawn_takes_its_flags_with_it(site: Site) -> None:
+    site.serve()
+    template = write_template(site.path / "t.jinja", "one")
+    chosen = site.do(site.first.replace(site.model("b"), chat_template=template))
+    site.start(model=site.model("c"))
+
+    assert site.serve(model=site.model("a")) == chosen
+
+
+def add_small(site: Site) -> None:
+    site.do(site.last.models.add(ServeModel(name="small", model=str(site.model("b")), wait=False)))
+
+
+@on_one_gateway
+@pytest.mark.parametrize("release", ["0.5", "this"])
+def test_a_model_stays_removed_though_it_had_moved(site: Site, release: str) -> None:
+    site.serve()
+    site.serve(model=shutil.copytree(site.model("a"), site.path / "new-disk" / "a"))
+    first = site.sealed.catalog.current
+    add_small(site)
+    if release == "0.5":
+        site.gossip(site.sealed.catalog.advance(first, Phase.REMOVED))
+    else:
+        site.do(site.last.models.remove(NameModel(name=NAME, wait=False)))
+
+    site.serve(speculation="off")
+
+    assert [pool.names for pool in site.sealed.catalog.current.values()] == [("small",)]
+    assert "--speculation" in site.said
+
+
+@on_one_gateway
+def test_a_replacement_by_the_last_release_holds_though_a_setting_followed(site: Site) -> None:
+    site.serve()
+    notes = site.sealed.catalog.settings
+    site.do(site.first.replace(site.model("b")))
+    site.sealed = replace(site.sealed, catalog=replace(site.sealed.catalog, settings=notes))
+    site.first.roster = site.sealed
+    chosen = site.do(site.first.set(kv_disk_gb=3))
+
+    assert site.serve() == chosen
+
+
+@on_one_gateway
+def test_a_model_that_is_lost_does_not_stop_another(site: Site) -> None:
+    site.serve()
+    add_small(site)
+    (site.model("a") / "model.safetensors").unlink()
+
+    assert site.start() and "relay model remove" in site.said
+
+
+@pytest.mark.parametrize("site", [3], indirect=True)
+def test_weights_that_are_damaged_do_not_replace_the_other_gateways_copies(site: Site) -> None:
+    before, pools = site.serve(), site.sealed.catalog.pools
+    weights = site.model("a") / "model.safetensors"
+    weights.write_bytes(weights.read_bytes()[:-64] + bytes(64))
+
+    assert site.serve() == site.serve() == before and site.sealed.catalog.pools == pools
+    assert "relay model replace" in site.said and site.first.replica.is_intact()
+
+
+@on_one_gateway
+def test_what_no_command_can_give_moves_with_its_model_or_is_named(site: Site) -> None:
+    site.serve(override_generation_config=(override := '{"temperature": 0}'))
+
+    site.do(site.first.replace(shutil.copytree(site.model("a"), site.path / "new-disk" / "a")))
+    assert site.first.replica.serving.override_generation_config == override
+
+    [answer] = site.begin(site.first.replace(site.model("b")))
+    assert "--override-generation-config" in " ".join(answer.notes)
+
+
+@on_one_gateway
+@pytest.mark.parametrize("end", [Phase.OPEN, Phase.CANCELLED])
+def test_a_replacement_inherits_settings_only_once_they_are_confirmed(site: Site, end: Phase) -> None:
+    before, settings = site.serve(), {"max_queue_s": 7, "kv_disk_gb": 3}
+    site.begin(site.first.set(**settings))
+    site.gossip(site.sealed.catalog.advance(ids := [*site.sealed.catalog.starting], Phase.SWITCHING))
+
+    async def decide() -> None:
+        site.gossip(site.sealed.catalog.advance(ids, end))
+
+    site.begin(site.first.replace(site.model("b")), decide())
+
+    assert site.settle() == before | {"model": "b"} | (settings if end is Phase.OPEN else {})

@@ -5,6 +5,8 @@ their digests whenever they are read. A drafter decides no token, so it is linke
 """
 
 import hashlib
+from collections import defaultdict
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -54,6 +56,18 @@ def keep(folder: StateFolder, replica: Replica) -> Replica:
         paths[spec.drafter].unlink(missing_ok=True)
     origins = {name: at for name, at in replica.originals.items() if not is_in_a_fetched_model(Path(at))}
     return replace(replica, paths={name: str(path) for name, path in paths.items()}, origins=origins)
+
+
+def mend_links(replicas: Iterable[Replica]) -> None:
+    """Copies of one model share their links, which must lead to a copy that is still served."""
+    sources = defaultdict[Path, list[Path]](list)
+    for replica in (each for each in replicas if each.is_original):
+        for name in replica.spec.lasting_files:
+            if (path := replica.path(name)).is_symlink() and path != (original := replica.original(name)):
+                sources[path] += [original] if original.exists() else []
+    for path, originals in sources.items():
+        if originals and path.readlink() not in originals:
+            link(path, originals[0])
 
 
 def _copy(replica: Replica, name: str, path: Path) -> None:

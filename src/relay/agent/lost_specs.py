@@ -28,6 +28,12 @@ EVERY_S = 0.5
 FIRST_REVISION = 1  # So the real spec takes its place, if a gateway turns up with that.
 
 
+def at_hand(folder: StateFolder, id: str, catalog: Catalog) -> Replica | None:
+    """Blocks. As this machine has recorded it, unless its files have gone from there."""
+    held = folder.replica_of(id)
+    return held if held and can_keep(folder, held) else make_again(folder, id, catalog)
+
+
 def make_again(folder: StateFolder, id: str, catalog: Catalog) -> Replica | None:
     """Blocks. The id shows whether the files at hand give the same tokens. Its draft model may be lacking."""
     if recipe := recipe_of(id, catalog):
@@ -59,10 +65,9 @@ async def keep_specs(folder: StateFolder, gossiper: Gossiper, files: ModelFiles)
         lost = {pool.spec for pool in catalog.wanted.values() if gossiper.is_level} - files.replicas.keys()
         lacking.observe(lost.difference(*(each.specs for each in others)), time.monotonic())
         for id in lacking.past(FRESH_S):
-            if not folder.replica_of(id) and (
-                made := await asyncio.to_thread(make_again, folder, id, catalog)
-            ):
-                with suppress(UserError):
+            made = await asyncio.to_thread(at_hand, folder, id, catalog)
+            if made and made != folder.replica_of(id):
+                with suppress(UserError, OSError):
                     await files.announce(made)
             lacking = Stopwatch()
         await asyncio.sleep(EVERY_S)

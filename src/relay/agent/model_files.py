@@ -15,7 +15,7 @@ from typing import get_args, get_type_hints
 from msgspec.structs import replace
 
 from relay.agent.cluster_spec import recipe_at, with_new_drafter
-from relay.agent.kept_files import keep, link, paths_in, root_of
+from relay.agent.kept_files import keep, link, mend_links, paths_in, root_of
 from relay.agent.state_folder import StateFolder
 from relay.control.changes.recipes import Recipe
 from relay.control.joining.catalog import Catalog
@@ -117,6 +117,11 @@ class ModelFiles:
     def _has_fetched_weights(self, spec: ClusterSpec) -> bool:
         paths = (inside(self._roots[spec.id], name) for name, file in spec.files.items() if file.has_tensors)
         return any(path.exists() and not path.is_symlink() for path in paths)
+
+    def look_after_links(self) -> None:
+        """Raises OSError."""
+        if not self._fetching:
+            mend_links(self.replicas.values())
 
     async def look_for_new_drafters(self) -> None:
         for id, replica in self.replicas.items():

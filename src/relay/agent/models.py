@@ -18,12 +18,12 @@ from relay.agent.gossip import Gossiper
 from relay.agent.new_spec import check_options, spec_for
 from relay.agent.steward import Steward, planning_of
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
-from relay.control.changes.precedence import OF_MODEL, commanded, overruling
+from relay.control.changes.precedence import OF_MODEL, commanded, overruling, removal
 from relay.control.changes.recipes import Recipe, note_recipe
 from relay.control.changes.staffing import Loss, Staffing, staff
 from relay.control.changes.steps import LIMITS_S
 from relay.control.etcd.bodies import EtcdError
-from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.joining.catalog import TOKENS_DIGITS, Catalog, Phase, Pool
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.settings import choice_of
@@ -93,15 +93,28 @@ class Models:
         return await self._begin(Pool(Phase.STARTING, stamp, replica.spec.id, names, lineage=stamp), change)
 
     async def replace(self, asked: ServeModel) -> PoolInfo:
-        base = self._recipe_of(old := self._named(asked.name))
+        base = self._recipe_of(old := await self._with_confirmed_settings(asked.name))
+        held = self._files.record_of(old.spec)
         replica, notes = await asyncio.to_thread(
-            spec_for, asked, old.names, base, self.next_stamp(), is_added=False
+            spec_for, asked, old.names, base, self.next_stamp(), held, is_added=False
         )
         sets_stages = asked.stages or replica.spec.layout.stages != base.layout.stages
         change = _Change(replica, recipe_for(replica), (*OF_MODEL, "stages") if sets_stages else OF_MODEL, {})
         async with self._commands.exclusively():
             id = await self._replace(asked.name, old, change, allow_downtime=asked.allow_downtime)
         return replace(await self.outcome(id, wait=asked.wait), notes=notes)
+
+    async def _with_confirmed_settings(self, name: str) -> Pool:
+        """Its pool. Or a replacement might inherit half of a `relay config set` that is then given up."""
+        deadline_s = time.monotonic() + MAX_WAIT_S
+        while (pool := self._named(name)).phase is Phase.SWITCHING and any(
+            (each.lineage, each.spec[:TOKENS_DIGITS]) == (pool.lineage, pool.spec[:TOKENS_DIGITS])
+            for each in self._catalog.retiring.values()
+        ):
+            if time.monotonic() > deadline_s:
+                raise _under_way(name)
+            await asyncio.sleep(LOOK_EVERY_S)
+        return pool
 
     async def change_options(
         self, name: str, options: Mapping[str, object], live: Mapping[str, float], *, allow_downtime: bool
@@ -114,8 +127,7 @@ class Models:
         await asyncio.to_thread(check_options, replica := with_options(held, recipe, self.next_stamp()))
         async with self._commands.exclusively():
             if self._starting_in(old.lineage) and not self._pending(replica):  # This would cancel it.
-                why = f"a change of {name} is under way; wait for it, or run `relay model cancel`"
-                raise ApiError(409, "conflict", f"nothing has changed: {why}")
+                raise _under_way(name)
             change = _Change(replica, recipe, options.keys(), live)
             return await self._replace(name, old, change, allow_downtime=allow_downtime)
 
@@ -141,7 +153,8 @@ class Models:
                     409, "last_model", f"{asked.name} is the only model; replace it, or add another first"
                 )
             ids = [id for id, pool in catalog.live.items() if pool.lineage == lineage]
-            await self._commands.confirm(Roster(catalog=catalog.advance(ids, Phase.REMOVED)))
+            note = Catalog(settings=removal(lineage, self.next_stamp()))
+            await self._commands.confirm(Roster(catalog=catalog.advance(ids, Phase.REMOVED).merge(note)))
         return await self._settled(ids[0], wait=asked.wait)
 
     async def cancel(self, asked: NameModel) -> PoolInfo:
@@ -289,6 +302,11 @@ class Models:
                 info, model=PurePosixPath(replica.spec.model).name, stages=replica.spec.layout.stages
             )
         return info
+
+
+def _under_way(name: str) -> ApiError:
+    why = f"a change of {name} is under way; wait for it, or run `relay model cancel`"
+    return ApiError(409, "conflict", f"nothing has changed: {why}")
 
 
 def _state(catalog: Catalog, id: str) -> State:

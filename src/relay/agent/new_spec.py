@@ -9,22 +9,36 @@ from relay.agent.cluster_spec import write_spec
 from relay.agent.draft_choice import fetch_sibling, with_draft_model
 from relay.agent.preflight import check_serving, find_model
 from relay.control.changes.commands import ServeModel
+from relay.control.changes.config import dashed
 from relay.control.changes.recipes import Recipe
 from relay.control.joining.replica import Replica
 from relay.disk import is_in_a_fetched_model
 from relay.errors import UserError
 from relay.model.errors import CheckpointError
+from relay.options import ServingOptions
 from relay.terminal import Notes, Terminal
+
+_SHAPE_ANSWERS = ("chat_template", "quantize", "max_model_len", "override_generation_config")
 
 
 def spec_for(
-    asked: ServeModel, names: tuple[str, ...], base: Recipe, stamp: int, *, is_added: bool
+    asked: ServeModel,
+    names: tuple[str, ...],
+    base: Recipe,
+    stamp: int,
+    replaced: Replica | None = None,
+    *,
+    is_added: bool,
 ) -> tuple[Replica, tuple[str, ...]]:
     """With notes for the operator. Settings that suit any model are the `base`'s. Raises UserError."""
     try:
-        return _write(asked, names, base, stamp, notes := Notes(), is_added=is_added), tuple(notes.lines)
+        replica = _write(asked, names, base, stamp, replaced, notes := Notes(), is_added=is_added)
     except (CheckpointError, OSError) as error:
         raise UserError(str(error)) from None
+    dropped = [name for name in _SHAPE_ANSWERS if base.flags[name] and not getattr(replica.serving, name)]
+    if dropped and not is_added:
+        notes.say(f"It is served without {' and '.join(f'--{dashed(x)}' for x in dropped)}, unlike the last.")
+    return replica, tuple(notes.lines)
 
 
 def check_options(replica: Replica) -> None:
@@ -40,7 +54,14 @@ def check_options(replica: Replica) -> None:
 
 
 def _write(
-    asked: ServeModel, names: tuple[str, ...], base: Recipe, stamp: int, notes: Terminal, *, is_added: bool
+    asked: ServeModel,
+    names: tuple[str, ...],
+    base: Recipe,
+    stamp: int,
+    replaced: Replica | None,
+    notes: Terminal,
+    *,
+    is_added: bool,
 ) -> Replica:
     draft_model, template = (
         Path(each) if each else None for each in (asked.draft_model, asked.chat_template)
@@ -59,6 +80,8 @@ def _write(
         notes.say(f"{checkpoint.name} has only {layers} layers, so --stages is {layers} from now on.")
     layout = structs.replace(layout, stages=asked.stages or min(layout.stages, layers))
     is_named_by_file = serving.served_model_name is None and names == (checkpoint.name,)
+    # What no command can give stays with the weights that it was given for.
+    given = serving if replaced and replaced.spec.digests == checkpoint.digests() else ServingOptions()
     serving = replace(
         serving,
         served_model_name=None if is_named_by_file else ",".join(names),
@@ -66,9 +89,9 @@ def _write(
         chat_template=template,
         quantize=asked.quantize,
         max_model_len=asked.max_model_len,
-        drafter=None,
+        drafter=given.drafter if given.drafter and given.drafter.exists() else None,
         draft_choice=None,
-        override_generation_config=None,
+        override_generation_config=given.override_generation_config,
     )
     sibling = fetch_sibling(asked.model, serving, layout.stages)
     serving = with_draft_model(serving, checkpoint, layout.stages, notes, base.places.values(), sibling)

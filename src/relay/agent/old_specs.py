@@ -69,9 +69,14 @@ def with_notes(
 
 
 def _commands_since_serve(catalog: Catalog) -> Settings:
-    own = precedence.last_of_serve(catalog)
-    for pool in catalog.current.values():
-        is_later = own and own.lineage == pool.lineage and own.stamp < pool.stamp
-        if own and is_later and not catalog.settings.due({pool.id}).notes:
-            return precedence.overruling(own, catalog, pool.stamp)
-    return Settings()
+    """Those that left no note."""
+    if not (own := precedence.last_of_serve(catalog)):
+        return Settings()
+    opened = [x for x in catalog.pools.values() if x.lineage == own.lineage and x.phase >= Phase.OPEN]
+    served = [pool for pool in catalog.current.values() if pool.lineage == own.lineage]
+    if opened and not served:
+        removal = precedence.removal(own.lineage, catalog.last_stamp)
+        return Settings() if removal.notes.keys() <= catalog.settings.notes.keys() else removal
+    unnoted = (pool.stamp for pool in (*opened, *served) if not catalog.settings.due({pool.id}).notes)
+    stamp = max(unnoted, default=0)
+    return precedence.overruling(own, catalog, stamp) if stamp > own.stamp else Settings()

@@ -7,13 +7,13 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from relay.agent.cluster_spec import recipe_at, recipe_for
-from relay.agent.kept_files import can_keep
-from relay.agent.lost_specs import make_again
+from relay.agent.lost_specs import at_hand
 from relay.agent.old_specs import with_notes
 from relay.agent.serve_command import Inheritance, ServeCommand, last_flags, spec_of
+from relay.agent.spellings import with_spellings
 from relay.agent.state_folder import StateFolder
 from relay.control.changes import precedence
-from relay.control.changes.config import dashed, typed
+from relay.control.changes.config import OF_POOL, dashed, typed
 from relay.control.changes.precedence import OF_MODEL
 from relay.control.changes.recipes import Recipe, note_recipe
 from relay.control.joining.catalog import TOKENS_DIGITS, Catalog, Phase, Pool
@@ -22,6 +22,7 @@ from relay.control.joining.roster import Roster
 from relay.control.joining.settings import MOST
 from relay.errors import UserError
 from relay.model.errors import CheckpointError
+from relay.options import ServingOptions
 from relay.terminal import Terminal
 
 OVERRULED = (
@@ -30,6 +31,11 @@ OVERRULED = (
 )
 HOLDS = "--{}={} holds, as `relay config set` last chose."
 AS_IT_WAS = "The cluster goes on with the model as it was, since {}"
+ONLY_OTHERS = "Only the other models are served, since {}. Put it back, or run `relay model remove`."
+OTHER_WEIGHTS = AS_IT_WAS.format(
+    "the weights in {} have changed, and may be damaged. To serve them, run `relay model replace`."
+)
+UNUSED = "This MODEL was removed, so no model gets {}. Give that to `relay config set --model NAME`."
 
 
 class Plan(NamedTuple):
@@ -51,12 +57,14 @@ class Planner:
 
     def plan(self, roster: Roster) -> Plan:
         catalog = with_notes(roster.catalog, self._folder, self._flags, self._last_flags)
+        catalog = with_spellings(catalog, self._flags)
         catalog = catalog.merge(Catalog(settings=precedence.live_change(self._command.serving, catalog)))
         new = set(precedence.unseen(self._flags, catalog))
-        if "model" in new or self._is_way_out(replace(roster, catalog=catalog)):
-            new.update(OF_MODEL)
+        if "model" not in new and self._is_way_out(replace(roster, catalog=catalog)):
+            new.add("model")
         sighting = precedence.seen({name: self._flags[name] for name in new}, catalog.last_stamp + 1)
-        roster = replace(roster, catalog=(catalog := catalog.merge(Catalog(settings=sighting))))
+        catalog = with_spellings(catalog.merge(Catalog(settings=sighting)), self._flags)
+        roster = replace(roster, catalog=catalog)
         plan = self._plan_for(_own_lineage(catalog), roster)
         live, given = asdict(catalog.settings.options), self._command.serving
         differing = {name: value for name, value in live.items() if value != min(getattr(given, name), MOST)}
@@ -89,7 +97,11 @@ class Planner:
         if any(x.lineage == lineage and not x.is_from_serve for x in catalog.unconfirmed.values()):
             return plan._replace(is_final=False)
         held = self._folder.replica_of(base.spec) if base else None
-        if "model" in overruled and not (base and self._adds_to(recipe, overruled)):
+        if "model" in overruled and not base:
+            return plan._replace(
+                catalog=_withdrawing(catalog), remarks=(*plan.remarks, *_unused(plan.recipe))
+            )
+        if "model" in overruled and not self._adds_to(recipe, overruled):
             return plan._replace(catalog=_withdrawing(catalog))
         if base and not held and (overruled.intersection(OF_MODEL) or (overruled and not recipe)):
             return plan._replace(is_final=False)
@@ -97,9 +109,9 @@ class Planner:
             replica = self._write(theirs, held, recipe, roster)
             names = replica.names(replica.open())
         except (UserError, CheckpointError, OSError) as error:
-            if self._is_repeated and base and self._has_files(base, roster):
-                return plan._replace(remarks=(*plan.remarks, AS_IT_WAS.format(error)))
-            raise UserError(str(error)) from None
+            return plan._replace(remarks=(*plan.remarks, self._going_on_despite(error, base, roster)))
+        if held and recipe and len(roster.current_gateways) > 1 and _may_be_damaged(replica, held, recipe):
+            return plan._replace(remarks=(*plan.remarks, OTHER_WEIGHTS.format(recipe.places["model"])))
         namesakes = [pool.lineage for pool in catalog.wanted.values() if set(names) & set(pool.names)]
         if may_move and namesakes and lineage not in namesakes:
             return self._plan_for(namesakes[0], roster, may_move=False)
@@ -110,6 +122,14 @@ class Planner:
         catalog = catalog.merge(Catalog(settings=note_recipe(replica.spec.id, made, catalog)))
         catalog = self._asking_for(replica.spec.id, names, lineage, replace(roster, catalog=catalog))
         return plan._replace(catalog=catalog, replica=replica)
+
+    def _going_on_despite(self, error: Exception, base: Pool | None, roster: Roster) -> str:
+        """A reboot serves whatever it still can, but a new command that is wrong stops the start."""
+        if self._is_repeated and base and self._has_files(base, roster):
+            return AS_IT_WAS.format(error)
+        if self._is_repeated and any(self._has_files(x, roster) for x in roster.catalog.current.values()):
+            return ONLY_OTHERS.format(error)
+        raise UserError(str(error)) from None
 
     def _differs(self, name: str, theirs: dict[str, Any]) -> bool:
         if name in OF_MODEL:
@@ -174,10 +194,7 @@ class Planner:
         )
 
     def _has_files(self, pool: Pool, roster: Roster) -> bool:
-        if len(roster.current_gateways) > 1:
-            return True
-        held = self._folder.replica_of(pool.spec) or make_again(self._folder, pool.spec, roster.catalog)
-        return held is not None and can_keep(self._folder, held)
+        return len(roster.current_gateways) > 1 or bool(at_hand(self._folder, pool.spec, roster.catalog))
 
 
 def must_keep_its_spec(roster: Roster) -> bool:
@@ -201,6 +218,19 @@ def _lacks_only_a_sibling(made: Recipe, recipe: Recipe) -> bool:
     """One that Relay chose has gone, or would not be chosen now. That is no reason to restart workers."""
     without = recipe.with_flags({"draft_model": None, "draft_choice": None})
     return recipe.serving.draft_choice == "found" and made == without
+
+
+def _may_be_damaged(made: Replica, held: Replica, recipe: Recipe) -> bool:
+    """Nothing tells new weights in an old place from damage, which must not replace the sound copies."""
+    return (
+        recipe_for(made).places["model"] == recipe.places["model"] and made.spec.digests != held.spec.digests
+    )
+
+
+def _unused(recipe: Recipe) -> list[str]:
+    usual = asdict(ServingOptions()) | {"stages": 1, "rings": None, "sites": ()}
+    given = [f"--{dashed(name)}" for name in OF_POOL if recipe.flags[name] != usual[name]]
+    return [UNUSED.format(" and ".join(given))] if given else []
 
 
 def _remarks(differing: dict[str, Any]) -> tuple[str, ...]:

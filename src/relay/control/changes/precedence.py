@@ -25,8 +25,12 @@ FLAGS = (*OF_MODEL, *OF_POOL)
 
 
 def commanded(names: Iterable[str], lineage: int, stamp: int) -> Settings:
-    """This and the next return a change, to be merged."""
+    """This and the next two return a change, to be merged."""
     return noting((_command_note(name, lineage) for name in names), stamp)
+
+
+def removal(lineage: int, stamp: int) -> Settings:
+    return commanded((*OF_MODEL, "removed"), lineage, stamp)
 
 
 def seen(flags: Mapping[str, Any], stamp: int) -> Settings:
@@ -38,6 +42,13 @@ def unseen(flags: Mapping[str, Any], catalog: Catalog) -> dict[str, Any]:
     return {name: value for name, value in flags.items() if _serve_note(name, value) not in notes}
 
 
+def values_seen(name: str, catalog: Catalog) -> dict[str, int]:
+    """A flag's, as text, each with when it was first seen. Not its default."""
+    prefix = _serve_note(name, "")
+    notes = (note for note in catalog.settings.notes if note.startswith(prefix) and note != prefix)
+    return {note.removeprefix(prefix): catalog.settings.stamp_of(note) for note in notes}
+
+
 def has_seen_any(catalog: Catalog) -> bool:
     return any(note.startswith("serve ") for note in catalog.settings.notes)
 
@@ -45,15 +56,17 @@ def has_seen_any(catalog: Catalog) -> bool:
 def overruled(flags: Mapping[str, Any], lineages: Collection[int], catalog: Catalog) -> set[str]:
     """Of flags that the catalog has seen. A model that `relay serve` once had counts, as well as these."""
     lineages = {*lineages, *(pool.lineage for pool in catalog.pools.values() if pool.is_from_serve)}
-    served, stamp_of = {pool.lineage for pool in catalog.current.values()}, catalog.settings.stamp_of
-    ended = (pool for pool in catalog.pools.values() if pool.phase > Phase.OPEN)
-    removed = max((pool.stamp for pool in ended if pool.lineage in lineages - served), default=0)
+    stamp_of = catalog.settings.stamp_of
+
+    def first_seen(name: str) -> int:
+        """A new MODEL comes with the flags that belong to a model, for as long as it is given."""
+        names = {name, "model"} & flags.keys() if name in OF_MODEL else {name}
+        return max(stamp_of(_serve_note(each, flags[each])) for each in names)
 
     def last_command(name: str) -> int:
-        stamps = (stamp_of(_command_note(name, lineage)) for lineage in lineages)
-        return max([removed if name in OF_MODEL else 0, *stamps])
+        return max(stamp_of(_command_note(name, lineage)) for lineage in lineages)
 
-    return {name for name, value in flags.items() if stamp_of(_serve_note(name, value)) <= last_command(name)}
+    return {name for name in flags if first_seen(name) <= last_command(name)}
 
 
 def live_change(options: LiveOptions, catalog: Catalog) -> Settings:

@@ -1,0 +1,28 @@
+"""A path is the same flag of `relay serve` however it is spelt: `./model`, `model/` or `/srv/model`."""
+
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from relay.control.changes import precedence
+from relay.control.joining.catalog import Catalog
+
+
+def with_spellings(catalog: Catalog, flags: Mapping[str, Any]) -> Catalog:
+    """A known place is also noted as it is spelt now, and in full, as of when it was first seen."""
+    for name, value in flags.items():
+        if name == "model" or isinstance(value, Path):
+            place, known = _place_of(value), precedence.values_seen(name, catalog)
+            if stamps := [stamp for each, stamp in known.items() if _place_of(each) == place]:
+                for spelling in {
+                    str(value),
+                    *([str(place)] if os.path.lexists(place) else []),
+                } - known.keys():
+                    catalog = catalog.merge(Catalog(settings=precedence.seen({name: spelling}, max(stamps))))
+    return catalog
+
+
+def _place_of(spelling: str | Path) -> Path:
+    """Unlike pathlib, this raises nothing for a loop of links, or for an unknown user's `~`."""
+    return Path(os.path.realpath(os.path.expanduser(spelling)))  # noqa: PTH111
