@@ -278,3 +278,57 @@ def test_a_replacement_inherits_settings_only_once_they_are_confirmed(site: Site
     site.begin(site.first.replace(site.model("b")), decide())
 
     assert site.settle() == before | {"model": "b"} | (settings if end is Phase.OPEN else {})
+
+
+@on_one_gateway
+def test_a_restore_does_not_take_that_way_back(site: Site) -> None:
+    site.serve()
+    backup = site.first.back_up()
+    site.serve(model=site.model("b"))
+    site.do(site.first.replace(lost := site.model("c")))
+    shutil.rmtree(lost)
+
+    site.first.restore(backup)
+
+    with pytest.raises(UserError, match=f"{lost}, which has changed or gone"):
+        site.serve()
+
+
+@on_one_gateway
+def test_a_replacement_that_is_lost_before_it_is_confirmed_stops_no_reboot(site: Site) -> None:
+    site.serve()
+    site.do(site.first.replace(site.model("b")))
+    site.begin(site.first.replace(site.model("c")))
+    site.gossip(site.sealed.catalog.advance(site.sealed.catalog.starting, Phase.SWITCHING))
+
+    shutil.rmtree(site.model("c"))
+
+    site.start()
+
+    assert site.do(site.first.cancel())["model"] == "b"
+
+
+@on_one_gateway
+def test_an_added_model_that_the_flags_then_name_is_theirs(site: Site) -> None:
+    site.serve()
+    add_small(site)
+    site.do(site.last.models.remove(NameModel(name=NAME, wait=False)))
+    site.serve(model=site.model("b"), served_model_name="small")
+    chosen = site.do(
+        site.last.models.replace(ServeModel(name="small", model=str(site.model("c")), wait=False))
+    )
+    shutil.rmtree(site.model("b"))
+
+    assert site.serve(speculation="off") == chosen | {"speculation": "off"}
+
+
+@on_one_gateway
+def test_a_lone_machine_keeps_its_model_until_there_are_machines_for_the_next(site: Site) -> None:
+    site.serve()
+    chosen = site.do(site.first.replace(site.model("b")))
+    site.sealed = replace(site.sealed, machines={site.first.name: ""})
+    site.first.folder.save_roster(site.sealed)
+
+    site.start(model=site.model("c"), stages=2)
+
+    assert site.serve(model=site.model("a"), stages=1) == chosen

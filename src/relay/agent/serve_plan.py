@@ -75,9 +75,9 @@ class Planner:
         catalog = roster.catalog
         if not precedence.overruled({"model": self._command.model}, [_own_lineage(catalog)], catalog):
             return False
-        if any(self._has_files(pool, roster) for pool in catalog.wanted.values()):
+        if any(self._has_files(pool, roster) for pool in _that_may_serve(catalog)):
             return False
-        for pool in catalog.wanted.values() if self._last_flags.get("model") == self._command.model else ():
+        for pool in catalog.wanted.values() if self._folder.serve_command.exists() else ():
             recipe = recipe_at(self._folder, pool.spec, catalog)
             raise UserError(
                 f"`relay model` last chose {recipe.places['model'] if recipe else pool.names[0]}, which has "
@@ -114,7 +114,8 @@ class Planner:
             return plan._replace(remarks=(*plan.remarks, OTHER_WEIGHTS.format(recipe.places["model"])))
         namesakes = [pool.lineage for pool in catalog.wanted.values() if set(names) & set(pool.names)]
         if may_move and namesakes and lineage not in namesakes:
-            return self._plan_for(namesakes[0], roster, may_move=False)
+            note = Catalog(settings=precedence.seen({"lineage": namesakes[0]}, catalog.last_stamp + 1))
+            return self._plan_for(namesakes[0], replace(roster, catalog=catalog.merge(note)), may_move=False)
         made = recipe_for(replica).with_flags({name: x for name, x in theirs.items() if isinstance(x, Path)})
         has_same_tokens = base and replica.spec.id[:TOKENS_DIGITS] == base.spec[:TOKENS_DIGITS]
         if has_same_tokens and recipe and _lacks_only_a_sibling(made, recipe):
@@ -127,7 +128,7 @@ class Planner:
         """A reboot serves whatever it still can, but a new command that is wrong stops the start."""
         if self._is_repeated and base and self._has_files(base, roster):
             return AS_IT_WAS.format(error)
-        if self._is_repeated and any(self._has_files(x, roster) for x in roster.catalog.current.values()):
+        if self._is_repeated and any(self._has_files(x, roster) for x in _that_may_serve(roster.catalog)):
             return ONLY_OTHERS.format(error)
         raise UserError(str(error)) from None
 
@@ -178,20 +179,16 @@ class Planner:
             return catalog
         lineage = lineage if serving or not catalog.wanted else stamp
         pool = Pool(Phase.STARTING, stamp, spec, names, lineage, may_interrupt=True, is_from_serve=True)
-        if pool.is_addition or any(self._could_serve(each, roster) for each in serving):
+        if pool.is_addition or any(self._is_worth_keeping(each, pool, roster) for each in serving):
             return catalog.merge(Catalog({pool.id: pool}))
         closing = catalog.advance(kin, Phase.CLOSED)
         return catalog.merge(Catalog({pool.id: replace(pool, phase=Phase.OPEN)})).merge(closing)
 
-    def _could_serve(self, pool: Pool, roster: Roster) -> bool:
-        """Whether a pool is worth keeping until its successor serves. A lone machine's has stopped."""
-        recipe = recipe_at(self._folder, pool.spec, roster.catalog)
-        has_machines = len(roster.workers) >= (recipe.layout.stages if recipe else 1)
-        return (
-            len(roster.machines.keys() - roster.removed) > 1
-            and has_machines
-            and self._has_files(pool, roster)
-        )
+    def _is_worth_keeping(self, pool: Pool, successor: Pool, roster: Roster) -> bool:
+        """Until its successor serves. A lone machine's has stopped, and its earlier flags bring it back."""
+        is_alone = len(roster.machines.keys() - roster.removed) <= 1
+        may_go = is_alone and pool.is_from_serve and _has_machines(successor, roster, self._folder)
+        return not may_go and _has_machines(pool, roster, self._folder) and self._has_files(pool, roster)
 
     def _has_files(self, pool: Pool, roster: Roster) -> bool:
         return len(roster.current_gateways) > 1 or bool(at_hand(self._folder, pool.spec, roster.catalog))
@@ -203,9 +200,23 @@ def must_keep_its_spec(roster: Roster) -> bool:
     return is_commanded or len(roster.current_gateways) > 1
 
 
+def _has_machines(pool: Pool, roster: Roster, folder: StateFolder) -> bool:
+    recipe = recipe_at(folder, pool.spec, roster.catalog)
+    return len(roster.workers) >= (recipe.layout.stages if recipe else 1)
+
+
 def _own_lineage(catalog: Catalog) -> int:
+    """That which `relay serve` has last asked for a pool of, or has last found its model in."""
     last = precedence.last_of_serve(catalog) or next(iter(catalog.wanted.values()), None)
-    return last.lineage if last else 0
+    found = ((stamp, int(lineage)) for lineage, stamp in precedence.values_seen("lineage", catalog).items())
+    return max([(last.stamp, last.lineage) if last else (0, 0), *found])[1]
+
+
+def _that_may_serve(catalog: Catalog) -> list[Pool]:
+    """Those that are wanted, and those that would be again if a change were given up."""
+    changing = {pool.lineage for pool in catalog.unconfirmed.values()}
+    before = (x for x in catalog.retiring.values() if x.phase is Phase.OPEN and x.lineage in changing)
+    return [*catalog.wanted.values(), *before]
 
 
 def _withdrawing(catalog: Catalog) -> Catalog:
