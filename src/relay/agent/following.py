@@ -89,6 +89,7 @@ class Follower:
                     with suppress(OSError):
                         self._give_orders()
                         self._delete_unwanted(wanted)
+                        self._files.look_after_links()
                         await self._files.look_for_new_drafters()
                     await asyncio.sleep(EVERY_S)
 
