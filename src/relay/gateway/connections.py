@@ -46,6 +46,8 @@ class BoundedConnection(HttpToolsProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._stop_waiting()
+        if self.cycle:  # It refers to us, and a cycle would wait for the collector.
+            self.cycle.scope.pop("write_at_once", None)  # type: ignore[typeddict-item]
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:

@@ -11,6 +11,8 @@ from relay.transport.tcp import allow_many_connections
 
 # With a thousand requests open, a full collection takes 0.1 to 0.3 s, and by default comes every second.
 GC_THRESHOLDS = (5000, 4, 200)
+# Those count objects, and not bytes or time. What failed requests leave in cycles could wait for days.
+FULL_COLLECTION_EVERY_S = 300.0
 LAG_PERIOD_S = 0.02
 LAG_SECONDS = (0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5)
 
@@ -25,6 +27,13 @@ def prepare_loop() -> None:
 def settle_memory() -> None:
     gc.freeze()  # Without this, each full collection walks every imported module while tokens wait.
     gc.set_threshold(*GC_THRESHOLDS)
+
+
+async def collect_garbage() -> None:
+    """For ever."""
+    while True:
+        await asyncio.sleep(FULL_COLLECTION_EVERY_S)
+        gc.collect()
 
 
 async def watch_lag(observe: Callable[[float], None]) -> None:

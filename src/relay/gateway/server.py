@@ -17,7 +17,7 @@ from relay.errors import UserError
 from relay.gateway.api.models import Models
 from relay.gateway.app import build_app
 from relay.gateway.connections import IDLE_S, BoundedConnection
-from relay.gateway.event_loop import prepare_loop, settle_memory, watch_lag
+from relay.gateway.event_loop import collect_garbage, prepare_loop, settle_memory, watch_lag
 from relay.options import ApiOptions, listed
 from relay.transport.door import API_PORT, Door
 from relay.transport.tls import Credentials
@@ -84,7 +84,7 @@ async def serve(
     prepare_loop()
     cores = models.cores
     async with asyncio.TaskGroup() as group:
-        chores = credentials.keep_fresh(), cores.run(), cores.outbox.run(), models.run()
+        chores = credentials.keep_fresh(), cores.run(), cores.outbox.run(), models.run(), collect_garbage()
         tasks, deadlines_s = [group.create_task(chore) for chore in chores], list[float]()
         log.info("waiting for a core")
         await cores.has_a_core.wait()

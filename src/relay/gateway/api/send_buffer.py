@@ -80,10 +80,12 @@ class SendBuffer:
         self._news.set()
 
     async def deliver(self) -> None:
-        """Returns once all has been sent."""
+        """Returns once all has been sent. Call it once."""
+        send = self._send
+        del self._send  # It leads back to this buffer, and a cycle would keep the whole request in memory.
         while not self._head:
             await self._next_news()
-        await self._send(self._head)
+        await send(self._head)
         has_more = True
         while has_more:
             self._is_idle = True
@@ -93,7 +95,7 @@ class SendBuffer:
             body = self._take()
             # The last bytes must end the response, since a client may send its next request at once.
             has_more = bool(self._parts) or not self._is_closed
-            await self._send({"type": "http.response.body", "body": body, "more_body": has_more})
+            await send({"type": "http.response.body", "body": body, "more_body": has_more})
             self.hold(-len(body))
             if self._parts:
                 await asyncio.sleep(0)  # Sending does not pause while the socket has room.

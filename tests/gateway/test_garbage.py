@@ -1,0 +1,52 @@
+"""A front's memory does not grow with the requests that it has served."""
+
+import asyncio
+import gc
+import json
+import weakref
+from collections.abc import Iterator
+
+import pytest
+
+from relay.gateway import event_loop
+from relay.gateway.api.receipts import Receipt
+from tests.gateway.billing import PATH, model
+from tests.gateway.scripted import ScriptedGateway
+
+pytestmark = pytest.mark.untimed
+
+
+@pytest.fixture(autouse=True)
+def no_automatic_collection() -> Iterator[None]:
+    gc.disable()
+    yield
+    gc.enable()
+
+
+def receipts() -> int:
+    return sum(type(each) is Receipt for each in gc.get_objects())
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_request_is_freed_as_it_ends(stream):
+    gateway, before = ScriptedGateway(model()), receipts()
+    gateway.says("a few words")
+
+    assert gateway.http.post(PATH, content=json.dumps({"prompt": "x", "stream": stream})).is_success
+
+    assert receipts() <= before
+
+
+def test_cycles_are_collected_however_few_objects_they_have(monkeypatch):
+    monkeypatch.setattr(event_loop, "FULL_COLLECTION_EVERY_S", 0)
+
+    async def leave_a_cycle() -> None:
+        is_freed, cycle = asyncio.Event(), asyncio.Event()
+        cycle.itself = cycle
+        weakref.finalize(cycle, is_freed.set)
+        del cycle
+        collecting = asyncio.create_task(event_loop.collect_garbage())
+        await asyncio.wait_for(is_freed.wait(), 600)
+        collecting.cancel()
+
+    asyncio.run(leave_a_cycle())
