@@ -4,17 +4,55 @@ import asyncio
 import gc
 import socket
 import struct
+import time
 from contextlib import closing
 from types import SimpleNamespace
 
 import uvloop
 
-from relay.agent.etcd_tunnel import inner_url, tunnel
+from relay.agent.etcd_tunnel import REDIAL_S, inner_url, tunnel
 from relay.control.joining.roster import Gateway, Roster
 from relay.processes import LOOPBACK, Ports
 from relay.transport.tls import Credentials
 
 TASKS = 4  # The test's, the connection's, and one for each direction.
+
+
+def knowing(*ports: int) -> SimpleNamespace:
+    """The gossiper of the first of these gateways."""
+    gateways = {str(port): Gateway(1, f"registrar:{port}", f"https://{LOOPBACK}:{port}") for port in ports}
+    return SimpleNamespace(name=str(ports[0]), roster=Roster(gateways=gateways))
+
+
+async def dial(proxy: int, port: int) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    reader, writer = await asyncio.open_connection(LOOPBACK, proxy)
+    target = inner_url(f"https://{LOOPBACK}:{port}").removeprefix("https://")
+    writer.write(f"CONNECT {target} HTTP/1.1\r\n\r\n".encode())
+    return reader, writer
+
+
+def test_a_gateway_whose_member_is_not_running_is_seldom_dialled(credentials: Credentials) -> None:
+    handshakes = []
+
+    def hang_up(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        handshakes.append(writer)
+        writer.close()
+
+    async def keep_dialling(ports: Ports) -> None:
+        ours, theirs, proxy = (ports.reserve() for _ in range(3))
+        with closing(await asyncio.start_server(hang_up, LOOPBACK, theirs, ssl=credentials.server_context())):
+            async with tunnel(credentials, knowing(ours, theirs), LOOPBACK, ports.reserve(), proxy):
+                for _ in range(30):
+                    reader, writer = await dial(proxy, theirs)
+                    with closing(writer):
+                        await reader.read()
+
+    began_s = time.monotonic()
+    with closing(Ports()) as ports:
+        uvloop.run(keep_dialling(ports))
+
+    # The next may be dialled just before the last is known to have failed.
+    assert 1 <= len(handshakes) <= 2 * (1 + (time.monotonic() - began_s) / REDIAL_S)
 
 
 def test_a_connection_to_a_frozen_gateway_is_not_collected_while_it_closes(credentials: Credentials) -> None:
@@ -23,11 +61,6 @@ def test_a_connection_to_a_frozen_gateway_is_not_collected_while_it_closes(crede
     async def reset_while_the_other_end_is_frozen(ports: Ports) -> None:
         asyncio.get_running_loop().set_exception_handler(lambda _, what: complaints.append(what["message"]))
         ours, theirs, proxy = (ports.reserve() for _ in range(3))
-        gateways = {
-            str(port): Gateway(1, f"registrar:{port}", f"https://{LOOPBACK}:{port}")
-            for port in (ours, theirs)
-        }
-        known = SimpleNamespace(name=str(ours), roster=Roster(gateways=gateways))
         frozen: asyncio.Queue[asyncio.StreamWriter] = asyncio.Queue()
 
         def freeze(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -35,10 +68,8 @@ def test_a_connection_to_a_frozen_gateway_is_not_collected_while_it_closes(crede
             frozen.put_nowait(writer)
 
         with closing(await asyncio.start_server(freeze, LOOPBACK, theirs, ssl=credentials.server_context())):
-            async with tunnel(credentials, known, LOOPBACK, ports.reserve(), proxy):
-                reader, writer = await asyncio.open_connection(LOOPBACK, proxy)
-                target = inner_url(gateways[str(theirs)].peer_url).removeprefix("https://")
-                writer.write(f"CONNECT {target} HTTP/1.1\r\n\r\n".encode())
+            async with tunnel(credentials, knowing(ours, theirs), LOOPBACK, ports.reserve(), proxy):
+                reader, writer = await dial(proxy, theirs)
                 assert b"200" in await reader.readline()
                 far = await frozen.get()
                 at_once = struct.pack("ii", 1, 0)

@@ -5,12 +5,15 @@ import socket
 import ssl
 from collections.abc import AsyncIterator, Iterator
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
 from relay.processes import LOOPBACK
 from relay.transport.door import API_PORT, Door
+from relay.transport.strangers import HandshakeQueue
 from relay.transport.tcp import listen_on
 from relay.transport.tls import Credentials, trusting
 from tools.certificates import issue
@@ -100,6 +103,33 @@ async def test_handshakes_run_one_at_a_time_and_a_busy_host_holds_up_no_other(cr
     assert greeted.index("other") <= 2
 
 
+async def test_a_caller_that_hangs_up_as_it_waits_gets_no_handshake(credentials):
+    context, greeted = credentials.server_context(), []
+    context.sni_callback = lambda _tls, name, _context: greeted.append(name)
+
+    async with echoing(context) as port:
+        with ExitStack() as stack:
+            *leaving, staying = await connected(stack, port, [LOOPBACK] * 31)
+            for sock in leaving:
+                sock.sendall(client_hello(credentials, "gone"))
+                sock.close()
+            staying.sendall(client_hello(credentials, "there"))
+            while "there" not in greeted:  # noqa: ASYNC110
+                await asyncio.sleep(0)
+
+    assert greeted.count("gone") <= 5
+
+
+async def test_a_handshake_that_has_begun_goes_first_and_one_that_is_late_goes_last():
+    queue, order = HandshakeQueue(share=1, late_s=GIVE_UP_S), asyncio.Queue()
+    with patch.object(queue, "_late_s", -1):
+        queue.ask("a", partial(order.put_nowait, "late"))
+    queue.ask("b", partial(order.put_nowait, "new"))
+    queue.ask_for_second(partial(order.put_nowait, "begun"))
+
+    assert [await order.get() for _ in range(3)] == ["begun", "new", "late"]
+
+
 async def test_a_caller_with_no_certificate_may_ask_a_little_and_no_more(credentials):
     anonymous = trusting(credentials.authority.read_bytes())
 
@@ -119,7 +149,7 @@ class SlowMachine(asyncio.SelectorEventLoop):
 
 
 def test_a_burst_of_clients_is_not_dropped_for_the_time_that_their_own_handshakes_take(credentials):
-    """A client's second turn comes after everyone's first. 1,000 with a large RSA key take this long."""
+    """1,000 with a large RSA key take this long."""
     context, loop, clients = credentials.server_context(), SlowMachine(), 20
     context.sni_callback = lambda *_: setattr(loop, "lost_s", loop.lost_s + 30 / clients)
 

@@ -59,7 +59,7 @@ class HollowCluster:
         self.gateways: list[Machine] = []
         self._machines = stack.enter_context(closing(Machines(folder)))
         self._group = stack.enter_context(closing(ProcessGroup()))
-        self._hosts: dict[Path, Process] = {}  # Of hollow machines, by their folders.
+        self.hosts: dict[Path, Process] = {}  # Of hollow machines, by their folders.
 
     def start_gateways(self, tenants: int, options: Sequence[str]) -> None:
         """`options` are for every gateway."""
@@ -84,7 +84,7 @@ class HollowCluster:
             folder, turn = self.folder / f"hollow-{number}", first % len(self.layout.sites)
             sites = ",".join(self.layout.sites[turn:] + self.layout.sites[:turn])
             own = flags(count=stop - first, sites=sites, state_dir=folder, node_port=first_port + 2 * first)
-            self._hosts[folder] = self.spawn(folder.name, "machines", token, *own, *arguments(pace))
+            self.hosts[folder] = self.spawn(folder.name, "machines", token, *own, *arguments(pace))
 
     def spawn(self, label: str, *part: str) -> Process:
         return self._group.spawn([*PART, *part], self.folder / f"{label}.log", ENVIRONMENT)
@@ -92,7 +92,7 @@ class HollowCluster:
     def wait_until(self, condition: Callable[[], object]) -> None:
         """Raises UserError if the time runs out, or if a process that we started has ended."""
         logs = {each.log: each.process for each in self.gateways}
-        logs |= {folder.with_suffix(".log"): process for folder, process in self._hosts.items()}
+        logs |= {folder.with_suffix(".log"): process for folder, process in self.hosts.items()}
 
         def holds() -> object:
             for log, process in logs.items():
@@ -107,7 +107,7 @@ class HollowCluster:
         told = self.gateways[0].operate("config", "set", f"suspect-after-s={LiveOptions.suspect_after_s}")
         if told.returncode:
             raise UserError(told.stderr.strip())
-        if len(self._hosts) > 1:  # Real workers have their own cores, so a full host must not silence ours.
+        if len(self.hosts) > 1:  # Real workers have their own cores, so a full host must not silence ours.
             for agent in (psutil.Process(each.process.pid) for each in self.gateways):
                 for process in (agent, *agent.children(recursive=True)):
                     with suppress(psutil.Error):
@@ -144,12 +144,12 @@ class HollowCluster:
 
     def seeds_on(self, workers: Collection[str]) -> set[int]:
         """Of the streams that these had, when workers were lost."""
-        files = (folder / SEEDS for folder in self._hosts if workers)
+        files = (folder / SEEDS for folder in self.hosts if workers)
         held = (msgspec.json.decode(file.read_bytes(), type=dict[str, list[int]]) for file in files)
         return {seed for each in held for name in each.keys() & set(workers) for seed in each[name]}
 
     def _lose_workers(self, names: Sequence[str], concerned: Sequence[str]) -> Lost:
-        for folder, process in self._hosts.items():
+        for folder, process in self.hosts.items():
             (folder / TO_LOSE).write_text("\n".join(names))
             process.send_signal(signal.SIGUSR1)
         return Lost(workers=concerned)

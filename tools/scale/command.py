@@ -6,6 +6,7 @@ import re
 import time
 from collections.abc import Mapping
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -15,12 +16,13 @@ from typer import Argument, Option
 from relay.cli.groups import with_groups
 from relay.errors import UserError
 from relay.options import NodeOptions, check_site, listed
-from relay.processes import wait_until
+from relay.processes import temporary_folder, wait_until
 from tools.scale.options import SITES, Loss, Pace, Traffic
 
 FIRST_PORT = 16000
 Json = Annotated[bool, Option("--json", help="Print the figures as one line of JSON.")]
 FirstPort = Annotated[int, Option(min=1, max=60_000, help="Hollow workers take free ports from here on.")]
+StateDir = Annotated[Path | None, Option(help="A new folder, in which the logs are kept.")]
 
 scale = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -39,30 +41,22 @@ def whole_run(
         Option(help="After a third of --seconds. If repeated, each has a run, on what the last one left."),
     ] = None,
     idle_s: Annotated[int, Option(min=0, help="First, a run of this long with no streams.")] = 0,
-    state_dir: Annotated[Path | None, Option(help="A new folder, in which the logs are kept.")] = None,
+    state_dir: StateDir = None,
     node_port: FirstPort = FIRST_PORT,
     as_json: Json = False,
 ) -> None:
     """Load real fronts, gateways and etcd, whose workers are hollow. Exits 1 if a stream is wrong or cut."""
     if context.invoked_subcommand:
         return
-    from relay.processes import temporary_folder
     from tools.scale.cluster import HollowCluster, Layout
     from tools.scale.run import await_forming, measure
 
     layout, began_s = Layout.of(rings, gateways), time.monotonic()
     if Loss.GATEWAY in (lose or ()) and layout.gateways < 3:
         raise UserError("a cluster outlives a gateway only if it has three; give more --gateways")
-    if state_dir and state_dir.exists():
-        raise UserError(f"{state_dir} exists; give --state-dir a new folder")
-
-    def tell(news: str) -> None:
-        typer.echo(f"{time.monotonic() - began_s:6.1f} s  {news}", err=True)
-
+    tell = partial(_tell, began_s)
     with ExitStack() as stack:
-        folder = state_dir or stack.enter_context(temporary_folder("-relay-scale"))
-        folder.mkdir(parents=True, exist_ok=True)
-        cluster = HollowCluster(folder.absolute(), layout, stack)
+        cluster = HollowCluster(_new_folder(state_dir, stack), layout, stack)
         tell(f"Starting {layout.gateways} gateways")
         cluster.start_gateways(tenants, ["--front-processes=1"])
         cluster.start_workers(pace, node_port)
@@ -75,6 +69,29 @@ def whole_run(
             tell(f"Running {load.streams:,} streams, and losing {loss}")
             has_failed |= _show(measure(cluster, load, pace, loss) | {"formed_s": formed_s}, as_json=as_json)
     raise typer.Exit(has_failed)
+
+
+@scale.command()
+def squeeze(
+    rings: Annotated[int, Option(min=1, max=1000, help="Each has four hollow stages, and four spares.")] = 6,
+    gateways: Annotated[int, Option(min=1, max=100)] = 6,
+    gateway_cores: Annotated[int, Option(min=1, help="The hollow machines get the other cores.")] = 2,
+    seconds: Annotated[int, Option(min=1, help="How long the squeeze lasts.")] = 20,
+    state_dir: StateDir = None,
+    node_port: FirstPort = FIRST_PORT,
+) -> None:
+    """Starve the gateways of processor time for a while. Exits 1 unless all is well a minute afterwards."""
+    from tools.scale.cluster import STAGES, HollowCluster, Layout
+    from tools.scale.squeeze import RECOVERY_S, run_squeeze, split_cores
+
+    cores, layout = (
+        split_cores(gateway_cores),
+        Layout.of(rings, gateways)._replace(workers=2 * STAGES * rings),
+    )
+    with ExitStack() as stack:
+        cluster = HollowCluster(_new_folder(state_dir, stack), layout, stack)
+        figures = run_squeeze(cluster, cores, node_port, seconds, partial(_tell, time.monotonic()))
+    raise typer.Exit(_show(figures, as_json=True) or figures["whole_after_s"] > RECOVERY_S)
 
 
 @scale.command()
@@ -158,6 +175,18 @@ def report(
         judge_again(outcomes)
         figures["on_real_rings"] = summary([each for each in outcomes if each.evidence])
     raise typer.Exit(_show({**summary(outcomes), **figures}, as_json=as_json))
+
+
+def _new_folder(state_dir: Path | None, stack: ExitStack) -> Path:
+    if state_dir and state_dir.exists():
+        raise UserError(f"{state_dir} exists; give --state-dir a new folder")
+    folder = state_dir or stack.enter_context(temporary_folder("-relay-scale"))
+    folder.mkdir(parents=True, exist_ok=True)
+    return folder.absolute()
+
+
+def _tell(began_s: float, news: str) -> None:
+    typer.echo(f"{time.monotonic() - began_s:6.1f} s  {news}", err=True)
 
 
 def _show(figures: Mapping[str, object], *, as_json: bool) -> bool:

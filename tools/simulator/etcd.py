@@ -14,7 +14,7 @@ import msgspec
 
 from relay.control import keys
 from relay.control.etcd.bodies import Entry, EtcdError, Json, Reply, Snapshot, put
-from relay.control.etcd.endpoint import CALL_TIMEOUT_S
+from relay.control.etcd.connections import CALL_TIMEOUT_S
 from relay.control.membership import LEASE_S
 from relay.control.plan import Peer, Plan, View
 from tools.simulator.invariants import check_plans
@@ -162,7 +162,7 @@ class Endpoint:
     """Stands in for `relay.control.etcd.endpoint.Endpoint`: one node's connections to etcd."""
 
     def __init__(self, etcd: Etcd, process: Process) -> None:
-        self.is_there, self.given_up_s = False, 0.0
+        self.is_there, self.is_failing, self.given_up_s = False, False, 0.0
         self._etcd, self._process, self._clock = etcd, process, process.clock
         self._delay_s = etcd.network.delay_s(process.site, etcd.process.site)
         self._failed = asyncio.Event()

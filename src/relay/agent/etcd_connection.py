@@ -5,9 +5,11 @@ import random
 import re
 import ssl
 from base64 import b64encode
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
+from http import HTTPStatus
 from typing import Any
 from weakref import WeakSet, WeakValueDictionary
 
@@ -17,13 +19,13 @@ import msgspec
 from relay.agent.etcd_batches import Batches
 from relay.agent.etcd_watches import SharedWatches
 from relay.control.etcd.bodies import EtcdError, Range, Renewal, Snapshot, parse, snapshot_of, under
+from relay.control.etcd.connections import CALL_TIMEOUT_S, Calls, open_session, post
 from relay.control.etcd.endpoint import whole_lines
 from relay.control.keys import MEMBERS, PLANS, ROOT, view_of
 from relay.control.plan import View
 from relay.control.protocols import EDITION
 
-CALL_TIMEOUT_S = 3.0
-CONNECT_TIMEOUT_S = 1.0
+MOST_CALLS = 256  # At once, to one member. Writes that were on their way to a lost leader hold many places.
 
 _COMMON_READS = {msgspec.json.encode(under(prefix)) for prefix in (ROOT, MEMBERS, PLANS)}
 _BEFORE_A_KEY = re.compile(rb'"(?:key|range_end)":"')
@@ -54,7 +56,7 @@ class EtcdConnection:
     """After any failure the next call goes to the next URL, since a member with no leader still answers."""
 
     def __init__(
-        self, urls: Sequence[str], context: ssl.SSLContext, prefix: bytes = b"", most_connections: int = 0
+        self, urls: Sequence[str], context: ssl.SSLContext, prefix: bytes = b"", most_calls: int = MOST_CALLS
     ) -> None:
         """Callers see nothing of the prefix, nor of a pool's."""
         assert len(prefix) % 3 == 0, "so that it can be joined to a key in base64"
@@ -62,10 +64,8 @@ class EtcdConnection:
         self._watches = WeakSet[aiohttp.ClientResponse]()
         self.shared = SharedWatches(self.watch)
         self._reads = WeakValueDictionary[tuple[bytes, str], Batches[bytes, bytes]]()
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context, limit=most_connections),
-            headers={"Grpc-Metadata-hasleader": "true"},  # Without a leader, refuse rather than wait.
-        )
+        self._session = open_session(context)
+        self._calls = defaultdict[str, Calls](partial(Calls, most_calls))  # By URL.
 
     def use(self, urls: Sequence[str]) -> None:
         """These from now on. The one in use stays if it can, and new ones are taken in no order."""
@@ -77,8 +77,12 @@ class EtcdConnection:
     async def call(self, path: str, body: bytes, pool: str = "") -> bytes:
         """Raises EtcdError."""
         prefix = self._prefix + b64encode(pool_prefix(pool))
-        async with self._posted(path, _prefixed(body, prefix), CALL_TIMEOUT_S) as response:
-            return _taken(await response.read(), prefix)
+        with self._member() as url:
+            call = partial(post, self._session, f"{url}/v3/{path}", _prefixed(body, prefix))
+            status, content = await self._calls[url].make(call)
+            if status >= HTTPStatus.BAD_REQUEST:
+                raise _refusal(status, content)
+            return _taken(content, prefix)
 
     async def read(self, body: bytes, pool: str) -> bytes:
         """As `call`, but nodes that read the same at the same time share the reply."""
@@ -103,28 +107,25 @@ class EtcdConnection:
     async def watch(self, body: bytes, pool: str = "") -> AsyncGenerator[bytes, None]:
         """Whole lines. Raises EtcdError."""
         prefix = self._prefix + b64encode(pool_prefix(pool))
-        async with self._posted("watch", _prefixed(body, prefix), timeout_s=None) as response:
-            self._watches.add(response)
-            async for lines in whole_lines(response):
-                yield _taken(lines, prefix)
-
-    @asynccontextmanager
-    async def _posted(
-        self, path: str, body: bytes, timeout_s: float | None
-    ) -> AsyncIterator[aiohttp.ClientResponse]:
-        if self._session.closed:
-            raise EtcdError("the cluster has moved to another etcd")
-        url, timeout = self._urls[0], aiohttp.ClientTimeout(timeout_s, sock_connect=CONNECT_TIMEOUT_S)
-        try:
+        with self._member() as url:
             async with asyncio.timeout(CALL_TIMEOUT_S):
-                response = await self._session.post(f"{url}/v3/{path}", data=body, timeout=timeout)
+                response = await self._session.post(f"{url}/v3/watch", data=_prefixed(body, prefix))
             async with response:
                 if not response.ok:
-                    kind = _MemberError if response.status >= 500 else EtcdError
-                    raise kind(await response.text(errors="replace"))
-                if timeout_s is None and url != self._urls[0]:
+                    raise _refusal(response.status, await response.read())
+                if url != self._urls[0]:
                     raise EtcdError("this member has just been left")
-                yield response
+                self._watches.add(response)
+                async for lines in whole_lines(response):
+                    yield _taken(lines, prefix)
+
+    @contextmanager
+    def _member(self) -> Iterator[str]:
+        if self._session.closed:
+            raise EtcdError("the cluster has moved to another etcd")
+        url = self._urls[0]
+        try:
+            yield url
         except (aiohttp.ClientError, OSError, _MemberError) as error:
             self._leave(url)
             raise EtcdError(f"etcd does not answer ({str(error) or type(error).__name__})") from None
@@ -161,6 +162,11 @@ class EtcdConnection:
 
     async def close(self) -> None:
         await self._session.close()
+
+
+def _refusal(status: int, content: bytes) -> Exception:
+    kind = _MemberError if status >= HTTPStatus.INTERNAL_SERVER_ERROR else EtcdError
+    return kind(content.decode(errors="replace"))
 
 
 def _prefixed(body: bytes, prefix: bytes) -> bytes:

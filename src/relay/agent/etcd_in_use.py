@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from relay.agent.etcd_batches import Batches
 from relay.agent.etcd_connection import EtcdConnection, prefix_of
 from relay.agent.etcd_member import TICK_S, EtcdMember
+from relay.agent.etcd_seats import SEATS
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
@@ -23,9 +24,11 @@ from relay.disk import write_whole
 from relay.transport.tls import Credentials
 
 MEMBER_PATH = "/member"  # Of a registrar, for the calls that other gateways pass on.
-MOST_CONNECTIONS = 40  # To it. Past 64 of one node's, it closes the oldest.
+MOST_CALLS = 24  # To it, at once. Past 64 connections of one node's, it closes the oldest.
 RENEWALS_APART_S = 0.1
 LEADERS_PATIENCE_S = 1.0  # It may just have died, and any member can renew a lease, at a higher cost.
+# A follower passes on one call's renewals in turn, and each call at once takes a connection to the leader.
+FOLLOWERS_LANES = 8
 
 Chore = Callable[[], Coroutine[None, None, None]]
 Persist = Callable[[Chore], Coroutine[None, None, None]]  # Runs it again whenever it raises OSError.
@@ -54,6 +57,7 @@ class EtcdInUse:
         self._through_others: EtcdConnection | None = None
         self._to_leader: EtcdConnection | None = None
         self._renewals = Batches(self._renew_at_leader, RENEWALS_APART_S)
+        self._lanes = [Batches(self._renew_at_any_member) for _ in range(FOLLOWERS_LANES)]
 
     @property
     def choice(self) -> EtcdChoice:
@@ -79,12 +83,17 @@ class EtcdInUse:
 
     async def renew(self, lease: int) -> bytes:
         """Among many gateways, renewals go to the leader together. Raises EtcdError."""
-        connection = self.connection()
-        if self._opened and (member := self._opened.member) and member.leader:
+        connection, is_among_many = self.connection(), len(self._gossiper.roster.current_gateways) > SEATS
+        if not (self._opened and (member := self._opened.member) and is_among_many):
+            return await connection.call("lease/keepalive", b'{"ID":%d}' % lease)
+        if member.leader:
             with suppress(EtcdError, TimeoutError):
                 async with asyncio.timeout(LEADERS_PATIENCE_S):
                     return await self._renewals.ask(lease)
-        return await connection.call("lease/keepalive", b'{"ID":%d}' % lease)
+        return await self._lanes[lease % FOLLOWERS_LANES].ask(lease)
+
+    async def _renew_at_any_member(self, leases: list[int]) -> dict[int, bytes]:
+        return await self.connection().renew(leases)
 
     async def _renew_at_leader(self, leases: list[int]) -> dict[int, bytes]:
         member = self._opened and self._opened.member
@@ -108,7 +117,7 @@ class EtcdInUse:
                 connection = EtcdConnection(choice.urls or [self._own_url], self._context(choice), prefix)
                 stack.push_async_callback(connection.close)
                 context = self._folder.gateway.registrar_context()
-                self._through_others = EtcdConnection([], context, most_connections=MOST_CONNECTIONS)
+                self._through_others = EtcdConnection([], context, most_calls=MOST_CALLS)
                 self._to_leader = EtcdConnection([], context)
                 stack.push_async_callback(self._to_leader.close)
                 stack.push_async_callback(self._through_others.close)

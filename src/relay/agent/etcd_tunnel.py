@@ -8,6 +8,7 @@ only another gateway. etcd's own TLS runs inside, and keeps out this machine's o
 import asyncio
 import hashlib
 import ssl
+import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 from ipaddress import IPv6Network
@@ -21,6 +22,8 @@ from relay.transport.tls import Credentials
 NOWHERE = IPv6Network("100::/64")
 CONNECTIONS_PER_GATEWAY = 64
 CHUNK_BYTES = 2**16
+# etcd dials a member that is not running some 50 times a second, and each would cost both agents a handshake.
+REDIAL_S = 0.5
 
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -43,6 +46,7 @@ async def tunnel(
     context.minimum_version = ssl.TLSVersion.TLSv1_3
 
     tasks: set[asyncio.Task[None]] = set()
+    unanswered_s: dict[str, float] = {}  # When each peer's agent last let us in, and its etcd said nothing.
 
     def kept(carry: Callable[..., Coroutine[None, None, None]]) -> Callable[..., None]:
         """Once its connection is lost, nothing else holds a task, and it could be collected unfinished."""
@@ -61,11 +65,14 @@ async def tunnel(
         with closing(writer), suppress(OSError, EOFError, LookupError, asyncio.LimitOverrunError):
             async with asyncio.timeout(HANDSHAKE_S):
                 target = (await reader.readuntil(b"\r\n\r\n")).split()[1].decode("latin-1")
+                if time.monotonic() < unanswered_s.get(target, -REDIAL_S) + REDIAL_S:
+                    return
                 urls = {inner_url(g.peer_url): g.peer_url for g in gossiper.roster.current_gateways.values()}
                 stream = await tcp.connect(urls[f"https://{target}"].removeprefix("https://"), None)
                 far = await asyncio.open_connection(sock=stream.socket, ssl=context, server_hostname="")
             writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
-            await _splice((reader, writer), far)
+            if not await _splice((reader, writer), far):
+                unanswered_s[target] = time.monotonic()
 
     _, port = tcp.split_address(gossiper.roster.gateways[gossiper.name].peer_url)
     door = Door(
@@ -79,11 +86,17 @@ async def tunnel(
         yield
 
 
-async def _splice(near: Stream, far: Stream) -> None:
-    async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+async def _splice(near: Stream, far: Stream) -> bool:
+    """Returns whether the far end sent anything."""
+
+    async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> bool:
+        has_carried = False
         with closing(writer), suppress(OSError):
             while (chunk := await reader.read(CHUNK_BYTES)) and not writer.is_closing():
+                has_carried = True
                 writer.write(chunk)
                 await writer.drain()
+        return has_carried
 
-    await asyncio.gather(carry(near[0], far[1]), carry(far[0], near[1]))
+    _, has_answered = await asyncio.gather(carry(near[0], far[1]), carry(far[0], near[1]))
+    return has_answered

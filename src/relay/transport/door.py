@@ -6,6 +6,7 @@ goes, not the newest, so that whoever fills the places cannot keep them. `strang
 """
 
 import asyncio
+import math
 import resource
 import socket
 import ssl
@@ -29,11 +30,13 @@ class Policy(NamedTuple):
     time_share: float  # Of the event loop's.
     handshake_s: float = HANDSHAKE_S
     accepts_a_pass: int = 1
+    late_s: float = math.inf  # A caller that has waited this long for a turn goes behind those that have not.
     is_public: bool = False  # A caller needs no certificate, and after its handshake the protocol bounds it.
 
 
 WORKERS_PORT = Policy(max_strangers=256, time_share=0.2)
-AGENTS_PORT = Policy(max_strangers=256, time_share=0.4)  # Every node calls it after a power cut.
+# Every node calls it after a power cut, and some wait only two seconds. The kernel's queue knows no lateness.
+AGENTS_PORT = Policy(max_strangers=256, time_share=0.4, accepts_a_pass=4, late_s=0.5)
 # A handshake's time includes its waits for turns, so it must cover a full queue with a large RSA key.
 API_PORT = Policy(max_strangers=2048, time_share=0.5, handshake_s=60.0, accepts_a_pass=32, is_public=True)
 
@@ -51,7 +54,7 @@ class Door:
         allow_many_connections()
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_strangers = min(policy.max_strangers, STRANGERS_SHARE * descriptors)
-        self._policy, self._turns = policy, HandshakeQueue(policy.time_share)
+        self._policy, self._turns = policy, HandshakeQueue(policy.time_share, policy.late_s)
         self._listener, self._context, self._make_protocol = listener, context, make_protocol
         self._per_holder, self._shut_out = per_holder, shut_out
         self._strangers: dict[str, list[asyncio.Task[None]]] = {}  # By host, oldest first.

@@ -2,13 +2,16 @@
 
 Whatever a stranger sends waits its turn before TLS sees it. A turn is of few bytes, one runs in a pass of the
 loop, hosts get equally many, and all of them together get a fixed share of the time.
+
+When more call than can be served, no turn should go to a caller that will have left before its handshake
+ends: it would only call again. So a handshake that has begun goes first, and one that is too late goes last.
 """
 
 import asyncio
+import math
 import socket
 import ssl
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import cast
 
 from relay.transport.allowance import Allowance
@@ -25,38 +28,56 @@ Turn = Callable[[], None]
 class HandshakeQueue:
     """Of the strangers at one port."""
 
-    def __init__(self, share: float) -> None:
-        self.allowance, self._loop = Allowance(share), asyncio.get_running_loop()
-        self._waiting: dict[str, deque[Turn]] = {}  # By host, the next first.
+    def __init__(self, share: float, late_s: float) -> None:
+        self.allowance, self._late_s, self._loop = Allowance(share), late_s, asyncio.get_running_loop()
+        self._waiting: dict[str, dict[Turn, float]] = {}  # By host, the next first, with when each is late.
+        self._second_turns: dict[Turn, None] = {}
         self._is_scheduled = False
 
     def ask(self, host: str, turn: Turn) -> None:
-        if turn not in (turns := self._waiting.setdefault(host, deque())):
-            turns.append(turn)
+        if turn not in self._second_turns:
+            self._waiting.setdefault(host, {}).setdefault(turn, self._loop.time() + self._late_s)
+        self._schedule()
+
+    def ask_for_second(self, turn: Turn) -> None:
+        """Each first turn earns one, so hosts still get equally many."""
+        self._second_turns[turn] = None
         self._schedule()
 
     def cancel(self, host: str, turn: Turn) -> None:
-        if turn in (turns := self._waiting.get(host, deque())):
-            turns.remove(turn)
+        self._second_turns.pop(turn, None)
+        if turn in (turns := self._waiting.get(host, {})):
+            del turns[turn]
             if not turns:
                 del self._waiting[host]
 
     def _schedule(self) -> None:
-        if self._waiting and not self._is_scheduled:
+        if (self._waiting or self._second_turns) and not self._is_scheduled:
             self._is_scheduled = True
             self._loop.call_later(self.allowance.wait_s, self._run)
 
     def _run(self) -> None:
         try:
-            if (host := next(iter(self._waiting), None)) is not None:
-                turn = (turns := self._waiting.pop(host)).popleft()
-                if turns:
-                    self._waiting[host] = turns
+            if self._waiting or self._second_turns:
                 with self.allowance.charging():
-                    turn()
+                    self._pop()()
         finally:
             self._is_scheduled = False
             self._schedule()
+
+    def _pop(self) -> Turn:
+        if second := next(iter(self._second_turns), None):
+            del self._second_turns[second]
+            return second
+        host, turn = next(self._not_late_by(self._loop.time()), None) or next(self._not_late_by(-math.inf))
+        del (turns := self._waiting.pop(host))[turn]
+        if turns:
+            self._waiting[host] = turns
+        return turn
+
+    def _not_late_by(self, at_s: float) -> Iterator[tuple[str, Turn]]:
+        for host, turns in self._waiting.items():
+            yield from ((host, turn) for turn, late_s in turns.items() if at_s < late_s)
 
 
 class _EarlyData(asyncio.Protocol):
@@ -79,7 +100,7 @@ class Stranger(asyncio.BufferedProtocol):
         self._tls: asyncio.BufferedProtocol | None = None
         self._buffer, self._unread = bytearray(TURN_BYTES), b""
         self._bytes_left, self._is_served, self._is_lost = MAX_HANDSHAKE_BYTES, False, False
-        self._early = _EarlyData()
+        self._early, self._turns_taken = _EarlyData(), 0
 
     async def shake_hands(
         self, sock: socket.socket, context: ssl.SSLContext, limit_s: float
@@ -122,6 +143,7 @@ class Stranger(asyncio.BufferedProtocol):
                 self._turns.ask(self._host, self._take_turn)
 
     def _take_turn(self) -> None:
+        self._turns_taken += 1
         if self._is_served:
             self._turns.allowance.charge(REQUEST_S_PER_BYTE * len(self._unread))
         self._pass_on()
@@ -138,16 +160,20 @@ class Stranger(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket = cast(asyncio.Transport, transport)
 
-    def get_buffer(self, sizehint: int) -> bytearray:
-        return self._buffer
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return memoryview(self._buffer)[: TURN_BYTES - len(self._unread)]
 
     def buffer_updated(self, nbytes: int) -> None:
         self._unread += self._buffer[:nbytes]
         self._bytes_left -= nbytes
         if self._bytes_left < 0:
             return self._socket.abort()
-        self._socket.pause_reading()
-        if self._tls:
+        is_first_read = len(self._unread) == nbytes and not self._turns_taken
+        if not is_first_read or nbytes == TURN_BYTES:  # One more read shows if it hangs up as it waits.
+            self._socket.pause_reading()
+        if self._turns_taken == 1:
+            self._turns.ask_for_second(self._take_turn)
+        elif self._tls:
             self._turns.ask(self._host, self._take_turn)
 
     def pause_writing(self) -> None:

@@ -180,6 +180,7 @@ class Worker:
     ) -> None:
         self._host, self.runner, self._timing = host, runner, timing
         self._survey_is_outdated = asyncio.Event()
+        self._sought: Peer | None = None  # Only once: if its lease has lapsed, etcd may have too much to do.
         self._shard: Shard | None = None  # What it should hold.
         self._assignments = Assignments(me, footprints, timing)
         self._dispatcher = Dispatcher(
@@ -247,7 +248,8 @@ class Worker:
         if ours is None:
             log.info("assigned", role="spare", loading=shard and str(shard.layers))
             return
-        if self._assignments.next_stage not in (None, *self._assignments.workers):
+        if self._assignments.next_stage not in (None, self._sought, *self._assignments.workers):
+            self._sought = self._assignments.next_stage
             self._survey_is_outdated.set()  # So we may not know the spares that could replace it either.
         log.info(
             "assigned", role="stage", ring=ours.plan.ring, stage=ours.stage, generation=ours.plan.generation

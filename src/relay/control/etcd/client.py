@@ -4,6 +4,9 @@ A call that cannot wait goes to three endpoints and the first answer wins, and a
 so one that is dead, paused or leaderless costs no time at all. Other calls go to one endpoint, in turn, and
 to the rest only if that is slow. So a write may arrive several times, or late: each must be conditional. If
 there are more endpoints, one that keeps failing makes way for the next.
+
+What must always hold: a node asks no more of an etcd that is down than of one that works, or the asking would
+keep it down. So once renewals have failed for longer than an election takes, nothing else is sent.
 """
 
 import asyncio
@@ -37,7 +40,11 @@ URGENT_WAITS_S = (0.2, 0.2, 0.2, 0.2, 0.4, 0.4, 0.4, 1.0)
 MOST_REPEATS, REPEAT_EARNED_IN_S = 14, 5.0
 RETRY_S = 0.2
 ALONE_S = 0.4  # After this, the other endpoints are asked too.
+DOWN_AFTER_S = 3.0
 ENDPOINTS_AT_ONCE = 3
+# When endpoints refuse or are slow, the trouble is most likely etcd's. Every node then has it at once, and
+# would shake hands with one gateway after another. So only one of those makes way in this time.
+MOVE_EVERY_S = 10.0
 MAX_REWATCH_S = 1.0
 
 Urls = Sequence[str] | Callable[[], Sequence[str]]  # A function, if members come and go.
@@ -50,9 +57,11 @@ class Etcd:
         self.urls = urls if callable(urls) else lambda: urls
         self._connect = connect
         self._known: dict[str, Endpoint] = {}
-        self._repeats_repaid_s = -math.inf
+        self._repeats_repaid_s = self._may_move_s = -math.inf
         # Why our last write failed, unless any has been made since. A full etcd still renews leases.
         self.write_refusal: str | None = None
+        self._unrenewed_since_s = math.inf
+        self._outage: str | None = None  # Why the last renewal failed, while etcd is taken to be down.
         self._turns = itertools.count()
         self._calls: set[asyncio.Task[Any]] = set()
 
@@ -69,6 +78,7 @@ class Etcd:
         return any(endpoint.is_there for endpoint in self._known.values())
 
     async def read(self, prefix: bytes) -> Snapshot:
+        self._check_up()
         return snapshot_of(await self._ask_in_turn("kv/range", under(prefix), Range))
 
     async def transact(
@@ -88,6 +98,7 @@ class Etcd:
         request = {"compare": conditions, "success": [*writes, read], "failure": [read]}
         call = "kv/txn", request, Transaction
         try:
+            self._check_up()
             reply = await (self._ask_in_turn(*call) if can_wait else self._ask(*call, urgent=urgent))
         except EtcdError as error:
             self.write_refusal = str(error)
@@ -102,7 +113,19 @@ class Etcd:
 
     async def renew(self, lease: int) -> bool:
         """False if the lease has lapsed."""
-        return (await self._ask_in_turn("lease/keepalive", {"ID": lease}, Renewal)).result.ttl > 0
+        try:
+            renewal = await self._ask_in_turn("lease/keepalive", {"ID": lease}, Renewal)
+        except EtcdError as error:
+            now_s = asyncio.get_running_loop().time()
+            self._unrenewed_since_s = min(self._unrenewed_since_s, now_s)
+            self._outage = str(error) if now_s - self._unrenewed_since_s >= DOWN_AFTER_S else None
+            raise
+        self._unrenewed_since_s, self._outage = math.inf, None
+        return renewal.result.ttl > 0
+
+    def _check_up(self) -> None:
+        if self._outage is not None:
+            raise EtcdError(self._outage)
 
     async def revoke(self, lease: int) -> None:
         await self._ask("lease/revoke", {"ID": lease}, Range)
@@ -122,6 +145,7 @@ class Etcd:
             while True:
                 known = revision
                 with suppress(EtcdError):
+                    self._check_up()
                     snapshot = snapshot_of(await endpoint.call("kv/range", under(prefix), Range))
                     if snapshot.revision < known:
                         revision = 0  # Reads are linearizable, so etcd has lost its history.
@@ -168,9 +192,12 @@ class Etcd:
         others = self._endpoints
         first = [others.pop(next(self._turns) % len(others))] if others else []
         calls = self._send(first, path, request, reply)
-        with suppress(TimeoutError, EtcdError):
+        try:
             async with asyncio.timeout(ALONE_S if others else None):
                 return await _first_answer(calls)
+        except (TimeoutError, EtcdError) as error:
+            if isinstance(error, EtcdError) and self._outage is not None:
+                raise
         return await _first_answer(calls + self._send(others, path, request, reply))
 
     def _send(
@@ -184,8 +211,14 @@ class Etcd:
 
     def _forget(self, call: asyncio.Task[Any]) -> None:
         self._calls.discard(call)
-        if not call.cancelled():
-            call.exception()  # Nobody else looks at a call that lost the race.
+        if not call.cancelled() and call.exception():  # Nobody else looks at a call that lost the race.
+            self._leave_a_failing_endpoint()
+
+    def _leave_a_failing_endpoint(self) -> None:
+        now_s = asyncio.get_running_loop().time()
+        if now_s >= self._may_move_s and (failing := [each for each in self._endpoints if each.is_failing]):
+            failing[-1].give_up()
+            self._may_move_s = now_s + MOVE_EVERY_S
 
 
 async def _first_answer(calls: list[asyncio.Task[Reply]]) -> Reply:
