@@ -25,6 +25,7 @@ class Hub(ThreadingHTTPServer):
         self.refs: dict[str, str] = {}
         self.commits: dict[str, dict[str, bytes]] = {}
         self.downloads: list[str] = []
+        self.withheld: str | None = None  # A file that it refuses.
         self.is_down = self.is_gated = False
 
     def publish(self, files: dict[str, bytes], ref: str = "main") -> str:
@@ -56,7 +57,7 @@ class _Handler(BaseHTTPRequestHandler):
     do_HEAD = do_GET
 
     def _file(self, commit: str, name: str, content: bytes | None) -> None:
-        if self.server.is_gated:
+        if self.server.is_gated or name == self.server.withheld:
             return self._reply(401, b"", {"X-Error-Code": "GatedRepo"})
         if content is None:
             return self._reply(404, b"", {"X-Error-Code": "EntryNotFound", "X-Repo-Commit": commit})

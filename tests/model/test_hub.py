@@ -196,3 +196,15 @@ def test_so_is_a_timeout_that_no_socket_takes(hub: Hub, monkeypatch: pytest.Monk
 
     with pytest.raises(CheckpointError, match=r"\A.*OverflowError.*HF_HUB_ETAG_TIMEOUT.*\Z"):
         open_from_hub(MODEL)
+
+
+def test_after_an_interrupted_update_an_offline_start_serves_the_last_whole_model(hub: Hub) -> None:
+    hub.publish(with_template("old"))
+    open_from_hub(HubId(REPOSITORY))
+    hub.publish(with_template("new") | {"model.safetensors": b"other weights"})
+    hub.withheld = "model.safetensors"
+    with pytest.raises(CheckpointError):
+        open_from_hub(HubId(REPOSITORY))
+    hub.is_down = True
+
+    assert open_from_hub(HubId(REPOSITORY)).chat_templates == {"default": "old"}

@@ -109,9 +109,10 @@ class _Snapshot:
     def __init__(self, model: HubId) -> None:
         self.model = model
         self.silence: Exception | None = None  # Why the Hub gave no listing.
+        self._commit: str | None = None
         try:
-            listing = model_info(model.repository, revision=model.revision, timeout=ANSWER_S).siblings
-            self.names = [file.rfilename for file in listing or ()]
+            about = model_info(model.repository, revision=model.revision, timeout=ANSWER_S)
+            self.names, self._commit = [file.rfilename for file in about.siblings or ()], about.sha
         except Exception as error:  # The library lets its HTTP client's errors through.
             self.silence = error
             folder = self.fetch([])
@@ -119,11 +120,21 @@ class _Snapshot:
 
     def fetch(self, names: list[str]) -> Path:
         """Those of them that the repository has. Returns its folder."""
+        return self._download(names, self._commit or self.model.revision)
+
+    def complete(self, names: list[str]) -> Path:
+        """`fetch`, for the last files. An offline start goes by the cache's branch, which moves only now."""
+        folder = self.fetch(names)
+        if self._commit:
+            self._download(names, self.model.revision)
+        return folder
+
+    def _download(self, names: list[str], revision: str | None) -> Path:
         shows_bars = sys.stderr.isatty() and any(name.endswith((".safetensors", ".gguf")) for name in names)
         with self._explaining():
             folder = snapshot_download(
                 self.model.repository,
-                revision=self.model.revision,
+                revision=revision,
                 allow_patterns=[*map(glob.escape, names)],
                 local_files_only=self.silence is not None,
                 tqdm_class=None if shows_bars and current_thread() is main_thread() else _NoBar,
@@ -188,7 +199,7 @@ def _fetch_gguf(snapshot: _Snapshot, quantization: str, *, wants_head: bool) -> 
         )
     first = min(files, key=lambda file: len(file.name))  # The whole file, or else the first part.
     is_whole = first.name == f"{model_name(first)}.gguf"
-    return snapshot.fetch([*map(str, [first] if is_whole else files)]) / first
+    return snapshot.complete([*map(str, [first] if is_whole else files)]) / first
 
 
 def _fetch_folder(snapshot: _Snapshot) -> Path:
@@ -203,7 +214,7 @@ def _fetch_folder(snapshot: _Snapshot) -> Path:
         shards, fallbacks = shards_of(folder), [*fallbacks_wanted(folder)]
     if missing := [shard for shard in shards if shard not in snapshot.names]:
         raise snapshot.lacks(missing[0])
-    return snapshot.fetch([*SMALL_FILES, *fallbacks, *shards])
+    return snapshot.complete([*SMALL_FILES, *fallbacks, *shards])
 
 
 def _is_in(quantization: str, name: str) -> bool:
