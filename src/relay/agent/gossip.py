@@ -189,10 +189,21 @@ class Gossiper:
 
     async def _take(self, theirs: Gossip, *, is_whole: bool) -> None:
         with suppress(OSError):
-            self.merge(theirs.roster)
+            self.merge(self._without_stray_pool(theirs.roster, may_be_old=not theirs.standing.is_sure))
         await self.key_store.merge(theirs.keys.shards)
         if is_whole and self.keys.covers(theirs.keys):
             self._catching_up.on_gateway(theirs.standing, self.roster)
+
+    def _without_stray_pool(self, theirs: Roster, *, may_be_old: bool) -> Roster:
+        """Their roster, so changed that a pool which only an old disk has is closed as the two meet."""
+        if not theirs.gateways:  # It is only a change.
+            return theirs
+        ours, catalog = self.roster.catalog, theirs.catalog
+        if may_be_old:
+            catalog = catalog.merge(theirs.catalog.giving_way_to(ours))
+        if not self.is_level:
+            catalog = catalog.merge(ours.giving_way_to(theirs.catalog))
+        return replace(theirs, catalog=catalog)
 
     async def hear_keys(self, keys: Keyring) -> None:
         """From a worker."""
@@ -206,7 +217,7 @@ class Gossiper:
         before = self.roster
         if roster != Roster():  # Every worker calls twice a second, and seldom has news.
             with suppress(OSError):
-                self.merge(roster)
+                self.merge(self._without_stray_pool(roster, may_be_old=True))
             self._catching_up.on_hearsay(before, self.roster)
         if is_all:
             self._catching_up.on_company()

@@ -9,6 +9,7 @@ import hashlib
 from collections.abc import Iterable, Mapping
 from enum import IntEnum
 from functools import cached_property
+from itertools import product
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -88,6 +89,17 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
             settings.merge(due),
             greatest(self.holders, other.holders),
         )
+
+    def giving_way_to(self, cluster: "Catalog") -> "Catalog":
+        """A change that closes our only pool, if the cluster has only later ones. Both are whole catalogs.
+
+        A disk of Relay 0.3 or 0.4 makes a pool of the last `relay serve` that it heard of. As the oldest,
+        that would get every machine that has no posting.
+        """
+        is_stray = len(self.pools) == 1 and bool(cluster.current)
+        pairs = product(self.pools.values(), cluster.pools.values())
+        is_earlier = is_stray and all(ours.stamp < theirs.stamp for ours, theirs in pairs)
+        return self.advance(self.pools, Phase.CLOSED) if is_earlier else Catalog()
 
     @cached_property
     def last_stamp(self) -> int:
