@@ -6,7 +6,7 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.placement.backups import recompute_s
 from tests.simulator.load import cluster, job, longest_gap_s
 from tests.simulator.stored_pages import rows_computed
-from tests.simulator.twins import placed
+from tests.simulator.twins import placed, slow_down
 from tools.simulator import Simulation
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
@@ -134,6 +134,16 @@ def test_a_successor_that_dies_while_it_is_filled_costs_no_gap():
 
     assert_exact(sim)
     assert longest_gap_s(sim.streams) < 1 and sim.plans[0].generation == generation
+
+
+def test_the_foreseen_work_does_not_shrink_when_a_busy_machine_makes_short_steps_long():
+    sim = cluster(row_s := 0.0004, spares=0, poison=False)
+    slow_down(sim, sim.stage(2), for_s=20)
+    for number in range(STREAMS):
+        sim.submit_job(job(sim.rng, "a", PROMPT_TOKENS, 200), number / 2)
+    sim.run_for(10)
+
+    assert foreseen_s(sim, 2) > 0.9 * row_s * sum(each.length for each in sim.streams)
 
 
 def test_with_no_partner_the_stall_is_foreseen_and_ends_no_stream_however_long_it_is():

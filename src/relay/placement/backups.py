@@ -21,7 +21,9 @@ def recompute_s(load: Load, *, with_its_city: bool = False) -> float:
     """How long its replacement would compute, if the stage were lost now. Its partner is in its city."""
     backup = load.backup
     rows = PAGE_SLOTS * max(backup.pages - (0 if with_its_city else backup.copied), 0)
-    return rows * (load.cost.row_s + max(backup.mean_slot - NEAR_SLOTS, 0) * load.cost.far_slot_s)
+    # A busy machine's delays lengthen short steps most, and the fit then takes rows to be cheap.
+    row_s = max(load.cost.row_s, backup.row_s)
+    return rows * (row_s + max(backup.mean_slot - NEAR_SLOTS, 0) * load.cost.far_slot_s)
 
 
 def inherited(plan: Plan, before: Plan, last: RingStatus, earlier: Mapping[int, float]) -> dict[int, float]:

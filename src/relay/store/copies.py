@@ -18,7 +18,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Layers
-from relay.fields import Count, Id
+from relay.fields import Count, Id, Seconds
 from relay.store.outlets import Outbox
 
 ROUND_S = 2.0  # Every stream's keys are sent once in this time.
@@ -71,6 +71,7 @@ class Backup(Struct, frozen=True, array_like=True):
     partner: Id | None = None  # That worker's incarnation, while it is heard.
     is_synced: bool = False  # The partner has all that it can take, ended texts included.
     mean_slot: Count = 0  # How far into their texts the pages lie, which makes them costlier to compute.
+    row_s: Seconds = 0  # What a row cost its machine when that was measured, as it joined.
 
 
 class Text(Protocol):

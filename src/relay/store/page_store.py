@@ -53,6 +53,7 @@ class PageStore:
 
     def price(self, prices: Prices) -> None:
         self.loads.row_s, self.loads.slot_s = prices.slowest_row_s, prices.slowest_slot_s
+        self._row_s = prices.row_s
         self._is_worth_writing = is_worth_writing(self._layers.page_bytes, prices.row_s)
 
     def serve(self, texts: Mapping[int, Text] | None) -> None:
@@ -166,10 +167,10 @@ class PageStore:
             self._counted_s = now_s
         stored = min(self._stored_pages, pages)
         if not (copies := self._copies):
-            return Backup(pages, stored, mean_slot=mean_slot)
+            return Backup(pages, stored, mean_slot=mean_slot, row_s=self._row_s)
         copied = max(pages - copies.lacking_pages, 0)
         is_synced = copies.is_synced(now_s) and not self.partner_is_behind
-        return Backup(pages, stored, copied, self._partner, is_synced, mean_slot)
+        return Backup(pages, stored, copied, self._partner, is_synced, mean_slot, self._row_s)
 
     def _count_stored(self, keys: Sequence[bytes]) -> int:
         """A text is written from its start and deleted from its end, so a few of its pages tell."""
