@@ -11,7 +11,7 @@ from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
-from tests.simulator.prompts import cached_tokens, text
+from tests.simulator.prompts import cached_tokens, rows_for_each_new_token, text
 from tests.simulator.stored_pages import cluster, restart
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
@@ -67,6 +67,10 @@ def test_a_silent_ring_keeps_a_long_prompt_waiting_only_a_moment():
 
     assert_exact_and_freed(sim)
     assert stream.arrivals_s[0] - stream.sent_s < 1
+
+
+def test_a_short_chat_keeps_to_its_pages_though_another_ring_has_fewer_streams():
+    assert rows_for_each_new_token(is_chat=True) <= 1.2
 
 
 def many_rings(rings: int, **settings) -> Simulation:

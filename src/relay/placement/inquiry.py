@@ -21,7 +21,8 @@ FIRST_ASKED = 4  # Rings.
 WIDENING = 3  # Each further round makes the rings that were asked this many times as many.
 # To look for what is missing, one ring may be asked for each so many tokens of it.
 TOKENS_A_QUESTION, TOKENS_A_QUESTION_IF_LOST = 256, 64
-# A prompt is worth asking about if it has this many tokens, or if its prefill takes longer than a trip.
+# A prompt is worth asking about if it has this many tokens, if its prefill takes longer than a trip, or if
+# it is a chat's later turn.
 LEAST_TOKENS = 512
 # Between these, a round's answers are awaited for as long as computing what is missing would take.
 SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.25, 3.0
@@ -57,7 +58,8 @@ class Inquiry:
         if len(able) < 2 or length < 2 * PAGE_SLOTS or not any(ring.is_open for ring in able.values()):
             return None
         is_slow = (ring.reading_s(length, length) > ring.status.idle_trip_s for ring in able.values())
-        return cls(job, able, now_s) if length >= LEAST_TOKENS or all(is_slow) else None
+        is_worth_it = length >= LEAST_TOKENS or _is_later_turn(job) or all(is_slow)
+        return cls(job, able, now_s) if is_worth_it else None
 
     def begin_round(self) -> list[Peer]:
         """The first stages to send `lookup` to. None, once all that are worth asking have been."""
@@ -122,11 +124,16 @@ class Inquiry:
     @property
     def _is_lost(self) -> bool:
         """Whether it is a chat's later turn, and yet none of those asked has its opening."""
-        return 0 < self.job.opening < len(self.job.prompt) - REPLY_HEADER_TOKENS and not self._holders
+        return _is_later_turn(self.job) and not self._holders
 
     @property
     def _holders(self) -> int:
         return sum(tokens >= self._opening_pages * PAGE_SLOTS for tokens in self.held_tokens.values())
+
+
+def _is_later_turn(job: Job) -> bool:
+    """Only a chat shows that."""
+    return 0 < job.opening < len(job.prompt) - REPLY_HEADER_TOKENS
 
 
 def _sampled_lengths(pages: int) -> Iterable[int]:
