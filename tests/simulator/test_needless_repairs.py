@@ -7,6 +7,7 @@ import pytest
 
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import CITIES
+from tests.simulator.false_alarms import after_false_alarms, pause
 from tests.simulator.load import cluster, job
 from tests.simulator.stories import assert_unnoticed
 from tests.simulator.twins import slow_down
@@ -48,11 +49,6 @@ def lengthen_a_route(sim: Simulation, gateway: str, extra_s=lambda: 0.04) -> Non
     """No token takes it."""
     arrival_s, ends = sim.network.arrival_s, {gateway, sim.stage(2)}
     sim.network.arrival_s = lambda a, b, size: arrival_s(a, b, size) + extra_s() * ({a.name, b.name} == ends)
-
-
-def pause(sim: Simulation, name: str, for_s: float) -> None:
-    sim.workers[name].process.pause()
-    sim.clock.after(for_s, sim.workers[name].process.resume)
 
 
 @pytest.mark.parametrize("gateways", [1, 3])
@@ -131,6 +127,14 @@ def test_after_false_alarms_a_stage_that_loses_power_is_still_replaced_within_th
     sim.crash(sim.stage(stage), power_loss=True)
 
     assert_unnoticed(sim, longest_gap_s=3)
+
+
+def test_a_stage_that_is_killed_is_replaced_as_soon_as_ever_though_it_has_caused_false_alarms():
+    sim = after_false_alarms()
+
+    sim.crash(sim.stage(2))
+
+    assert_unnoticed(sim, longest_gap_s=2.5)
 
 
 def test_deaf_spares_are_not_tried_in_turn_for_ever_while_another_ring_serves():

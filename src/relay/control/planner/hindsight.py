@@ -76,7 +76,8 @@ class Hindsight:
         A worker that has not been pausing gets only the shortest wait, whatever the others have done.
         """
         suspect, timing = suspicion.suspect, self._timing
-        if not self._wait_s or standing_s >= timing.confirm_s:
+        is_killed = suspect in self._seen.unmet and suspect in self._seen.unheard_s  # A pause closes no link.
+        if not self._wait_s or is_killed or standing_s >= timing.confirm_s:
             return False
         if suspect in self._woke_s:
             wait_s = self._wait_s
