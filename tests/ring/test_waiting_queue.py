@@ -20,7 +20,7 @@ def test_committed_tokens_go_before_a_new_prompt():
 
 
 def test_streams_that_are_back_do_not_starve_one_that_is_still_stalled():
-    assert rows_given_to_a_prompt(committed=(2, 3)) == 90
+    assert rows_given_to_a_prompt(committed=(2, 3)) == 95
 
 
 def queue_of(*lengths: int, committed: tuple[int, ...] = ()) -> tuple[WaitingQueue, list[Sequence]]:

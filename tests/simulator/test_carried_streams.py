@@ -45,6 +45,13 @@ def reasons(stream: Stream) -> list[Reason]:
     return [reason for _, reason in stream.failures]
 
 
+def restart_to_load_for(sim: Simulation, seconds: float) -> None:
+    sim.crash(name := sim.stage(1))
+    sim.restart(name)
+    sim.workers[name].engine.stall(seconds)
+    sim.workers[name].engine.task = Activity(0, is_loading=True)
+
+
 def test_a_stream_with_no_token_yet_is_not_cut_short_at_a_core_that_knows_only_the_shrunken_cache():
     sim = cluster(layer_row_us=500)
     stream = sim.submit_job(job(SMALL * PAGE_SLOTS - 20, 100), retries=False)
@@ -105,16 +112,47 @@ def test_a_stream_whose_core_is_lost_still_waits_for_a_replacement_that_is_loadi
     sim = Simulation(stages=2, spares=0, stall_s=10, gateway_count=2, front_count=1, poison=False)
     stream = sim.submit_job(job(20, 50), retries=False)
     sim.run_until(lambda: stream.tokens)
-    sim.crash(name := sim.stage(1))
-    sim.restart(name)
-    sim.workers[name].engine.stall(50)
-    sim.workers[name].engine.task = Activity(0, is_loading=True)
+    restart_to_load_for(sim, 50)
     sim.run_for(20)
 
     sim.crash(CORE)
     sim.finish(limit_s=100)
 
     assert (stream.tokens, stream.failures) == (sim.unsplit(stream.job), [])
+
+
+@pytest.mark.parametrize(("gateways", "returns"), [(1, False), (1, True), (2, False)])
+def test_the_time_that_a_stream_was_stalled_at_a_lost_core_counts_towards_its_limit(gateways, returns):
+    sim = Simulation(stages=2, spares=0, stall_s=30, gateway_count=gateways, front_count=1, poison=False)
+    stream = sim.submit_job(job(20, 50), retries=False)
+    sim.run_until(lambda: stream.tokens)
+    sim.crash(sim.stage(1))
+    sim.crash(sim.stage(0))
+    sim.run_for(20)
+
+    sim.crash(CORE)
+    if returns:
+        sim.restart(CORE)
+    sim.finish(limit_s=100)
+
+    ((at_s, reason),) = stream.failures
+    assert reason is Reason.STALLED and 30 <= at_s - stream.arrivals_s[-1] < 32
+
+
+def test_the_deadline_for_any_wait_does_not_start_afresh_at_the_next_core():
+    sim = Simulation(
+        stages=2, spares=0, stall_s=10, max_queue_s=10, gateway_count=2, front_count=1, poison=False
+    )
+    stream = sim.submit_job(job(20, 50), retries=False)
+    sim.run_until(lambda: stream.tokens)
+    restart_to_load_for(sim, 1000)
+    sim.run_for(200)
+
+    sim.crash(CORE)
+    sim.finish()
+
+    ((at_s, reason),) = stream.failures
+    assert reason is Reason.STALLED and 300 <= at_s - stream.arrivals_s[-1] < 305
 
 
 def test_a_request_that_no_core_will_take_until_a_new_pool_is_up_has_its_200_in_time():

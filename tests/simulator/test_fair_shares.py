@@ -171,11 +171,12 @@ def test_tenants_that_wait_are_served_in_proportion_to_their_weights(prompt_toke
     assert 16 <= sum(bool(each.tokens) for each in plain) <= 24
 
 
-def test_tenants_that_fill_a_ring_with_streams_get_tokens_in_proportion_to_their_weights():
+@pytest.mark.parametrize("least", [1, 0.01])
+def test_tenants_that_fill_a_ring_with_streams_get_tokens_in_proportion_to_their_weights(least):
     sim = cluster(0.004, capacity_pages=8000, max_queue_s=3000, spares=0, disk_bytes=0, poison=False)
     gold, plain = (
         [sim.submit_job(replace(job(sim.rng, tenant, 4, 60), weight=weight)) for _ in range(700)]
-        for tenant, weight in (("gold", 4), ("plain", 1))
+        for tenant, weight in (("gold", 4 * least), ("plain", least))
     )
     sim.run_for(60)
 

@@ -10,13 +10,17 @@ from tests.simulator.floods import (
     OUTPUT_TOKENS,
     PROMPT_TOKENS,
     assert_recovers_in_time,
+    audits_flood,
     cold_cluster,
     cold_stall_s,
     offer,
+    under_way,
 )
 from tests.simulator.load import cluster, job, longest_gap_s, wait_s
 from tests.simulator.stories import pause
+from tests.simulator.twins import gateway
 from tools.simulator import Simulation
+from tools.simulator.client import Stream
 from tools.simulator.models import tiny_checkpoint
 
 pytestmark = pytest.mark.long
@@ -127,3 +131,38 @@ def test_a_stage_lost_in_a_flood_of_long_answers_is_recovered_in_time():
     sim.run_for(60)
 
     assert_recovers_in_time(sim)
+
+
+@pytest.mark.parametrize("tenants", [1, 20])
+def test_a_request_that_had_queued_before_a_cold_loss_does_not_then_wait_out_the_whole_recovery(tenants):
+    sim = cold_cluster()
+    for number in range(600):
+        sim.submit_job(job(sim.rng, f"t{number % tenants}", 60, 60), number / 13, retries=False)
+    sim.run_for(30)
+    sim.run_until(lambda: any(has_begun_after_s(each) > 8 for each in sim.streams[300:]), limit_s=15)
+    bound_s = cold_stall_s(sim)
+
+    sim.crash(name := sim.stage(2))
+    sim.restart(name)
+    sim.run_for(bound_s)
+
+    assert max(wait_s(each) for each in sim.streams if each.accepted_s) < max(27, bound_s)
+    assert longest_gap_s(sim.streams) < bound_s
+
+
+def has_begun_after_s(stream: Stream) -> float:
+    """Zero unless its prompt is being prefilled."""
+    return stream.accepted_s - stream.sent_s if stream.accepted_s and not stream.tokens else 0
+
+
+def test_streams_go_back_to_a_partner_in_the_order_of_their_silence_and_lose_no_trip():
+    """Real processes add up to 0.7 s to this flood's gap, so it must leave that much of P74's 3.5."""
+    sim = audits_flood(seed=0, for_s=54, until_begun=False, spares=1)
+    sim.run_for(50)
+    lengths = {each: len(each.tokens) for each in under_way(sim)}
+
+    sim.crash(sim.stage(2))
+    sim.run_until(lambda: all(each.ended() or len(each.tokens) > had + 1 for each, had in lengths.items()))
+
+    assert longest_gap_s(sim.streams) < 3.5 - 0.7
+    assert gateway(sim).monitor.rings[0].status.tally.rebuilds < len(lengths) / 50

@@ -3,8 +3,14 @@
 import pytest
 
 from relay.testbed.profile import Profile
-from tests.simulator.floods import assert_no_error_after_a_200, audits_flood, cold_cluster, flood
-from tests.simulator.load import cluster, job
+from tests.simulator.floods import (
+    assert_no_error_after_a_200,
+    assert_refuses_only_as_full_and_in_time,
+    audits_flood,
+    cold_cluster,
+    flood,
+)
+from tests.simulator.load import cluster, ended_after_s, job
 from tools.simulator.models import tiny_checkpoint
 
 pytestmark = pytest.mark.long
@@ -64,3 +70,17 @@ def test_three_gateways_serve_all_that_they_accept_for_a_ring_with_short_hops(se
     profile = Profile(hops_ms=(10, 25, 30, 15), layer_step_ms=1.5, layer_row_us=400)
 
     assert_no_error_after_a_200(audits_flood(seed, 26, gateway_count=3, profile=profile), 150)
+
+
+def test_refusals_come_in_time_from_a_gateway_that_keeps_pausing_for_a_moment():
+    sim = cold_cluster()
+    process = sim.gateways["gateway-0"].process
+    for second in range(20):
+        sim.clock.after(second, process.pause)
+        sim.clock.after(second + 0.25, process.resume)
+    for number in range(80):
+        sim.submit_job(job(sim.rng, f"t{number}", 100, 2), 0.5, retries=False)
+    sim.run_for(20)
+
+    assert_refuses_only_as_full_and_in_time(sim, least_served=20)
+    assert min(ended_after_s(sim.streams)) > sim.max_queue_s - 0.5

@@ -272,6 +272,7 @@ class Fronts:
             start.was_queued,
             start.is_carried,
             start.label.serial,
+            start.stalled_s,
         )
         on_queued = partial(link.queued.__setitem__, start.ticket)
         reader = await self._rings.start(start.job, start.committed, terms, on_queued)

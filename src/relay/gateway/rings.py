@@ -17,6 +17,7 @@ from relay.control.plan_checks import flaw
 from relay.control.planner.forming import why_no_new_ring
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
+from relay.fields import MAX_SECONDS
 from relay.gateway.diagnosis import NO_ETCD, diagnose, outvoted, unwritable
 from relay.gateway.inquiries import Inquiries
 from relay.gateway.interface import DRAINING, PlacementCounts, Problem, Progress, StreamError
@@ -154,6 +155,7 @@ class Rings:
             cache_slots=tuple(self.cache_slots),
             is_emulated=self.emulated is not None,
             load=self._placer.load(self._now_s()),
+            down_s=min(self._placer.down_s(self._now_s()), MAX_SECONDS),
         )
 
     @property
@@ -259,7 +261,7 @@ class Rings:
         while True:
             self._links.heartbeat(self._host.now_s())
             monitor.tick(now_s := self._now_s())
-            self._perform(self._placer.tick(now_s))
+            self._perform(self._placer.tick(now_s, self._clock.take_hiccups_s()))
             if straggling != (straggling := [n for n, r in monitor.rings.items() if r.stragglers.has_one]):
                 log.warning("rings with a straggler", rings=straggling)
             if bars != (bars := self._placer.offenders.bars):

@@ -31,6 +31,10 @@ class Deadlines:
         if len(self._seen_s) > _MAX_SIGHTINGS:
             del self._seen_s[next(iter(self._seen_s))]
 
+    def down_s(self, now_s: float) -> float:
+        """How long no ring has taken requests, or been loading. Infinite if none ever has."""
+        return now_s - max((at_s for slots, at_s in self._seen_s.items() if any(slots)), default=-math.inf)
+
     def credit_wait(self, record: Record) -> None:
         """Bring its `advanced_s` up to date. Call before it is judged, and before it is placed."""
         for (taking_slots, loading_slots), at_s in self._seen_s.items():
@@ -82,4 +86,5 @@ class Deadlines:
 
     def _longest_wait_ends_s(self, record: Record) -> float:
         limit_s = self._timing.gap_limit_s if record.tokens else self._timing.start_limit_s
-        return record.deadline.from_s + limit_s + (record.deadline.reading_s or 0)
+        deadline = record.deadline
+        return deadline.from_s - deadline.carried_s + limit_s + (deadline.reading_s or 0)

@@ -23,7 +23,7 @@ from relay.placement.placements import Effect, Placements, Wake
 from relay.placement.pool_load import PoolLoad
 from relay.placement.queue_bound import QueueBound
 from relay.placement.record import NEW, Placement, Reason, Record, Terms
-from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, refuge
+from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, rank, refuge
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import Route
 from relay.placement.states import POLICIES, Purpose, State
@@ -70,6 +70,9 @@ class Placer:
         records = self._open_records() if self.admission or self.placements.lost else []
         return PoolLoad.of(self._rings.values(), (each for each in records if not each.placements), now_s)
 
+    def down_s(self, now_s: float) -> float:
+        return self._deadlines.down_s(now_s)
+
     def start(
         self, job: Job, committed: Sequence[int], now_s: float, terms: Terms = NEW, route: Route | None = None
     ) -> tuple[Record, list[Effect]]:
@@ -77,7 +80,9 @@ class Placer:
         # A resumed stream that does not say what it was admitted to may have begun under any earlier ring.
         promised_slots = terms.room_slots or (self._most_slots_ever if committed else 0)
         room_slots = min(max(promised_slots, most_slots), self._context)
-        record = Record(job, list(committed), now_s, now_s, room_slots, request=terms.request)
+        advanced_s = now_s - terms.stalled_s
+        record = Record(job, list(committed), now_s, advanced_s, room_slots, request=terms.request)
+        record.deadline.carried_s = terms.silent_s
         record.arrived_s, record.route = now_s - terms.silent_s, route or record.route
         rings = self._hopeful_rings(record, even_loading=terms.is_accepted)
         awaits_larger_ring = terms.is_accepted and not rings and 0 < most_slots <= record.length < room_slots
@@ -347,7 +352,7 @@ class Placer:
             self.admission.take_back(record)
         return effects
 
-    def tick(self, now_s: float) -> list[Effect]:
+    def tick(self, now_s: float, hiccups_s: float = 0) -> list[Effect]:
         """Call at every heartbeat, after `monitor.tick`."""
         effects: list[Effect] = []
         taking = self._taking_rings()
@@ -363,7 +368,8 @@ class Placer:
                 effects += self._take_back(placement) if has_room_elsewhere(self.monitor, placement) else []
         loading = [ring for ring in self._rings.values() if self.monitor.is_loading(ring)]
         self._deadlines.see_rings(_most_slots(taking), _most_slots(loading), now_s)
-        self._bound.tick([ring for ring in self._rings.values() if self._is_working(ring, now_s)], now_s)
+        working = [ring for ring in self._rings.values() if self._is_working(ring, now_s)]
+        self._bound.tick(working, now_s, hiccups_s)
         self.admission.speed_floor.tick(list(self._rings.values()), now_s)
         effects += self._try_abandoned(now_s) + self._resume_lost(now_s) + self._end_queue_waits(now_s)
         return effects + self._start_queued(now_s) + self._keep_deadlines(now_s)
@@ -459,9 +465,8 @@ class Placer:
         effects: list[Effect] = []
         blocked, self._crowded, self._reserved = set(), self._isolation.held_tenants, set()
         able = [ring for ring in self._rings.values() if ring.takes("recover")]
-        # Suspects go back in turn, so chats must not find a long prompt ahead of them.
-        turn = self._isolation.turn
-        for record in sorted(self.placements.lost, key=lambda each: (each.lane == "long", turn(each))):
+        turn, lost_by_s = self._isolation.turn, now_s - self.timing.give_way_s
+        for record in sorted(self.placements.lost, key=lambda each: rank(each, turn(each), lost_by_s)):
             assert record.last
             if record.retry_s > now_s:
                 self._crowded.add(record.job.tenant)

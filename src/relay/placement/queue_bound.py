@@ -74,8 +74,9 @@ class QueueBound:
             if not self._late[tenant]:
                 del self._late[tenant]
 
-    def tick(self, working: Sequence[Ring], now_s: float) -> None:
-        elapsed_s, self._ticked_s = self._elapsed_s(now_s), now_s
+    def tick(self, working: Sequence[Ring], now_s: float, hiccups_s: float) -> None:
+        """The rings went on serving others through this gateway's `hiccups_s`, which `now_s` leaves out."""
+        elapsed_s, self._ticked_s = self._elapsed_s(now_s) + hiccups_s, now_s
         for lane, waits in self._lanes.items():
             waits.clock_s += elapsed_s * min((_pace(lane, ring) for ring in working), default=0)
 

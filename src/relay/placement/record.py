@@ -36,12 +36,13 @@ class Reason(StrEnum):
 class Terms(NamedTuple):
     """What a stream brings to a core, from its front and from any core that has had it."""
 
-    silent_s: float = 0  # How long its client has been waiting for it to begin.
+    silent_s: float = 0  # How long its client has been waiting for a token.
     room_slots: int = 0  # The context that it was admitted to, if that is known.
     queued_s: float | None = 0  # Its time behind others. None once `--max-queue-s` no longer applies to it.
     was_queued: bool = False  # At another core, so it is no new request.
     is_accepted: bool = False
     request: str = ""  # The same for all the choices of one.
+    stalled_s: float = 0  # How much of `--stall-s` it has used up.
 
 
 NEW = Terms()
@@ -68,6 +69,7 @@ class Deadline:
     """For a record's next token, whatever it is waiting for. Nothing but a token puts it off."""
 
     from_s: float
+    carried_s: float = 0  # It had waited this long by then, before it came to this core.
     reading_s: float | None = None  # Time for the prompts that it may be behind. It is granted only once.
 
 
@@ -153,6 +155,6 @@ class Record:
             self.accepted_drafts += commit.drafted
             self.prompt_logprobs = self.prompt_logprobs or commit.prompt_logprobs
             self.advanced_s, self.spoilings = now_s, 0
-            self.crowded_s, self.deadline.from_s, self.deadline.reading_s = math.inf, now_s, None
+            self.crowded_s, self.deadline = math.inf, Deadline(now_s)
         self.logprobs += commit.logprobs[fresh]
         self.trace += commit.trace[: max(MAX_TRACE_EVENTS - len(self.trace), 0)]

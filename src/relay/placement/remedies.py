@@ -7,6 +7,7 @@ no remedy can add to an overload, or feed on itself.
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice, takewhile
+from typing import NamedTuple
 
 from relay.placement.isolation import CLEARING_TOKENS
 from relay.placement.monitor import Monitor
@@ -65,6 +66,22 @@ def has_room_elsewhere(monitor: Monitor, placement: Placement) -> bool:
     """For one that is waiting for pages: whether another ring has them."""
     others = (ring for ring in monitor.rings.values() if ring is not placement.ring and ring.takes("start"))
     return any(ring.candidate().has_room(placement.record.length) for ring in others)
+
+
+class Rank(NamedTuple):
+    """What puts a lost stream further back among them, gravest first."""
+
+    is_long: bool  # Suspects go back in turn, so chats must not find a long prompt ahead of them.
+    turn: int  # See `Isolation.turn`.
+    gives_way: bool  # A gap in an answer is worse than a later start.
+    silent_from_s: float
+
+
+def rank(record: Record, turn: int, lost_by_s: float) -> Rank:
+    """An accepted prompt gives way no more if its ring last answered before `lost_by_s`."""
+    assert record.last
+    is_overdue = record.is_accepted and record.lane == "short" and record.last.answered_s < lost_by_s
+    return Rank(record.lane == "long", turn, not (record.tokens or is_overdue), record.deadline.from_s)
 
 
 def refuge(record: Record, rings: Sequence[Ring], home: Ring | None) -> tuple[Ring, Lane] | None:

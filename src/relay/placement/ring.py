@@ -221,10 +221,11 @@ class Ring:
     def has_place_for(self, tenant: str, weight: float) -> bool:
         """A row for each stream must fit in two timeouts.
 
-        No tenant takes more places than are left, times its weight if that is over one.
+        No tenant takes more places than are left, times its weight. But any may fill the first half.
         """
-        places = self.status.sequences + len(self.unreported) + self.streams[tenant] / max(weight, 1)
-        return places * self._row_s < 2 * self.timeout_s
+        taken, own = self.status.sequences + len(self.unreported), self.streams[tenant]
+        to_leave = min(own / weight, max(own, taken))
+        return (taken + to_leave) * self._row_s < 2 * self.timeout_s
 
     def candidate(self) -> Candidate:
         """For the router: the first stage's last word, with what we have sent it since."""

@@ -11,6 +11,7 @@ from relay.ring.kv_budget import TURN_S
 from relay.ring.page_waiters import DRAIN_S, OVERDUE_S
 
 HEARTBEAT_S = 0.1
+LONGEST_HICCUP_S = 0.5
 LEAST_QUEUE_S = 2.0  # Even an idle ring takes a moment to say that it has begun a request.
 
 
@@ -33,6 +34,7 @@ class Timing:
     reply_s: float = 4.0  # A request that came as the last ring failed is refused by then.
     lease_s: float = 5.0  # Also the grace for a stage that is loading, or whose lease alone has lapsed.
     distrust_s: float = 10.0  # A worker that was blamed, or has just come, gets no stage by choice.
+    give_way_s: float = 12.0  # A prompt that has lost its ring lets streams go back first for this long.
     trial_s: float = 20.0  # Replacing a straggler has helped, once its ring has worked this long with none.
     regrow_s: float = 25.0  # A stream that no KV cache now holds waits this long for a larger, at most.
     headers_s: float = 25.0  # A queued stream has its 200 by then, since proxies give up after 30.
@@ -101,14 +103,20 @@ class AwakeClock:
     """Time without our own pauses, in which the answers that we awaited were only waiting to be read."""
 
     def __init__(self) -> None:
-        self._read_s = self._paused_s = 0.0
+        self._read_s = self._paused_s = self._hiccups_s = 0.0
 
     def at(self, now_s: float) -> float:
         """Call at least at every heartbeat."""
         if now_s - self._read_s > 1.2 * HEARTBEAT_S:
-            self._paused_s += now_s - self._read_s - HEARTBEAT_S / 2
+            self._paused_s += (pause_s := now_s - self._read_s - HEARTBEAT_S / 2)
+            self._hiccups_s += pause_s if pause_s < LONGEST_HICCUP_S else 0
         self._read_s = now_s
         return now_s - self._paused_s
+
+    def take_hiccups_s(self) -> float:
+        """What it has left out since the last call, in pauses such as any busy machine has."""
+        hiccups_s, self._hiccups_s = self._hiccups_s, 0.0
+        return hiccups_s
 
 
 class HeartbeatTimer:

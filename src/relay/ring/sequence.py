@@ -96,6 +96,11 @@ class Sequence:
         return self.has_output and not self.can_wait
 
     @property
+    def is_late(self) -> bool:
+        """It has begun, or is a prompt that has lost its pages and waited its turn at the gateway."""
+        return (self.has_output or self._lacks_pages) and not self.can_wait
+
+    @property
     def has_output(self) -> bool:
         return len(self.text) > len(self.job.prompt)
 
@@ -190,6 +195,8 @@ class Sequence:
             held = 0  # The last stage must see every row to score it. Stages still recall what they hold.
         elif self.is_new and self._lacks_pages and held <= RESENT_SLOTS:
             held = 0
+        elif self.is_new and self.has_begun and held == len(self.text):
+            held -= PAGE_SLOTS  # The row that filled this page never came back, so a later stage may lack it.
         self._open_epoch(min(held, len(self.text) - 1), moved=())
         self._header_due = True
         self._keys_sent = 0

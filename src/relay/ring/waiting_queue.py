@@ -17,7 +17,7 @@ from relay.speculation.row_weight import row_weight
 
 # The share of a step that decode rows may take while stalled streams wait to be prefilled again. Otherwise,
 # on a busy ring, the streams that have recovered would leave no room for the rest.
-_TOKEN_SHARE_IN_RECOVERY = 0.1
+_TOKEN_SHARE_IN_RECOVERY = 0.05
 _PROMPT_SHARE = 0.2  # Of a step. Otherwise one tenant's streams could keep every other's prompts out.
 _OWN_PROMPT_WAIT_S = 1.0  # Then its own get that share too.
 _NEARLY_RESUMED_ROWS = 128
@@ -72,7 +72,7 @@ class WaitingQueue:
         self._prompts[sequence] = now_s
         job, self._rows_at_arrival[sequence] = sequence.job, sequence.unsent
         due = self._prefilled_rows + sequence.unsent * (1 + self._turns.count_of(job.tenant))
-        self._turns.add(sequence, job.tenant, job.weight, (not sequence.has_begun, job.priority, due))
+        self._turns.add(sequence, job.tenant, job.weight, (not sequence.is_late, job.priority, due))
 
     def discard(self, sequence: Sequence) -> None:
         self._remove(sequence)
@@ -99,7 +99,7 @@ class WaitingQueue:
         At most `max_tokens` of them are decode rows. `may_begin` is shown a prompt, and those before it.
         A row that is to be scored counts for `score_weight` more.
         """
-        resuming = [sequence for sequence in self._prompts if sequence.has_begun]
+        resuming = any(sequence.has_begun for sequence in self._prompts)
         if resuming:
             max_tokens = min(max_tokens, max(math.floor(room * _TOKEN_SHARE_IN_RECOVERY), 1))
         streaming = {sequence.job.tenant for sequence in islice(self._tokens, 1)}
@@ -108,7 +108,7 @@ class WaitingQueue:
         rows, room = self._take_tokens(room - reserved, max_tokens, far_share)
         room += reserved
         kept = room * (1 - _NEARLY_RESUMED_SHARE)
-        for sequence in resuming:
+        for sequence in [each for each in self._prompts if each.is_late]:
             if room > max(kept, 0) and sequence.unsent <= _NEARLY_RESUMED_ROWS:
                 rows[sequence], room = self._take_chunk(sequence, room, far_share)
         prompts: list[Sequence] = []

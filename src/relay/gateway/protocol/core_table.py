@@ -90,6 +90,12 @@ class Core:
     standing: Standing | None = None  # None while there is no link.
     fit_s: float = -math.inf  # When it last did as well as any other.
     is_silent: bool = False
+    down_s: float = 0  # By its last `Standing`, which this outlasts.
+
+    @property
+    def useless_s(self) -> float:
+        """How long its streams have been stalled, as far as we know."""
+        return self.down_s + self.silence.seconds
 
     @property
     def fitness(self) -> Fitness:
@@ -153,7 +159,7 @@ class CoreTable:
         return max(self.standing.cache_slots, default=0) if self.standing else 0
 
     def on_standing(self, core: Core, standing: Standing, now_s: float) -> None:
-        core.standing, spec = standing, self.spec
+        core.standing, core.down_s, spec = standing, standing.down_s, self.spec
         if core.address == self._home.address and not differences(spec.fingerprint, [standing.fingerprint]):
             self._home.keys_file = standing.keys_file
         if not self.objections(core):

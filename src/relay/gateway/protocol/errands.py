@@ -50,7 +50,7 @@ class Item:
 
 @dataclass(slots=True, eq=False, kw_only=True)
 class _Errand:
-    since_s: float  # When it arrived, or lost the last core that had taken it.
+    since_s: float  # When it arrived, or when the last core that had taken it ceased to serve it.
     spec: Spec | None = None  # With none, any core will do.
     core: Core | None = None
     ticket: int = 0
@@ -79,14 +79,14 @@ class HeldStream(_Errand):
     conversation: bytes = b""  # Its hash, once there has been a choice of cells.
     cell: CoreTable | None = None  # Where it last ran, or was sent.
     advanced_s: float = 0  # When it last had a token, or came to its cell.
-    arrived_s: float = field(init=False)
+    silent_from_s: float = field(init=False)  # When it last had a token, or arrived.
     # These three are kept until the reader takes them.
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
 
     def __post_init__(self) -> None:
-        self.arrived_s = self.since_s
+        self.silent_from_s = self.since_s
 
     @property
     def length(self) -> int:
@@ -110,6 +110,7 @@ class HeldStream(_Errand):
         if not self.has_advanced:
             self.cached_tokens, self.prompt_logprobs = update.cached_tokens, update.prompt_logprobs
             self.has_advanced = bool(update.tokens)
+        self.silent_from_s = now_s if update.tokens else self.silent_from_s
         self.tokens += update.tokens
         self.logprobs += update.logprobs
         self.trace += update.trace
@@ -124,11 +125,12 @@ class HeldStream(_Errand):
             self.keys,
             job,
             tuple(self.tokens),
-            silent_s=0 if self.has_advanced else now_s - self.arrived_s,
+            silent_s=now_s - self.silent_from_s,
             grant=self.grant,
             room_slots=self.room_slots,
             queued_s=self.queued_s,
             was_queued=self.was_placed,
+            stalled_s=now_s - self.since_s if self.is_accepted else 0,
         )
         if self.item is None:
             return start

@@ -312,10 +312,10 @@ class Front:
         return [farewell, *self._place(stream, now_s)]
 
     def _take_back(self, errand: Errand, now_s: float) -> None:
-        self._withdraw(errand)
-        errand.was_placed = True
+        core, errand.was_placed = self._withdraw(errand), True
+        assert core
         if not (isinstance(errand, HeldStream) and errand.is_complete):
-            errand.since_s = errand.since_s if errand.refusal else now_s
+            errand.since_s = errand.since_s if errand.refusal else _served_until_s(errand, core, now_s)
             self._waiting[errand] = None
 
     def _withdraw(self, errand: Errand) -> Core | None:
@@ -447,6 +447,13 @@ class Front:
 def _told(errands: Iterable[Errand]) -> list[Effect]:
     streams = (each for each in errands if isinstance(each, HeldStream))
     return [Send(each.core, told) for each in streams if each.core and (told := each.take_told())]
+
+
+def _served_until_s(errand: Errand, core: Core, now_s: float) -> float:
+    """`--stall-s` does not start afresh for a stream that had stalled before it lost its core."""
+    if isinstance(errand, HeldStream) and errand.is_accepted:
+        return max(errand.since_s, errand.advanced_s, now_s - core.useless_s)
+    return now_s
 
 
 def _has_a_fitter_fellow(core: Core, refusal: Ended | Refusal) -> bool:

@@ -61,6 +61,7 @@ class Standing(_Message, frozen=True):
     is_emulated: bool = False
     load: PoolLoad = PoolLoad()
     protocols: Protocols = SPOKEN
+    down_s: Seconds = 0  # How long none of its rings has taken requests, or been loading.
 
 
 class Start(_Message, frozen=True, forbid_unknown_fields=True):
@@ -72,12 +73,13 @@ class Start(_Message, frozen=True, forbid_unknown_fields=True):
     committed: Tokens
     label: Label = Label()
     is_carried: bool = False  # The core sets this itself, if the grant is good.
-    silent_s: Seconds = 0  # How long its client has been waiting for it to begin.
+    silent_s: Seconds = 0  # How long its client has been waiting for a token.
     choice: Count = 0
     grant: Grant | None = None
     room_slots: Id = 0  # This and the rest are as in `Terms`.
     queued_s: Seconds | None = 0
     was_queued: bool = False
+    stalled_s: Seconds = 0
 
 
 class Told(_Message, frozen=True):
