@@ -1,9 +1,18 @@
 """Promises of time that are missed, in virtual time."""
 
+from statistics import median
+
 import pytest
 
 from tests.known_issues.marks import known_issue
-from tests.simulator.twins import twins_gap_s
+from tests.simulator import cells, chats
+from tests.simulator.false_alarms import after_false_alarms
+from tests.simulator.floods import audits_flood, cold_cluster
+from tests.simulator.load import cluster, job
+from tests.simulator.prompts import rows_for_each_new_token
+from tests.simulator.stories import assert_unnoticed
+from tests.simulator.twins import slow_down, twins_gap_s
+from tools.simulator.models import tiny_checkpoint
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
@@ -11,3 +20,97 @@ pytestmark = [pytest.mark.long, pytest.mark.untimed]
 @known_issue("T3")
 def test_twins_keep_every_gap_of_300_streams_within_a_second_on_slower_machines():
     assert twins_gap_s(row_us=520) <= 1
+
+
+@known_issue("T300")
+def test_a_flooded_ring_makes_nine_tenths_of_its_tokens_a_second_from_its_first_refusal_on():
+    sim = audits_flood(seed=0, for_s=50, until_begun=False)
+    sim.run_for(50)
+
+    since_s = min(at_s for each in sim.streams for at_s, _ in each.failures)
+    tokens = sum(at_s >= since_s for each in sim.streams for at_s in each.arrivals_s)
+    assert tokens / (sim.clock.now_s - since_s) >= 0.9 * 128 * 6  # It completes six requests a second.
+
+
+@known_issue("T301")
+def test_a_ring_keeps_nine_tenths_of_its_output_while_a_stage_is_moved_every_three_seconds():
+    sim = cluster(80e-6, capacity_pages=20_000, poison=False)
+    for number in range(300):
+        sim.submit_job(job(sim.rng, f"t{number % 40}", 20, 300), number / 100)
+    sim.run_for(7)
+    began_s = sim.clock.now_s
+
+    for stage in range(4):
+        sim.drain(sim.stage(stage))
+        sim.run_for(3)
+
+    during, before = (
+        sum(cells.speed(each, *span) for each in sim.streams) for span in ((began_s, 12), (began_s - 3, 3))
+    )
+    assert during >= 0.9 * before
+
+
+@known_issue("T305")
+def test_the_other_of_two_cells_keeps_nine_tenths_of_its_speed_when_one_is_lost():
+    sim = cells.cluster(cells=2, gateway_count=1, checkpoint=tiny_checkpoint(600), capacity_pages=2**14)
+    streams = [sim.submit_job(cells.job_of(number, 400, 200)) for number in range(152)]
+    sim.run_until(lambda: all(each.tokens for each in reversed(streams)))
+    sim.run_for(2)
+
+    lost_s = sim.clock.now_s
+    cells.strike(sim, sim.names, power_loss=False)
+    sim.run_for(2)
+
+    others = [each for each in streams if cells.home_of(sim, each.job) != cells.STRUCK]
+    assert median(cells.speed(each, lost_s, 2) / cells.speed(each, lost_s - 2, 2) for each in others) >= 0.9
+
+
+@known_issue("T563")
+def test_a_short_conversation_that_is_no_chat_keeps_to_its_pages():
+    assert rows_for_each_new_token(is_chat=False) <= 1.2
+
+
+@known_issue("T564")
+def test_a_stage_that_loses_power_is_replaced_as_soon_as_ever_after_false_alarms():
+    sim = after_false_alarms()
+
+    sim.crash(sim.stage(2), power_loss=True)
+
+    assert_unnoticed(sim, longest_gap_s=2.5)
+
+
+@known_issue("T565")
+def test_a_straggler_that_limits_the_context_is_replaced_by_a_smaller_spare():
+    pages = {"perth-2": 200, "perth-6": 100, "sydney-4": 100, "melbourne-5": 100, "brisbane-7": 100}
+    sim = cluster(40e-6, checkpoint=tiny_checkpoint(4096), pages_of=lambda name: pages.get(name, 2**20))
+    sim.run_for(5)
+    slow_down(sim, name := sim.stage(2), for_s=20)
+    for number in range(15):
+        sim.submit_job(job(sim.rng, "a", 20, 40), 1.3 * number)
+    sim.run_for(20)
+
+    assert sim.stage(2) != name
+
+
+@known_issue("T566")
+def test_no_chat_waits_long_behind_a_prompt_that_needs_most_of_a_slow_rings_cache():
+    sim = cluster(0.01, stages=2, capacity_pages=160, checkpoint=tiny_checkpoint(4096), poison=False)
+    chats.submit(sim, "writer", 10, 150)
+    chats.submit(sim, "agent", 2520, 20, after_s=2.5)
+    chat = chats.submit(sim, "user", 40, 15, after_s=15)
+
+    sim.run_for(30)
+
+    assert chat.tokens
+
+
+@known_issue("T567")
+def test_a_quiet_tenant_is_served_in_a_flood_of_new_names_whose_prompts_are_no_longer_than_its_own():
+    sim = cold_cluster()
+    for number in range(200):
+        sim.submit_job(job(sim.rng, f"stranger {number}", 130, 10), number / 20, retries=False)
+    quiet = sim.submit_job(job(sim.rng, "quiet", 130, 10), 5, retries=False)
+
+    sim.run_until(quiet.ended)
+
+    assert not quiet.failures
