@@ -1,6 +1,6 @@
-# W493: Identical streams that each break twice are billed too much
+# W493: Identical streams that each broke twice were billed too much
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A resume may follow another stream's resume, which has its tokens too. Several a
 
 ## Fix
 
-None. Preferring first attempts was weighed, and not built: it would give more resumes to abandoned twins, as in W381. Lines do not say when a stream ended, which would part resumes that ran together.
+Identical choices that were resumed share their allowance of repeated tokens. Their total is then the same whichever of them each resume is given to. A resume that [names its answer](w381-an-abandoned-twin-is-not-billed.md) is given to no other.
 
 ## Test
 
-`tests/known_issues/test_usage.py` is expected to fail.
+`test_identical_streams_that_each_break_twice_are_billed_their_lengths` and the next, in `tests/gateway/test_billing.py`. Without the fix, that one failed on 116 of 200 seeds, and with it on none.
 
 ## Cost
 
-None.
+None. No more is forgiven in all than those choices' lengths.

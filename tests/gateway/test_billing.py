@@ -84,6 +84,45 @@ def test_a_stream_that_is_broken_again_and_again_is_forgiven_only_its_own_length
     assert bill(story) == Counts(1, 10, 0, 1 + 10 * 90 - 91)
 
 
+def test_identical_streams_that_each_break_twice_are_billed_their_lengths(bill):
+    async def story(cluster):
+        firsts = [await cluster.ask() for _ in range(4)]
+        for number, each in enumerate(firsts):
+            await each.generate(50 + 5 * number).end()
+        seconds = [await cluster.ask(resume=each.resume(5 + n)) for n, each in enumerate(firsts)]
+        for each in seconds:
+            await each.generate(30).end()
+        for each in seconds:
+            await cluster.answer(resume=each.resume())
+
+    assert bill(story) == Counts(4, 40, 0, 400)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(20))
+def test_identical_streams_that_break_anyhow_are_billed_their_lengths(bill, seed):
+    rng = Random(seed)
+
+    async def client(cluster) -> AsyncIterator[None]:
+        request, had = await cluster.ask(), 0
+        for _ in range(breaks := rng.randint(1, 4)):
+            yield
+            had += (read := rng.randint(0, 10))
+            await request.generate(read + rng.randint(1, min(100 // breaks, 99 - had))).end()
+            yield
+            request = await cluster.ask(resume=request.resume(had))
+        yield
+        await request.finish()
+
+    async def story(cluster):
+        clients = [client(cluster) for _ in range(12)]
+        while clients:
+            if await anext(each := rng.choice(clients), "done") == "done":
+                clients.remove(each)
+
+    assert bill(story) == Counts(12, 120, 0, 1200)
+
+
 def test_identical_streams_whose_front_is_killed_are_each_resumed(bill):
     async def story(cluster):
         for first in [(await cluster.ask()).generate(2) for _ in range(8)]:
@@ -202,7 +241,7 @@ class History:
         yield
         had = await self.broken(first, may_finish=True)
         for choice, tokens in zip(first.choices, had, strict=False):
-            for is_last in [False] * (rng.random() < 0.4 * temperature and not choice.has_ended) + [True]:
+            for is_last in [False] * (rng.random() < 0.4 and not choice.has_ended) + [True]:
                 yield
                 resume = await self.ask(**fields, seed=choice.seed, resume={"token_ids": tokens})
                 yield

@@ -26,21 +26,6 @@ pytestmark = pytest.mark.untimed
 Bill = Callable[[Callable[[Gateways], Awaitable[None]]], Counts]
 
 
-@known_issue("W493")
-def test_identical_streams_that_each_break_twice_are_billed_their_lengths(bill: Bill) -> None:
-    async def story(cluster: Gateways) -> None:
-        firsts = [await cluster.ask() for _ in range(4)]
-        for number, each in enumerate(firsts):
-            await each.generate(50 + 5 * number).end()
-        seconds = [await cluster.ask(resume=each.resume(5 + n)) for n, each in enumerate(firsts)]
-        for each in seconds:
-            await each.generate(30).end()
-        for each in seconds:
-            await cluster.answer(resume=each.resume())
-
-    assert bill(story) == Counts(4, 40, 0, 400)
-
-
 @known_issue("W380")
 def test_a_finished_answer_counts_once_with_its_resume_however_many_came_between(
     bill: Bill, monkeypatch: pytest.MonkeyPatch

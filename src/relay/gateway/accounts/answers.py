@@ -36,13 +36,16 @@ def answers_in(lines: Iterable[Row]) -> Iterator[Answer]:
     for row in lines:
         copies[row.digest][row.line].append(row)
     answers: dict[str, list[_Choice]] = defaultdict(list)
+    unforgiven: dict[Attempt, int] = {}
     for alike in copies.values():
-        for choice in choices_in(map(Attempt, alike.values())):
+        unforgiven |= _unforgiven(choices := choices_in(map(Attempt, alike.values())))
+        for choice in choices:
             answers[f"{_id_of(choice)} {choice[0].heading.tenant}"].append(choice)
     for choices, replaced in _with_retries([answers[each] for each in sorted(answers)]):
         attempts = [each for choice in choices for each in choice]
         summed = _total([[each] for each in attempts if each.row.is_summed])
-        counts = Counts(*map(int.__sub__, _total(choices), summed))
+        repeated = Counts(output_tokens=sum(unforgiven.get(choice[0], 0) for choice in choices))
+        counts = Counts(*map(int.__sub__, _total(choices).plus(repeated), summed))
         names = [each.row.line for choice in (*choices, *replaced) for each in choice]
         yield Answer(min(each.heading for each in attempts), counts, names)
 
@@ -80,7 +83,7 @@ def _total(choices: list[_Choice]) -> Counts:
     requests = output_tokens = 0
     for choice in choices:
         prompt, counted = choice[0].detail.first_choice, [each for each in choice if each.counts]
-        output_tokens += _output_tokens([each.row for each in counted])
+        output_tokens += _length(choice)
         for each in counted:
             requests |= 1 if each.row.detail else each.row.counts.requests
             read = Counts(0, each.detail.prompt_tokens, each.detail.cached_tokens)
@@ -88,7 +91,24 @@ def _total(choices: list[_Choice]) -> Counts:
     return reduce(Counts.plus, prompts.values(), Counts(requests, output_tokens=output_tokens))
 
 
-def _output_tokens(rows: list[Row]) -> int:
-    """Tokens that were on their way at a break are sent again. At most a choice's length is forgiven so."""
-    length = max((row.counts.output_tokens for row in rows), default=0)
-    return max(length, sum(row.counts.output_tokens - row.resumed_tokens for row in rows) - length)
+def _length(choice: _Choice) -> int:
+    return max((each.row.counts.output_tokens for each in choice if each.counts), default=0)
+
+
+def _unforgiven(alike: list[_Choice]) -> dict[Attempt, int]:
+    """Tokens that were on their way at a break are sent again. Those beyond a choice's length are billed.
+
+    Identical choices share that allowance, since one may have been given another's resume. By first attempt.
+    """
+    beyond = {
+        choice[0]: sum(
+            each.row.counts.output_tokens - each.row.resumed_tokens for each in choice if each.counts
+        )
+        - 2 * _length(choice)
+        for choice in alike
+        if len(choice) > 1
+    }
+    spare = sum(-tokens for first, tokens in beyond.items() if tokens < 0 and first.row.detail)
+    for first, tokens in beyond.items():
+        beyond[first], spare = max(tokens - spare, 0), max(spare - max(tokens, 0), 0)
+    return beyond
