@@ -1,4 +1,4 @@
-"""How long the books take at size: python -m experiments.tenants.books TENANTS DAYS BROKEN [FINISHED]"""
+"""The books at size: python -m experiments.tenants.books TENANTS DAYS BROKEN [FINISHED [STUBS]]"""
 
 import itertools
 import secrets
@@ -10,8 +10,11 @@ from contextlib import contextmanager
 from datetime import date, timedelta
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from relay.gateway.accounts.database import MAX_SUMMED_LINES, Database, new_book
 from relay.gateway.accounts.spare import Spare
+from relay.gateway.accounts.stubs import STUB_BYTES, STUBS, STUBS_A_ROW
 from relay.gateway.accounts.totals import Counts, Heading, Row
 from relay.gateway.protocol.details import Detail, Ending, marks_of
 
@@ -23,20 +26,21 @@ def timed(what: str):
     print(f"{what}: {time.monotonic() - began_s:.3f} s")
 
 
-def main(folder: Path, tenants: int, days: int, broken: int, finished: int = MAX_SUMMED_LINES) -> None:
+def line(heading: Heading, ending: Ending) -> Row:
+    marks = marks_of(range(200), 0, 200, secrets.token_bytes())
+    detail = Detail(ending, 0, 900, 800, marks, False, secrets.token_bytes(8), 2**30, time.time_ns() // 10**6)
+    names = f"0/{secrets.token_hex(12)}", secrets.token_hex(16)
+    return Row(heading, counts, *names, detail=detail, is_summed=ending == Ending.COMPLETE)
+
+
+def main(
+    folder: Path, tenants: int, days: int, broken: int, finished: int = MAX_SUMMED_LINES, stubs: int = 0
+) -> None:
     ours, copy, counts = Database(folder / "ours"), Database(folder / "copy"), Counts(1, 900, 800, 200)
     versions = itertools.count(1)
 
     def write(book: str, rows: Iterable[Row]) -> None:
         ours.write(book, 0, version := next(versions), [(version, row) for row in rows], {})
-
-    def line(heading: Heading, ending: Ending) -> Row:
-        marks = marks_of(range(200), 0, 200, secrets.token_bytes())
-        detail = Detail(
-            ending, 0, 900, 800, marks, False, secrets.token_bytes(8), 2**30, time.time_ns() // 10**6
-        )
-        names = f"0/{secrets.token_hex(12)}", secrets.token_hex(16)
-        return Row(heading, counts, *names, detail=detail, is_summed=ending == Ending.COMPLETE)
 
     for book in (new_book() for _ in range(3)):
         for number in range(days):
@@ -46,6 +50,13 @@ def main(folder: Path, tenants: int, days: int, broken: int, finished: int = MAX
     for ending, count in ((Ending.BROKEN, broken), (Ending.COMPLETE, finished)):
         for start in range(0, count, 1000):
             write(book, (line(headings[n % tenants], ending) for n in range(start, min(start + 1000, count))))
+    for number in range(stubs // STUBS_A_ROW):
+        detail = Detail(
+            Ending.COMPLETE, 0, 0, 0, secrets.token_bytes(STUBS_A_ROW * STUB_BYTES), False, b"", 0, 0
+        )
+        write(book, [Row(Heading(day, "", ""), Counts(), f"{STUBS}{number}", detail=detail, is_summed=True)])
+    resume = line(headings[0], Ending.COMPLETE)  # Without one, no stub is read.
+    write(book, [resume._replace(detail=replace(resume.detail, is_resume=True), is_summed=False)])
     with timed("1,000 requests' writes, one by one"):
         for number in range(1000):
             write(book, [Row(heading := headings[number % tenants], counts), line(heading, Ending.COMPLETE)])

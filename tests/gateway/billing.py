@@ -91,6 +91,13 @@ class Gateways:
         await (request := await self.ask(at, **fields)).finish()
         return request
 
+    async def forget_finished(self) -> None:
+        """As when very many others have finished since."""
+        await self.bill()
+        for folder in self.folders:
+            with closing(Database(folder)) as database:
+                database.forget_summed("", most=0)
+
     async def bill(self) -> Counts:
         """As every gateway gives it, once they have each other's books."""
         await asyncio.gather(*(each.finish(deadline_s=float("inf")) for each in self.cores))

@@ -75,6 +75,31 @@ def test_a_finished_answer_is_sent_again_for_nothing_only_once(bill):
     assert bill(story) == Counts(2, 20, 0, 200)
 
 
+@pytest.mark.parametrize("breaks_again", [False, True])
+def test_a_finished_answer_counts_once_with_its_resume_however_many_came_between(bill, breaks_again):
+    async def story(cluster):
+        unread = [await cluster.answer(prompt=[300 + number // 2] * 10) for number in range(70)]
+        await cluster.forget_finished()
+        for each in (*unread[:2], unread[-1]):
+            again = {"prompt": each.choices[0].job.prompt, "resume": each.resume(20)}
+            if breaks_again:
+                await (await cluster.ask(2, **again)).generate(5).end()
+            await cluster.answer(1, **again)
+        await cluster.forget_finished()
+
+    assert bill(story) == Counts(70, 700, 0, 7000)
+
+
+def test_a_forgotten_answer_pays_for_only_one_resume_and_only_with_its_own_tokens(bill):
+    async def story(cluster):
+        first = await cluster.answer()
+        await cluster.forget_finished()
+        for resume in ({"token_ids": [400] * 20}, *[first.resume(20)] * 2):
+            await cluster.answer(resume=resume)
+
+    assert bill(story) == Counts(3, 30, 0, 300)
+
+
 def test_a_stream_that_is_broken_again_and_again_is_forgiven_only_its_own_length(bill):
     async def story(cluster):
         await (first := await cluster.ask()).generate(1).end()

@@ -229,12 +229,16 @@ def test_a_flood_of_refusals_pushes_out_only_older_refusals(one):
     assert [len(one.parts(request_id, 9)) for request_id in ("served", "refused", "flood")] == [1, 0, 9]
 
 
-def test_closing_a_day_keeps_its_total_and_leaves_no_line(tmp_path):
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_closing_a_day_keeps_its_total_and_leaves_no_line(tmp_path, is_forgotten):
     async def story() -> Counts:
         async with gateways(tmp_path) as cluster:
             unread = await cluster.answer()
             await cluster.answer()
             await cluster.answer(1, resume=unread.resume(5), max_tokens=120)
+            if is_forgotten:
+                await cluster.forget_finished()
+                await cluster.answer(1, resume=unread.resume(5))
             return await cluster.bill()
 
     assert asyncio.run(story()) == (due := Counts(2, 20, 0, 220))
@@ -242,7 +246,7 @@ def test_closing_a_day_keeps_its_total_and_leaves_no_line(tmp_path):
         for step in (database.forget_summed, database.close_days):
             step(day_of(time.time(), 1))
             assert total(database) == due
-        assert not any(row.digest for page in database.pages_for(Books({})) for _, row in page.entries)
+        assert not any(row.detail for page in database.pages_for(Books({})) for _, row in page.entries)
 
 
 def test_the_accounts_of_relay_0_5_open_with_the_same_totals_and_records(tmp_path, other):

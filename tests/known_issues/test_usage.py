@@ -2,14 +2,13 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from relay.control.joining.tenants import Tenant
-from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.limiter import Call, Limiter, Use
 from relay.gateway.accounts.totals import Counts
 from relay.gateway.desk import RealDesk
@@ -24,24 +23,6 @@ from tests.known_issues.marks import known_issue
 pytestmark = pytest.mark.untimed
 
 Bill = Callable[[Callable[[Gateways], Awaitable[None]]], Counts]
-
-
-@known_issue("W380")
-def test_a_finished_answer_counts_once_with_its_resume_however_many_came_between(
-    bill: Bill, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("relay.gateway.accounts.database.MAX_SUMMED_LINES", 1)
-
-    async def story(cluster: Gateways) -> None:
-        unread = await cluster.answer()
-        await cluster.answer(prompt=[301] * 10)
-        await cluster.bill()
-        for folder in cluster.folders:
-            with closing(Database(folder)) as database:
-                database.forget_summed("")
-        await cluster.answer(resume=unread.resume(20))
-
-    assert bill(story) == Counts(2, 20, 0, 200)
 
 
 @known_issue("W381")

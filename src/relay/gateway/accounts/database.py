@@ -24,13 +24,15 @@ from relay.gateway.accounts.closings import with_closings
 from relay.gateway.accounts.pages import PAGE_ROWS, Books, Held, Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import IS_LINE, MAX_RECORDS, DamageError
+from relay.gateway.accounts.stubs import STUBS, forgotten
 from relay.gateway.accounts.totals import OLD_LINES, SUM, Counts, Entry, Heading, Row, Usage, add_up
 
 FILE = "accounts.sqlite"
 LOCK_TIMEOUT_S = 10.0
 CHECKPOINT_TIMEOUT_S = 0.5  # Writers wait while it waits for readers.
-MAX_SUMMED_LINES = 200_000  # Of finished choices, so many of the latest can be told from a new answer.
+MAX_SUMMED_LINES = 200_000  # Of finished choices, the latest keep a line. The rest have only a stub.
 
+_HAS_STUBS = f"line > '{STUBS}' AND line < '{OLD_LINES}'"
 _UNSUMMED = f"FROM counts WHERE {IS_LINE} AND NOT is_summed"
 _MATTERS = f"""(
     NOT is_summed OR body IN (SELECT body {_UNSUMMED})
@@ -155,8 +157,9 @@ class Database:
     def _rows(self, condition: str, *values: object) -> Iterator[Entry]:
         return map(schema.entry_of, schema.read(self._sql, "counts", condition, *values))
 
-    def _lines(self) -> Iterator[Row]:
-        return (row for _, row in self._rows(f"{IS_LINE} AND {_MATTERS}"))
+    def _lines(self) -> list[Row]:
+        lines = [row for _, row in self._rows(f"{IS_LINE} AND {_MATTERS}")]
+        return [*lines, *forgotten(lines, (row for _, row in self._rows(_HAS_STUBS)))]
 
     def _sums(self, since: str, until: str) -> Iterator[tuple[Heading, Counts]]:
         rows = schema.read(self._sql, "counts", "line = ? AND day BETWEEN ? AND ?", SUM, since, until)
@@ -168,7 +171,7 @@ class Database:
     def usage(self, since: str = "", until: str = "9", *, by_day: bool = False) -> list[Usage]:
         """From one day to another, with both."""
         with self._transaction("DEFERRED"):
-            lines = list(self._lines())
+            lines = self._lines()
             answers = add_up(answer[:2] for answer in answers_in(lines))
             of_lines = (row[:2] for row in with_closings(answers, lines, self._closings(since, until)))
             totals = add_up(
@@ -186,15 +189,16 @@ class Database:
         Call it only with every gateway's lines: any that came later would not be added.
         """
         with self._transaction("DEFERRED"):
-            lines, known = list(self._lines()), set(self._closings("", until))
+            lines, known = self._lines(), set(self._closings("", until))
         old = [answer for answer in answers_in(lines) if answer.heading.day <= until]
         if news := set(with_closings(add_up(answer[:2] for answer in old), lines, known)) - known:
             with self._transaction():
                 self._put(new_book(), 1, [(1, row) for row in news])
         for start in range(0, len(old), PAGE_ROWS):
             self._delete([line for answer in old[start : start + PAGE_ROWS] for line in answer.lines])
+        self._sql.execute(f"DELETE FROM counts WHERE {_HAS_STUBS} AND day <= ?", [until])
 
-    def forget_summed(self, until: str) -> None:
+    def forget_summed(self, until: str, most: int = MAX_SUMMED_LINES) -> None:
         """Those that nothing has followed, if they began on or before that day, or are too many."""
         answers = (
             each.lines for each in answers_in(self._lines()) if len(set(map(serial_of, each.lines))) > 1
@@ -202,7 +206,7 @@ class Database:
         followed = {line for lines in answers for line in lines}
         rows = (row for _, row in self._rows(f"{IS_LINE} AND is_summed") if row.line not in followed)
         lines = sorted((row.heading.day, row.detail.began_ms, row.line) for row in rows if row.detail)
-        surplus = len(lines) - MAX_SUMMED_LINES
+        surplus = len(lines) - most
         old = [line for place, (day, _, line) in enumerate(lines) if day <= until or place < surplus]
         for start in range(0, len(old), PAGE_ROWS):
             self._delete(old[start : start + PAGE_ROWS])

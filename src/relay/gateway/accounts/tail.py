@@ -7,6 +7,7 @@ from itertools import takewhile
 
 from relay.gateway.accounts.attempts import recency
 from relay.gateway.accounts.pages import PAGE_ROWS, Page
+from relay.gateway.accounts.stubs import Stubs
 from relay.gateway.accounts.totals import Counts, Entry, Heading, Row
 
 _Key = tuple[str, Heading]
@@ -19,6 +20,7 @@ class Tail:
         self._recent: dict[_Key, Entry] = {}  # In the order of their versions.
         self._open: dict[_Key, Entry] = {}
         self._sums: dict[str, dict[Heading, Counts]] = {}  # By day.
+        self._stubs = Stubs()
 
     def put(self, row: Row) -> None:
         """A line. One that `is_summed` is added to the book's sum too."""
@@ -31,6 +33,7 @@ class Tail:
             sums = self._sums.setdefault(row.heading.day, {})
             sums[row.heading] = row.counts.plus(sums.get(row.heading, Counts()))
             self._put(Row(row.heading, sums[row.heading]))
+            self._put(self._stubs.add(row))
 
     def _put(self, row: Row) -> None:
         self.version, self._is_published = self.version + self._is_published, False
