@@ -29,26 +29,26 @@ Open lines are copied whole with each page, so none needs a tombstone.
 
 ## `resume`
 
-**An answer has the serial of the request that began it. A resume shows that it belongs to one by its tokens.** Each line carries *marks*: hashes of some twenty prefixes of its output, salted with the prompt.
+**An answer has the serial of the request that began it. That is its replies' `id`. A resume may name it, and shows by its tokens that it belongs to it.** Each line carries *marks*: hashes of some twenty prefixes of its output, salted with the prompt.
 A resume takes over an attempt only if it came later, their marks agree wherever both have one, it brings no more tokens than that had, and no other resume has taken it. Counting only a resume's new tokens would make every prompt free.
 
 | option | what goes wrong |
 |---|---|
 | Join by prompt, seed and the nearest length, as 0.5 did | Any text can be sent as a resume, and honest ones join wrongly: [W300](bugs/w300-forged-resumes-were-free.md) to [W303](bugs/w303-resumed-choices-counted-again.md). |
-| An id in `committed`, which the client repeats | The documented `resume` has none, so that needs matching all the same. And an id proves nothing about the tokens that come with it. |
+| An id alone | The documented `resume` has none, so that needs matching all the same. And an id proves nothing about the tokens that come with it. |
 | Match once, at admission, and store it | The first half's gateway is often the one that has just been lost, with its last two seconds. |
 | A hash for every token | Each report and row would grow with its answer. |
-| **Marks, matched when lines are added up** | Between two marks a forger may change tokens. It gains at most what it has already paid for, once. |
+| **An id if there is one, and marks, matched when lines are added up** | A forger that stops short may change tokens between two marks. It gains at most what it has already paid for, once. |
 
-Requests that are the same to the token cannot be told apart, and need not be: as many resumes as possible are given an attempt each, broken ones first. Taking the nearest greedily failed the property test on at least ten of twenty seeds, by billing a
-request too many. If one of two such requests was abandoned and the other finished unread, the resume is taken for the first's, and the tenant is not billed for the abandoned tokens.
+Without ids, requests that are the same to the token cannot be told apart. As many resumes as possible are given an attempt each, broken ones first. Taking the nearest greedily failed the property test on at least ten of twenty seeds, by billing a
+request too many. If one of two such requests was abandoned and the other finished unread, the resume is taken for the first's ([W381](bugs/w381-an-abandoned-twin-is-not-billed.md)).
 
 A choice is forgiven regenerated tokens up to its own length, and one ending. A client can still have the prompt and the resumed tokens of a stream that it broke read again at no charge, within its limits.
 
-A finished request joins its book's sum at once, and leaves a line that is marked as summed. Only those that share a prompt with a resume are ever added up. The latest 200,000 are kept.
+A finished request joins its book's sum at once, and leaves a line that is marked as summed. Only those that share a prompt with a resume are ever added up. The latest 200,000 are kept, and [a stub](bugs/w380-a-forgotten-answer-counts-again.md) of the rest.
 After three days a day's lines are replaced by what they came to, but only while every gateway answers.
 
-Lines of 0.5 have no marks, so any resume follows them, and their totals stay as they were. That was checked against 0.5's own code on 400 random sets of books. Pages keep 0.5's rows, with the rest in fields that it ignores.
+Lines of 0.5 have no marks, so any resume follows them, and their totals stay as they were. That was checked against 0.5's own code on 400 random sets of books. Pages keep 0.5's rows, with the rest in fields that it ignores, and [fetches once it is upgraded](bugs/w490-gateways-disagree-after-an-upgrade.md).
 Two real gateways of 0.5 were upgraded in turn, and both gave exact totals at each step.
 
 ## Who holds unsaved usage

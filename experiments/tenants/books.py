@@ -18,6 +18,8 @@ from relay.gateway.accounts.stubs import STUB_BYTES, STUBS, STUBS_A_ROW
 from relay.gateway.accounts.totals import Counts, Heading, Row
 from relay.gateway.protocol.details import Detail, Ending, marks_of
 
+COUNTS = Counts(1, 900, 800, 200)
+
 
 @contextmanager
 def timed(what: str):
@@ -30,13 +32,13 @@ def line(heading: Heading, ending: Ending) -> Row:
     marks = marks_of(range(200), 0, 200, secrets.token_bytes())
     detail = Detail(ending, 0, 900, 800, marks, False, secrets.token_bytes(8), 2**30, time.time_ns() // 10**6)
     names = f"0/{secrets.token_hex(12)}", secrets.token_hex(16)
-    return Row(heading, counts, *names, detail=detail, is_summed=ending == Ending.COMPLETE)
+    return Row(heading, COUNTS, *names, detail=detail, is_summed=ending == Ending.COMPLETE)
 
 
 def main(
     folder: Path, tenants: int, days: int, broken: int, finished: int = MAX_SUMMED_LINES, stubs: int = 0
 ) -> None:
-    ours, copy, counts = Database(folder / "ours"), Database(folder / "copy"), Counts(1, 900, 800, 200)
+    ours, copy = Database(folder / "ours"), Database(folder / "copy")
     versions = itertools.count(1)
 
     def write(book: str, rows: Iterable[Row]) -> None:
@@ -46,7 +48,7 @@ def main(
         for number in range(days):
             day = str(date(2026, 1, 1) + timedelta(number))
             headings = [Heading(day, f"tenant-{n}", "toy") for n in range(tenants)]
-            write(book, (Row(each, counts) for each in headings))
+            write(book, (Row(each, COUNTS) for each in headings))
     for ending, count in ((Ending.BROKEN, broken), (Ending.COMPLETE, finished)):
         for start in range(0, count, 1000):
             write(book, (line(headings[n % tenants], ending) for n in range(start, min(start + 1000, count))))
@@ -59,7 +61,7 @@ def main(
     write(book, [resume._replace(detail=replace(resume.detail, is_resume=True), is_summed=False)])
     with timed("1,000 requests' writes, one by one"):
         for number in range(1000):
-            write(book, [Row(heading := headings[number % tenants], counts), line(heading, Ending.COMPLETE)])
+            write(book, [Row(heading := headings[number % tenants], COUNTS), line(heading, Ending.COMPLETE)])
     with timed("all usage"):
         ours.usage()
     with timed("a check for damage"):

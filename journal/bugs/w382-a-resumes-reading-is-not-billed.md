@@ -1,6 +1,6 @@
 # W382: A resume's prompt, and the replay that checks it, are not billed
 
-State: open
+State: partly mended
 
 ## How it showed
 
@@ -10,14 +10,24 @@ From a review of the accounts' design.
 
 An answer counts each prompt once, though a ring may read it and the resumed tokens again for every resume. A client can bring that about, within its limits.
 
+It could also gain by it, and ask new questions of a long prompt that it had paid for once. It could change the tokens after the last mark that both attempts had, or dictate tokens by `logit_bias` or a grammar.
+
 ## Fix
 
-None. Billing it would charge tenants for the cluster's own faults, and the books do not know whose fault a break was.
+A resume also marks round places after the tokens that it brought. Once it gets as far as its answer had, one of those proves them all. And marks are salted with the fields that can dictate tokens.
+So such a resume is a new request, and pays for its prompt.
+
+What is left is reading that gives the caller no new token. It cannot be billed without breaking a promise:
+
+- An answer that is broken and resumed counts its prompt once (P113, P206). A client that hangs up on purpose sends the same bytes as one behind a bad link.
+- A replay that refuses its resume is a refusal, and a request with no token counts nothing (P205). Any caller can cause as much work by hanging up before its first token.
+
+That work is bounded as any other is. `--tokens-per-minute` counts every resume's prompt and tokens, and the fair queue gives it only its tenant's turns.
 
 ## Test
 
-`tests/known_issues/test_usage.py` is expected to fail.
+`test_an_answers_id_pays_for_no_other_text` in `tests/gateway/test_billing.py`. The rest is expected to fail in `tests/known_issues/test_usage.py`.
 
 ## Cost
 
-None.
+Up to 40 more bytes for a resume of 1,000 tokens. A resume that stops short of its answer is still checked only up to their last common mark.

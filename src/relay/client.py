@@ -53,6 +53,7 @@ class Chunk:
     logprobs: Mapping[str, Any] | None = None
     trace: Sequence[Mapping[str, Any]] = ()
     usage: Mapping[str, Any] | None = None  # So far, if `stream_options` asks for it.
+    id: str | None = None  # The answer's, through every resume.
 
 
 class Client:
@@ -120,8 +121,8 @@ class Client:
                 tokenless: list[Chunk] = []  # Such as a prompt's scores, which a retry would send again.
                 for chunk in self._read(self._urls[gateway], path, body):
                     received += chunk.token_ids
-                    resume = {"token_ids": received, "system_fingerprint": chunk.system_fingerprint}
-                    body |= {"seed": chunk.seed, "resume": resume}
+                    names = {"id": chunk.id, "system_fingerprint": chunk.system_fingerprint}
+                    body |= {"seed": chunk.seed, "resume": {"token_ids": received, **names}}
                     give_up_s = None if chunk.token_ids else give_up_s
                     if chunk.token_ids or chunk.finish_reason:
                         yield from (*tokenless, chunk)
@@ -167,6 +168,7 @@ def _chunk(event: Mapping[str, Any], choice: Mapping[str, Any]) -> Chunk:
         choice.get("logprobs"),
         choice.get("trace", ()),
         event.get("usage"),
+        event.get("id"),
     )
 
 

@@ -139,7 +139,8 @@ class Request:
         self.times = {"began_ms": next(cluster.clock_ms)}
         self.receipt, self._unsent = Receipt(Headers(), self), list[Report]()
         self.receipt.body.update(body)
-        self.receipt.on_parsed(parsed, self.choices, ROUTES[PATH].reply(parsed, self.choices, model()))
+        self.reply = ROUTES[PATH].reply(parsed, self.choices, model())
+        self.receipt.on_parsed(parsed, self.choices, self.reply)
         self._items = list(map(self.receipt.item, self.choices))
         self._bill = self._items[0].bill
         self._bill.grant = Grant("", 0, b"", "acme")
@@ -151,6 +152,9 @@ class Request:
 
     def resume(self, tokens: int | None = None, choice: int = 0) -> dict:
         return {"token_ids": self.tokens(choice)[:tokens]}
+
+    def named(self, tokens: int | None = None, choice: int = 0) -> dict:
+        return self.resume(tokens, choice) | {"id": self.reply.id}
 
     def generate(self, *counts: int) -> "Request":
         """So many for each choice. As a model's do, they depend on the prompt, the seed and those before."""

@@ -66,7 +66,7 @@ class Reading:
         self.response = http.send(sent, stream=True).raise_for_status()
         self.choices: list[dict[str, Any]] = []
         self.error: dict[str, Any] | None = None
-        self.done = False
+        self.id, self.done = "", False
         self._events = self._split()
 
     @property
@@ -88,6 +88,7 @@ class Reading:
             elif "error" in (event := json.loads(data)):
                 self.error = event["error"]
             else:
+                self.id = event["id"]
                 self.choices += event["choices"]
             if tokens is not None and len(self.tokens) >= tokens:
                 break

@@ -1,11 +1,13 @@
 """Each answer is billed once, however it is broken and resumed, and all other work is billed (P113, P206)."""
 
 from collections.abc import AsyncIterator
+from itertools import product
 from random import Random
 
 import pytest
 
 from relay.gateway.accounts.totals import Counts
+from relay.gateway.errors import ApiError
 from relay.placement.record import Reason
 from tests.gateway.billed import bill as bill
 from tests.gateway.billing import Gateways
@@ -81,7 +83,10 @@ def test_a_finished_answer_counts_once_with_its_resume_however_many_came_between
         unread = [await cluster.answer(prompt=[300 + number // 2] * 10) for number in range(70)]
         await cluster.forget_finished()
         for each in (*unread[:2], unread[-1]):
-            again = {"prompt": each.choices[0].job.prompt, "resume": each.resume(20)}
+            again = {
+                "prompt": each.choices[0].job.prompt,
+                "resume": (each.named if breaks_again else each.resume)(20),
+            }
             if breaks_again:
                 await (await cluster.ask(2, **again)).generate(5).end()
             await cluster.answer(1, **again)
@@ -154,6 +159,51 @@ def test_identical_streams_whose_front_is_killed_are_each_resumed(bill):
             await cluster.answer(1, resume=first.resume())
 
     assert bill(story) == Counts(8, 80, 0, 800)
+
+
+@pytest.mark.parametrize(("resumed", "output_tokens"), [("abandoned", 200), ("unread", 130)])
+def test_a_resume_that_names_its_answer_joins_that_one_among_its_twins(bill, resumed, output_tokens):
+    async def story(cluster):
+        await (abandoned := await cluster.ask()).generate(30).end()
+        twins = {"abandoned": abandoned, "unread": await cluster.answer()}
+        for _ in range(70):
+            await (await cluster.ask()).generate(20).end()
+        await cluster.answer(1, resume=twins[resumed].named(20))
+
+    assert bill(story) == Counts(72, 720, 0, output_tokens + 70 * 20)
+
+
+@pytest.mark.parametrize("named", list(product([False, True], repeat=3)), ids=str)
+def test_an_answer_counts_once_whichever_of_its_resumes_name_it(bill, named):
+    async def story(cluster):
+        first = last = await cluster.ask()
+        for had, is_named in enumerate(named, 10):
+            await last.generate(20).end()
+            last = await cluster.ask(resume=last.resume(had) | ({"id": first.reply.id} if is_named else {}))
+            assert (last.reply.id == first.reply.id) == is_named
+        await last.finish()
+
+    assert bill(story) == Counts(1, 10, 0, 100)
+
+
+@pytest.mark.parametrize("change", ["prompt", "last token", "logit_bias"])
+def test_an_answers_id_pays_for_no_other_text(bill, change):
+    async def story(cluster):
+        await (first := await cluster.ask()).generate(63).end()
+        resume = first.named(35)
+        changes = {
+            "prompt": {"prompt": [301] * 10},
+            "last token": {"resume": resume | {"token_ids": [*resume["token_ids"][:-1], 299]}},
+            "logit_bias": {"logit_bias": {"299": 100}},
+        }
+        await cluster.answer(**{"resume": resume} | changes[change])
+
+    assert bill(story) == Counts(2, 20, 0, 163)
+
+
+def test_an_id_that_relay_did_not_give_is_refused(bill):
+    with pytest.raises(ApiError, match="an id that no reply"):
+        bill(lambda cluster: cluster.ask(resume={"token_ids": [], "id": "order-81"}))
 
 
 def test_a_hang_up_that_comes_after_a_resume_is_not_its_first_half(bill):
@@ -239,8 +289,8 @@ def test_whole_replies_that_fail_together_are_no_retries_of_each_other(bill):
 class History:
     """Clients that keep their own count, among cores that crash and links that repeat reports."""
 
-    def __init__(self, cluster: Gateways, rng: Random) -> None:
-        self.cluster, self.rng, self.due = cluster, rng, Counts()
+    def __init__(self, cluster: Gateways, rng: Random, share_named: float) -> None:
+        self.cluster, self.rng, self.share_named, self.due = cluster, rng, share_named, Counts()
 
     def owe(self, prompt_tokens: int, output_tokens: int) -> None:
         self.due = self.due.plus(Counts(1, prompt_tokens, 0, output_tokens))
@@ -265,10 +315,11 @@ class History:
         self.owe(len(fields["prompt"]), 100 * n)
         yield
         had = await self.broken(first, may_finish=True)
+        name = {"id": first.reply.id} if rng.random() < self.share_named else {}
         for choice, tokens in zip(first.choices, had, strict=False):
             for is_last in [False] * (rng.random() < 0.4 and not choice.has_ended) + [True]:
                 yield
-                resume = await self.ask(**fields, seed=choice.seed, resume={"token_ids": tokens})
+                resume = await self.ask(**fields, seed=choice.seed, resume={"token_ids": tokens} | name)
                 yield
                 if is_last:
                     await resume.finish()
@@ -295,9 +346,11 @@ class History:
         return had
 
     async def quitter(self) -> AsyncIterator[None]:
-        rng = self.rng
-        request = await self.ask(temperature=1, seed=rng.randrange(2), stream=rng.random() < 0.7)
-        self.owe(10, tokens := rng.randint(1, 99))
+        """Only an id tells its answer from an honest client's that is just the same."""
+        rng, is_twin = self.rng, self.share_named == 1
+        fields = {"prompt": [300] * 9} if is_twin else {"temperature": 1, "seed": rng.randrange(2)}
+        request = await self.ask(**fields, stream=rng.random() < 0.7)
+        self.owe(10 - is_twin, tokens := rng.randint(1, 99))
         yield
         await request.generate(tokens).end()
 
@@ -312,11 +365,12 @@ class History:
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(20))
-def test_any_history_is_billed_what_its_clients_were_told(bill, seed):
+@pytest.mark.parametrize("share_named", [0, 0.5, 1])
+def test_any_history_is_billed_what_its_clients_were_told(bill, seed, share_named):
     rng, histories = Random(seed), []
 
     async def story(cluster):
-        histories.append(history := History(cluster, rng))
+        histories.append(history := History(cluster, rng, share_named))
         clients = [
             kind() for kind in rng.choices([history.honest, history.quitter, history.forger], [4, 1, 1], k=60)
         ]

@@ -61,5 +61,6 @@ def test_when_time_is_up_a_slow_reader_is_told_just_what_it_was_sent(lone, unrea
         assert choice["committed"] == {
             "text": "".join(each["text"] for each in chunks),
             "token_ids": tokens,
+            "id": ANY,
             "system_fingerprint": ANY,
         }

@@ -115,6 +115,7 @@ def test_the_client_resumes_by_itself_when_its_front_dies(guarded):
     expected = reference(TOKENS, seed=chunks[0].seed, **HALF_CHARACTERS)
     assert [token for chunk in chunks for token in chunk.token_ids] == expected
     assert "".join(chunk.text for chunk in chunks) == TOKENIZER.decode(expected)
+    assert len({chunk.id for chunk in chunks}) == 1 and chunks[0].id
     guarded.wait_until(lambda: '"tenant": "ali-baba"' in guarded.log(guarded.front(1)).read_text())
 
 

@@ -69,6 +69,7 @@ def test_a_stream_that_loses_its_only_ring_ends_with_its_prefix_and_can_be_resum
         assert broken.error["committed"] == {
             "text": broken.text,
             "token_ids": broken.tokens,
+            "id": broken.id,
             "system_fingerprint": broken.error["system_fingerprint"],
         }
         assert (broken.choices[-1]["text"], broken.choices[-1]["token_ids"]) == ("", []), "no keep-alive"

@@ -26,7 +26,7 @@ Bill = Callable[[Callable[[Gateways], Awaitable[None]]], Counts]
 
 
 @known_issue("W381")
-def test_an_abandoned_answer_is_billed_though_an_identical_one_is_resumed(bill: Bill) -> None:
+def test_a_resume_with_no_id_is_not_taken_for_an_abandoned_twins(bill: Bill) -> None:
     async def story(cluster: Gateways) -> None:
         await (await cluster.ask()).generate(30).end()
         await cluster.answer(resume=(await cluster.answer()).resume(20))

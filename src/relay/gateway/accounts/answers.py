@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from functools import reduce
 from typing import NamedTuple
 
-from relay.gateway.accounts.attempts import Attempt, choices_in
+from relay.gateway.accounts.attempts import Attempt, choices_in, serial_of
 from relay.gateway.accounts.totals import Counts, Heading, Row
 from relay.gateway.protocol.details import Detail, Ending
 
@@ -25,10 +25,6 @@ class Answer(NamedTuple):
     heading: Heading  # That of its first day.
     counts: Counts  # Beyond what is in a book's sum.
     lines: list[str]
-
-
-def serial_of(line: str) -> str:
-    return line.partition("/")[2]
 
 
 def answers_in(lines: Iterable[Row]) -> Iterator[Answer]:

@@ -1,10 +1,12 @@
 """Which attempt at a choice each resume takes over. No I/O.
 
 A resume may take over one that came before it and really had its tokens. Each is taken over at most once.
-Attempts that are the same to the token are interchangeable, so as many resumes as can be are given one.
+A resume that names its answer takes over an attempt of that. For the others, attempts that are the same to
+the token are interchangeable, so as many resumes as can be are given one.
 """
 
 from bisect import bisect_left, insort
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property, reduce
 from heapq import merge
@@ -17,6 +19,10 @@ MAX_TRIED = 32  # On each side of a resume, of those with its prompt and seed, i
 TRIES, TRIES_AN_ATTEMPT = 50_000, 10  # For all searches among those. Only forged resumes use them up.
 MAX_MOVED = 100  # Other resumes, to make room for one.
 RESUME_SKEW_MS = 300_000
+
+
+def serial_of(line: str) -> str:
+    return line.partition("/")[2]
 
 
 def recency(row: Row) -> tuple[bool, int, int, bool]:
@@ -32,6 +38,7 @@ class Attempt:
         self.heading = min(each.heading for each in copies)
         self.detail = row.detail or _plain_detail(copies)
         self.counts = bool(self.detail.prompt_tokens) or not row.detail
+        self.answer = self.detail.answer or serial_of(row.line)  # As in its reply's id.
         self.is_complete = self.detail.ending == Ending.COMPLETE
         self.length = row.counts.output_tokens  # Or that of what it took over, if that is greater.
         # It neither takes over nor is taken over: a resume that came to nothing, or an end with no marks.
@@ -50,6 +57,10 @@ class Attempt:
 
     def follows(self, earlier: "Attempt") -> bool:
         ours, theirs = self.detail, earlier.detail
+        # Its client may know it by another id, if it is plain, was made from a stub, or named none itself.
+        is_surely_named = theirs.began_ms and (theirs.answer or not theirs.is_resume)
+        if ours.answer and is_surely_named and earlier.answer != ours.answer:
+            return False
         brought, had = self.row.resumed_tokens, earlier.row.counts.output_tokens
         is_later = not ours.began_ms or theirs.began_ms <= ours.began_ms + ours.skew_ms(
             theirs, RESUME_SKEW_MS
@@ -89,7 +100,14 @@ class _Takeovers:
         self.earlier: dict[Attempt, Attempt] = {}  # By the resume that took it over.
         self._later: dict[Attempt, Attempt] = {}
         self._tries = TRIES + TRIES_AN_ATTEMPT * len(attempts)
-        if not (resumes := [each for each in attempts if each.detail.is_resume]):
+        by_answer = defaultdict[str, list[Attempt]](list)
+        for each in attempts:
+            by_answer[each.answer].append(each)
+        for group in (*(each for each in by_answer.values() if len(each) > 1), attempts):
+            self._match(group)
+
+    def _match(self, attempts: list[Attempt]) -> None:
+        if not (resumes := [each for each in attempts if each.detail.is_resume and each not in self.earlier]):
             return
         self._take_where_they_broke(attempts)
         for most in range(3):
@@ -104,9 +122,10 @@ class _Takeovers:
     def _take_where_they_broke(self, attempts: list[Attempt]) -> None:
         broken: list[Attempt] = []
         for attempt in attempts:
-            if attempt.detail.is_resume and self._take(attempt, broken, _length, attempt.row.resumed_tokens):
+            is_seeking = attempt.detail.is_resume and attempt not in self.earlier
+            if is_seeking and self._take(attempt, broken, _length, attempt.row.resumed_tokens):
                 attempt.length = max(attempt.length, self.earlier[attempt].length)
-            if not attempt.is_complete:
+            if not (attempt.is_complete or attempt in self._later):
                 insort(broken, attempt, key=_length)
 
     def _find_room(self, resume: Attempt, moved: set[Attempt]) -> bool:

@@ -19,7 +19,8 @@ from pathlib import Path
 import msgspec
 
 from relay.gateway.accounts import schema
-from relay.gateway.accounts.answers import answers_in, serial_of
+from relay.gateway.accounts.answers import answers_in
+from relay.gateway.accounts.attempts import serial_of
 from relay.gateway.accounts.closings import with_closings
 from relay.gateway.accounts.pages import PAGE_ROWS, Books, Held, Page
 from relay.gateway.accounts.records import Part

@@ -67,7 +67,7 @@ def _first_attempt(resume: Row, day: str, name: str) -> Row:
     length = resume.counts.output_tokens
     marks = by_place(resume.detail.marks, resume.resumed_tokens, length)
     own = b"".join(marks[place] for place in by_place(resume.detail.marks, 0, length))
-    detail = replace(resume.detail, marks=own, is_resume=False, body=b"", began_ms=0)
+    detail = replace(resume.detail, marks=own, is_resume=False, body=b"", began_ms=0, answer="")
     return Row(
         resume.heading._replace(day=day), resume.counts, name, resume.digest, detail=detail, is_summed=True
     )

@@ -264,6 +264,7 @@ class Resume(LenientBody):
     token_ids: TokenIds
     scored_tokens: Annotated[int, Field(ge=0, lt=2**31)] = 0  # Of the prompt, if it broke before a token.
     system_fingerprint: str | None = None  # Of the stream so far. A gateway with another refuses.
+    id: Name | None = None  # Of its replies so far. The next has the same.
 
 
 class StreamOptions(Body):

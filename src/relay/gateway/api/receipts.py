@@ -71,7 +71,7 @@ class Receipt:
 
     def on_parsed(self, request: ParsedRequest, choices: Sequence[Choice], reply: Reply) -> None:
         self._request, self._choices, self._reply = request, choices, reply
-        names = self._bill.label.serial, self._given_id or reply.id
+        names = reply.serial, self._given_id or reply.id
         self._bill.label = Label(*names, len(choices), request.prompt_tokens, reply.model_name)
 
     def item(self, choice: Choice) -> Item:
@@ -133,13 +133,16 @@ class Receipt:
             first,
             len(job.prompt) * counts,
             self._choices[first].cached_tokens * counts,
-            marks_of(choice.output.tokens, resumed, tokens, salt=self._prompts[first]),
+            marks_of(
+                choice.output.tokens, resumed, tokens, salt=self._prompts[first] + self._request.steering
+            ),
             self._request.is_resume,
             self.body.digest()[:8],
             _CLOCK,
             self._began_ms,
             self._ended_ms,
             self._reply.began_under or 0,
+            self._request.answer,
         )
         return Line(choice.index, choices_digest(self._prompts[first], job.sampling), resumed, tokens, detail)
 

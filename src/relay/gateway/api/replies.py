@@ -34,7 +34,8 @@ class Reply(ABC):
     call_prefix: ClassVar[str] = "call_"
 
     def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ModelFacts) -> None:
-        self.id = f"{self.id_prefix}{secrets.token_hex(12)}"
+        self.serial = secrets.token_hex(12)
+        self.id = self.id_prefix + (request.answer or self.serial)
         self.headers = ignored_header(request.options.ignored)
         self.model_name = model.name
         self.blocks = Blocks()  # Those of this reply, in a dialect that sends blocks.
@@ -126,7 +127,7 @@ class Reply(ABC):
             "system_fingerprint": self.is_vouched_for and self._fingerprint,
         }
         extras = {name: value for name, value in extras.items() if value}
-        return {"text": choice.committed_text, "token_ids": tokens, **extras}
+        return {"text": choice.committed_text, "token_ids": tokens, "id": self.id, **extras}
 
     @property
     def _cached_tokens(self) -> int:

@@ -1,7 +1,7 @@
 """What a front adds to a choice's counts, so that a later request can be shown to be the same answer. No I/O.
 
-A `resume` names its answer by that answer's own tokens. *Marks* are hashes of a few prefixes of an output.
-They show whether two outputs are the same, and tell nothing to anyone who lacks the prompt.
+A `resume` may name its answer's id, but that proves nothing about its tokens. *Marks* are hashes of a few
+prefixes of an output. They show whether two are the same, and tell nothing to anyone who lacks the prompt.
 """
 
 import hashlib
@@ -43,6 +43,7 @@ class Detail(Struct, frozen=True, array_like=True, gc=False):
     began_ms: Milliseconds
     ended_ms: Milliseconds = 0  # Only of a whole reply that failed.
     began_under: Count = 0  # The KV cache's size in its reply's fingerprint, if that has one.
+    answer: Annotated[str, Meta(max_length=24)] = ""  # The serial in the id that a resume named.
 
     def skew_ms(self, other: "Detail", between_machines_ms: int) -> int:
         """By how much their times may disagree."""
@@ -65,11 +66,12 @@ def tenants_digest(digest: str, tenant: str | None) -> str:
 
 def marks_of(tokens: Sequence[int], resumed: int, length: int, salt: bytes) -> bytes:
     """For the first `length` of these tokens, of which a request brought the first `resumed`."""
-    running, marks = hashlib.blake2b(salt, digest_size=MARK_BYTES), bytearray()
-    for start, end in pairwise([0, *_places(resumed, length)]):
+    running = hashlib.blake2b(salt, digest_size=MARK_BYTES)
+    marks = dict.fromkeys(_places(resumed, length), b"")
+    for start, end in pairwise([0, *sorted(marks)]):
         running.update(struct.pack(f"<{end - start}I", *tokens[start:end]))
-        marks += running.digest()
-    return bytes(marks)
+        marks[end] = running.digest()
+    return b"".join(marks.values())
 
 
 def by_place(marks: bytes, resumed: int, length: int) -> dict[int, bytes]:
@@ -77,8 +79,12 @@ def by_place(marks: bytes, resumed: int, length: int) -> dict[int, bytes]:
     return dict(zip(_places(resumed, length), each, strict=False))
 
 
-def _places(*ends: int) -> list[int]:
-    """Round numbers, denser towards zero and each end. So ends that are close share a place close to both."""
-    steps = ((end, 1 << shift) for end in ends for shift in range(end.bit_length()))
+def _places(resumed: int, length: int) -> list[int]:
+    """Round numbers, denser towards zero and each end, and then those that follow the resumed tokens.
+
+    So a resume that gets as far as its answer had shares a place with it, beyond all that it brought.
+    """
+    steps = ((end, 1 << shift) for end in (resumed, length) for shift in range(end.bit_length()))
     places = {each for end, step in steps for each in (step, end - end % step, end - end % step - step)}
-    return sorted(places - {0})
+    onward = {resumed + -resumed % (1 << shift) for shift in range(resumed.bit_length())}
+    return [*sorted(places - {0}), *sorted(each for each in onward - places if each <= length)]
