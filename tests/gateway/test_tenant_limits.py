@@ -175,6 +175,18 @@ def test_a_stream_whose_end_was_told_to_another_arbiter_gives_up_its_place():
     assert arbiter.allows(arbiter.new(), 0.5)
 
 
+@pytest.mark.parametrize("is_lost", [True, False], ids=["its first core is lost", "it has gone back there"])
+def test_a_carried_stream_that_ends_frees_its_place_at_a_silent_core(is_lost):
+    claim = (arbiter := Arbiter(max_streams=1)).new()
+    arbiter.tell("first", 0, running(claim, 1))
+    arbiter.tell("second", 0.1, running(claim, 2))
+    if not is_lost:
+        arbiter.tell("first", 0.2, running(claim, 3))
+    arbiter.tell("second", 0.3, ended(claim, 3))
+
+    assert arbiter.allows(arbiter.new(), 0.4) == is_lost
+
+
 async def starts(limits: Limits, held: ExitStack, prompt: int = 1) -> bool:
     start = Start(1, (), Job("acme", (1,) * prompt, 9, Sampling(1)), (), Label())
     hold = held.enter_context(limits.holding(start))

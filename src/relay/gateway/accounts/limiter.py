@@ -69,6 +69,7 @@ class _Request:
     serial: str
     since_s: float
     ended_s: float = 0  # When a core last let a stream of it go.
+    placed_s: dict[int, float] = field(default_factory=dict)  # By choice, when a core last took it up.
     passes: int = 0  # Claims that its own debt may yet not refuse.
     prompt_tokens: int = 0
     outputs: dict[int, int] = field(default_factory=dict)  # By choice, once it is accepted.
@@ -150,7 +151,13 @@ class Limiter:
             self._held[core].discard((request, choice))
             self._recent.add(request)
             request.ended_s = now_s
+            for other in list(request.reserved.get(choice, ())):
+                if self._called_s[other] < request.placed_s[choice]:  # Silent since it was carried away.
+                    self._held[other].discard((request, choice))
+                    request.release(choice, other)
         else:
+            if core not in request.reserved.get(choice, ()):
+                request.placed_s[choice] = now_s
             self._held[core].add((request, choice))
             request.reserved.setdefault(choice, {})[core] = use.reserved_tokens
         return request
