@@ -1,10 +1,10 @@
-# W614: half of a `relay config set` held, though it exited 1
+# W621: half of a `relay config set` held, though it exited 1
 
 State: mended
 
 ## How it showed
 
-An independent test of the operator's tools found it. A `relay model replace` overtook it while the only ring restarted.
+An independent test of the operator's tools suspected it, when a `relay model replace` overtakes it as the only ring restarts. It was not shown on real processes, only by the test below.
 
 ## Cause
 
