@@ -1,6 +1,6 @@
 # W320: A machine that was paused through a replacement answered with the replaced model
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -16,14 +16,12 @@ The agent dates the orders. A front that was paused or had no serving core holds
 
 That missed a request which a front took while it was cut off: it had been given its model, and went to the old pool when the cut healed. Now it goes to no core until the front has stopped waiting for orders, and ends `unavailable` if its pool has lost its name. It is shown in virtual time. On real processes, with pauses for the cut, one run with the fix ended so; three without it got another 503, so the wrong answer was not seen there.
 
+A front may have no fresh orders 8 s after its return, and waiting for ever would stop it whenever its agent hangs. So each core says in its `Standing` whether its pool has a name, and a front with stale orders believes any that says no.
+
 ## Test
 
 `tests/gateway/test_absences.py`, and the first of `tests/agent/test_faults_in_changes.py`.
 
 ## Cost
 
-If its agent hangs or most gateways are lost, such a front holds requests for 8 s, and then goes by the orders that it has.
-
-## Still open
-
-A front that has no fresh orders 8 s after its return gives new requests the replaced model, for as long as the old pool is finishing streams. Waiting for ever would stop every such front when its agent hangs or most gateways are lost. The fix is for a core to say in its `Standing` that its pool has lost its name, and for a front with stale orders to believe it. That changes a message, and has not been tried. `tests/known_issues/test_changes.py` shows it.
+If its agent hangs or most gateways are lost, such a front holds requests for 8 s, and then goes by the orders that it has, unless a core knows better.

@@ -24,6 +24,7 @@ class PaperFront:
 
     def __init__(self, folder: Path) -> None:
         self.front, self.out_of_time, self._now_s = Front(Home(FrontTiming())), asyncio.Event(), 1000.0
+        self.cores_name = "old"  # The pool that has the model's name, by the cores' orders.
         self._specs = {pool: Spec(f"weights={pool}", 2**31) for pool in POOLS}
         self._orders = OrdersFile(folder / "orders.json")
         self._models = models.Models(self._orders, Mock(), self, Mock())
@@ -50,7 +51,11 @@ class PaperFront:
             if named:
                 self._orders.date(self._now_s)
             for cell in () if is_cut_off else self.front.table.linked:
-                self.front.receive(cell.cores["core"], [Standing(cell.spec.fingerprint)], self._now_s)
+                self.front.receive(
+                    cell.cores["core"],
+                    [Standing(cell.spec.fingerprint, is_named=cell.order.id == self.cores_name)],
+                    self._now_s,
+                )
             self.front.tick(self._now_s)
             self._models._look()
 

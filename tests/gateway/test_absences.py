@@ -55,3 +55,14 @@ def test_it_is_served_if_no_change_is_heard_of(
     cut_off.run_for(seconds, named=named)
 
     assert pool_of(stream) == "old" and not stream.failure
+
+
+def test_a_front_that_gets_no_orders_on_its_return_does_not_use_a_replaced_model(cut_off: PaperFront) -> None:
+    """The old pool's cores are still there for its last streams."""
+    held, cut_off.cores_name = cut_off.ask(), "new"
+    cut_off.run_for(PATIENCE_S + 1)
+
+    later = cut_off.ask()
+    cut_off.run_for(1)
+
+    assert all(pool_of(each) is None and each.failure.reason is Reason.UNAVAILABLE for each in (held, later))

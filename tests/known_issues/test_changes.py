@@ -9,8 +9,6 @@ import pytest
 from relay.agent.lost_specs import make_again
 from relay.agent.state_folder import StateFolder
 from relay.errors import UserError
-from relay.gateway.errors import ApiError
-from relay.gateway.protocol.absences import PATIENCE_S
 from relay.terminal import Notes
 from tests.agent.fickle_gateway import FickleGateway
 from tests.agent.fickle_gateway import gateway as gateway
@@ -19,22 +17,10 @@ from tests.agent.model_files import join
 from tests.agent.operations import Site, full_disks, write_template
 from tests.agent.operations import site as site
 from tests.control.pool_world import TICK_S, World, needs
-from tests.gateway.paper_front import PaperFront, pool_of
 from tests.gateway.paper_front import cut_off as cut_off
 from tests.known_issues.marks import known_issue
 
 pytestmark = pytest.mark.untimed
-
-
-@known_issue("W320")
-def test_a_front_that_gets_no_orders_on_its_return_does_not_use_a_replaced_model(cut_off: PaperFront) -> None:
-    """The old pool's cores are still there for its last streams, and do not say that it has been replaced."""
-    cut_off.run_for(PATIENCE_S + 1)
-
-    with suppress(ApiError):
-        stream = cut_off.ask()
-        cut_off.run_for(1, named="new")
-        assert pool_of(stream) != "old"
 
 
 @known_issue("H300")

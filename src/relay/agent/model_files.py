@@ -91,7 +91,7 @@ class ModelFiles:
                 return found
             if not has_source or len(self._folder.roster.current_gateways) == 1:
                 model = given.original(spec.model)
-                raise UserError(f"{model} has changed or gone, and no other gateway has it")
+                raise NoSoundCopyError(f"{model} has changed or gone, and no other gateway has it")
         if self._own_copy and (self._is_copy_new or not self._has_fetched_weights(spec)):
             with suppress(UserError):  # It is a copy of another model.
                 return await copy_files(self._folder, spec, self._own_copy, terminal)

@@ -151,6 +151,7 @@ class Rings:
             is_ready=self.ready,
             hears_a_ring=not {State.SERVING, State.STRAGGLING}.isdisjoint(self.states.values()),
             is_retired=self.is_retired,
+            is_named=self.is_named,
             rings=len(self.view.plans),
             cache_slots=tuple(self.cache_slots),
             is_emulated=self.emulated is not None,

@@ -68,6 +68,7 @@ class Models:
             self._follow(orders)
         self._absences.observe(as_of_s, time.time(), is_in_touch=self.first_that_is_up is not None)
         self.cores.front.are_orders_in_doubt = self._absences.are_orders_in_doubt(time.time())
+        self.cores.front.are_orders_stale = self._absences.are_orders_stale
 
     def _follow(self, orders: Orders) -> None:
         self._orders = orders

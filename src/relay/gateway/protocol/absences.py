@@ -1,7 +1,8 @@
 """Whether a front may have missed a change of models. No I/O.
 
 `relay model` waits for every front that is linked to a serving core, and for no other. So one that was
-paused or cut off holds its new requests until it has orders from after its return.
+paused or cut off holds its new requests until it has orders from after its return. If none come, it
+goes by those that it has, unless a core of that pool knows better.
 """
 
 import math
@@ -21,6 +22,10 @@ class Absences:
             self._back_s = now_s
         self.as_of_s, self._ran_s = as_of_s, now_s
         self._in_touch_s = now_s if is_in_touch else self._in_touch_s
+
+    @property
+    def are_orders_stale(self) -> bool:
+        return self.as_of_s < self._back_s - FRESH_S
 
     def are_orders_in_doubt(self, now_s: float) -> bool:
         """From soon after it loses touch, until it has no more to wait for on its return."""

@@ -76,7 +76,7 @@ class Front:
         self._tell_s = 0.0  # When cores are next told what clients have been sent.
         self._streams: set[HeldStream] = set()
         self._conversations: Counter[bytes] = Counter()
-        self.are_orders_in_doubt = False  # See `Absences`.
+        self.are_orders_in_doubt = self.are_orders_stale = False  # See `Absences`.
         self._awaiting_orders: dict[Errand, None] = {}  # Their model may have been replaced before they came.
 
     @property
@@ -87,7 +87,8 @@ class Front:
         self._waiting[errand] = None
         if isinstance(errand, HeldStream):
             self._streams.add(errand)
-            if self.are_orders_in_doubt and self._relies_on_orders(errand, now_s):
+            may_be_replaced = self.are_orders_in_doubt or self._is_known_replaced(errand)
+            if may_be_replaced and self._relies_on_orders(errand, now_s):
                 self._awaiting_orders[errand] = None
         if isinstance(errand, HeldStream) or errand.pool is not None:
             self.table.wake(now_s)
@@ -100,10 +101,20 @@ class Front:
         is_known_down = is_heard and not any(cell.is_up(now_s) for cell in cells)
         return bool(cells) and not (stream.tokens or is_known_down)
 
+    def _is_known_replaced(self, stream: HeldStream) -> bool:
+        """Whether a core says that the pool which our stale orders name has lost that name."""
+        return self.are_orders_stale and any(
+            core.standing and not (core.is_silent or core.standing.is_named)
+            for cell in self._serving(stream)
+            if cell.order.names
+            for core in cell.usable
+        )
+
     def _stop_awaiting_orders(self) -> list[Effect]:
         streams, self._awaiting_orders, effects = self._awaiting_orders, {}, list[Effect]()
         for stream in streams:
-            if (cells := self._serving(stream)) and not any(cell.order.names for cell in cells):
+            is_unnamed = (cells := self._serving(stream)) and not any(cell.order.names for cell in cells)
+            if is_unnamed or self._is_known_replaced(stream):
                 effects += self.fail(stream, Ended(0, Reason.UNAVAILABLE, REPLACED))
         return effects
 
