@@ -12,7 +12,7 @@ The start overlooked the pool that is served again if a change is given up.
 
 ## Fix
 
-It counts that one too.
+It counts that one too. And a change is given up at once if the only gateway has lost its files.
 
 ## Test
 

@@ -332,3 +332,13 @@ def test_a_lone_machine_keeps_its_model_until_there_are_machines_for_the_next(si
     site.start(model=site.model("c"), stages=2)
 
     assert site.serve(model=site.model("a"), stages=1) == chosen
+
+
+def test_a_restore_needs_no_draft_model_though_a_flag_has_changed_since_the_backup(site: Site) -> None:
+    site.serve(stages=2, draft_model=site.model("b"))
+    backup, before = site.first.back_up(), site.serve(kv_disk_gb=3.0)
+    shutil.rmtree(site.model("b"))
+
+    site.first.restore(backup)
+
+    assert site.serve() == before

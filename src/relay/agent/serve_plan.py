@@ -10,7 +10,7 @@ from relay.agent.cluster_spec import recipe_at, recipe_for
 from relay.agent.lost_specs import at_hand
 from relay.agent.old_specs import with_notes
 from relay.agent.serve_command import Inheritance, ServeCommand, last_flags, spec_of
-from relay.agent.spellings import with_spellings
+from relay.agent.spellings import are_alike, with_spellings
 from relay.agent.state_folder import StateFolder
 from relay.control.changes import precedence
 from relay.control.changes.config import OF_POOL, dashed, typed
@@ -126,9 +126,11 @@ class Planner:
 
     def _going_on_despite(self, error: Exception, base: Pool | None, roster: Roster) -> str:
         """A reboot serves whatever it still can, but a new command that is wrong stops the start."""
-        if self._is_repeated and base and self._has_files(base, roster):
+        recipe = recipe_at(self._folder, base.spec, roster.catalog) if base else None
+        is_reboot = self._is_repeated or (recipe and are_alike(self._command.recipe, recipe))
+        if is_reboot and base and self._has_files(base, roster):
             return AS_IT_WAS.format(error)
-        if self._is_repeated and any(self._has_files(x, roster) for x in _that_may_serve(roster.catalog)):
+        if is_reboot and any(self._has_files(x, roster) for x in _that_may_serve(roster.catalog)):
             return ONLY_OTHERS.format(error)
         raise UserError(str(error)) from None
 

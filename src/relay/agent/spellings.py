@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from relay.control.changes import precedence
+from relay.control.changes.recipes import Recipe
 from relay.control.joining.catalog import Catalog
 
 
@@ -21,6 +22,15 @@ def with_spellings(catalog: Catalog, flags: Mapping[str, Any]) -> Catalog:
                 } - known.keys():
                     catalog = catalog.merge(Catalog(settings=precedence.seen({name: spelling}, max(stamps))))
     return catalog
+
+
+def are_alike(one: Recipe, other: Recipe) -> bool:
+    """In all that flags can say."""
+    ours, theirs = ([each.flags[name] for name in precedence.FLAGS] for each in (one, other))
+    return all(
+        a == b or (isinstance(a, Path) and isinstance(b, Path) and _place_of(a) == _place_of(b))
+        for a, b in zip(ours, theirs, strict=True)
+    )
 
 
 def _place_of(spelling: str | Path) -> Path:
