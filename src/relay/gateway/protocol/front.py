@@ -101,7 +101,7 @@ class Front:
         is_known_down = is_heard and not any(cell.is_up(now_s) for cell in cells)
         return bool(cells) and not (stream.tokens or is_known_down)
 
-    def _is_known_replaced(self, stream: HeldStream) -> bool:
+    def _is_known_replaced(self, stream: Errand) -> bool:
         """Whether a core says that the pool which our stale orders name has lost that name."""
         return self.are_orders_stale and any(
             core.standing and not (core.is_silent or core.standing.is_named)
