@@ -10,7 +10,7 @@ from relay.control.changes.commands import NameModel, ServeModel
 from relay.errors import UserError
 from relay.model.checkpoint import CheckpointError
 from relay.terminal import Notes
-from tests.agent.operations import Site, write_template
+from tests.agent.operations import Site, full_disks, write_template
 from tests.agent.operations import site as site
 
 pytestmark = pytest.mark.untimed
@@ -146,3 +146,12 @@ def test_a_model_keeps_its_weights_when_a_copy_of_it_is_removed_and_deleted(site
     shutil.rmtree(copy)
 
     assert site.state == before
+
+
+def test_a_setting_that_a_gateway_cannot_save_is_refused(site: Site) -> None:
+    before = site.serve()
+
+    with full_disks():
+        [answer] = site.begin(site.first.set(stall_s=50))
+
+    assert "nothing has changed" in str(answer) and site.settle() == before

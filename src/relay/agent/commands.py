@@ -7,8 +7,8 @@ could undo, such as "another model is left", it is decided and confirmed `exclus
 import asyncio
 import time
 from base64 import b64decode
-from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
 
 from relay.agent import admin, gossip
@@ -36,6 +36,16 @@ MAX_TURN_WAIT_S = 180.0  # A change of model may keep its turn for two minutes, 
 UNCONFIRMED = ROOT + b"commands/unconfirmed"
 
 _turn = ContextVar[Turn | None]("turn", default=None)
+
+
+@contextmanager
+def saving() -> Iterator[None]:
+    """Around a change's first write, before any other gateway has heard of it."""
+    try:
+        yield
+    except OSError as error:
+        why = f"this gateway cannot save the change ({error.strerror}); make room on its disk"
+        raise ApiError(503, "not_confirmed", f"nothing has changed: {why}") from None
 
 
 class Commands:

@@ -6,7 +6,7 @@ from dataclasses import asdict
 from typing import Any
 
 from relay.agent import following
-from relay.agent.commands import Commands
+from relay.agent.commands import Commands, saving
 from relay.agent.gossip import Gossiper
 from relay.agent.model_files import ModelFiles
 from relay.agent.models import Models
@@ -60,8 +60,10 @@ class Config:
             model = asked.model or self._only_model(min(values))
             pool = await self._models.change_options(model, values, live, allow_downtime=asked.allow_downtime)
         else:
-            change = choice_of(live, self._models.next_stamp())
-            await self._commands.confirm(Roster(catalog=Catalog(settings=change)))
+            change = Roster(catalog=Catalog(settings=choice_of(live, self._models.next_stamp())))
+            with saving():
+                self._gossiper.record(change)
+            await self._commands.confirm(change)
         outcome = await self._models.outcome(pool, wait=asked.wait) if pool else None
         if live:
             await asyncio.sleep(TAKING_UP_S)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from relay.agent.cluster_spec import recipe_for, with_options
-from relay.agent.commands import Commands
+from relay.agent.commands import Commands, saving
 from relay.agent.gossip import Gossiper
 from relay.agent.new_spec import check_options, spec_for
 from relay.agent.steward import Steward, planning_of
@@ -224,11 +224,8 @@ class Models:
 
     async def _record(self, pool: Pool, change: _Change, instead_of: Collection[str] = ()) -> str:
         """In one write. The pool may be known already, and then its files may have moved."""
-        try:
+        with saving():
             await self._files.announce(change.replica)
-        except OSError as error:
-            why = f"this gateway cannot save the change ({error.strerror}); make room on its disk"
-            raise ApiError(503, "not_confirmed", f"nothing has changed: {why}") from None
         stamp = self.next_stamp()
         settings = choice_of(change.live, stamp).merge(commanded(change.flags, pool.lineage, stamp))
         settings = settings.awaiting(pool.id).merge(note_recipe(pool.spec, change.recipe, self._catalog))
