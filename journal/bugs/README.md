@@ -47,10 +47,17 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L372](l372-flipped-bit-in-the-roster.md) | One flipped bit in a gateway's roster removed the only model, on every gateway | mended | yes |
 | [L377](l377-an-emptied-ledger-looked-new.md) | An emptied `accounts.sqlite` lost all usage in silence | mended |  |
 | [L462](l462-first-keys-printed-unconfirmed.md) | `serve` printed keys that only its own disk held | mended |  |
-| [L383](l383-removal-with-a-hung-agent.md) | Removing a gateway whose agent hangs can lose its last two seconds of usage | **open** |  |
+| [L383](l383-removal-with-a-hung-agent.md) | Removing a gateway whose agent hangs can lose its last two seconds of usage | mended |  |
 | [L384](l384-a-second-sync-was-believed.md) | A sync of the accounts after one that had failed was taken for success | mended |  |
 | [L510](l510-random-key-refused-for-its-tenant.md) | After the upgrade, a random key got a 401 because of its tenant's name | mended |  |
 | [L513](l513-repaired-roster-overwritten.md) | A running gateway overwrote a roster that had been repaired and put back | mended |  |
+| [L600](l600-respelt-model-undoes-a-replacement.md) | `relay serve DIR/` for `DIR` put a replaced model back | mended |  |
+| [L603](l603-reboot-brings-a-removed-model-back.md) | A reboot undid `relay model remove` | mended |  |
+| [L604](l604-withdrawn-serve-strips-a-replacement.md) | A withdrawn `relay serve` stripped the template from a model that a command had chosen | mended |  |
+| [L606](l606-upgrade-undoes-a-replacement.md) | A setting during an upgrade made `relay serve` undo a replacement by 0.5 | mended |  |
+| [L607](l607-reboot-spreads-damaged-weights.md) | A reboot spread damaged weights, and the sound copies were deleted | mended |  |
+| [L608](l608-restore-goes-back-to-the-replaced-model.md) | A restore went back to a replaced model, in silence | mended |  |
+| [L610](l610-lone-machine-cannot-withdraw.md) | A lone machine dropped its model for one that it could not serve | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -131,7 +138,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W310](w310-changed-limit-did-not-hold.md) | A changed limit did not hold while an older stream was open | mended |  |
 | [W311](w311-limits-were-passed.md) | A limit was passed when a core paused, when it was first set, and when a gateway joined | mended | yes |
 | [W312](w312-tenant-within-its-limit-was-refused.md) | A tenant within its limit got a 429 | mended |  |
-| [W320](w320-paused-front-serves-replaced-model.md) | A machine that was paused through a replacement answered with the replaced model | **partly mended** |  |
+| [W320](w320-paused-front-serves-replaced-model.md) | A machine that was paused through a replacement answered with the replaced model | mended |  |
 | [W321](w321-model-changes-with-no-command.md) | A Hub branch changed the weights at a restart, and a template's wrapping went into prompts | **partly mended** |  |
 | [W330](w330-answer-cut-and-called-finished.md) | An answer was cut short, and ended `length` | mended | yes |
 | [W331](w331-resume-mixed-two-models.md) | A `resume` by tokens alone mixed two models | mended | yes |
@@ -147,8 +154,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W364](w364-harmony-reply-vanished.md) | In Harmony, a call or an answer became an empty reply | mended | yes |
 | [W366](w366-settings-in-config-json.md) | Sampling settings in `config.json` were dropped | mended |  |
 | [W368](w368-llama-cpp-chunks-had-no-fingerprint.md) | Llama.cpp's streams had their fingerprint only at the end | mended |  |
-| [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | **open** |  |
-| [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | **open** |  |
+| [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | mended |  |
+| [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
 | [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | **open** |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | **open** |  |
 | [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | **open** |  |
@@ -157,18 +164,24 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
 | [W470](w470-second-resume-never-ended.md) | A chat that was resumed twice got an error in place of `length` | mended |  |
 | [W471](w471-waiting-chat-never-ended.md) | A chat that waited for a new ring got an error in place of `length` | mended |  |
-| [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | **open** |  |
-| [W381](w381-an-abandoned-twin-is-not-billed.md) | An abandoned answer is not billed if an identical one is resumed | **open** |  |
-| [W382](w382-a-resumes-reading-is-not-billed.md) | A resume's prompt, and the replay that checks it, are not billed | **open** |  |
+| [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | mended |  |
+| [W381](w381-an-abandoned-twin-is-not-billed.md) | An abandoned answer is not billed if an identical one is resumed | **partly mended** |  |
+| [W382](w382-a-resumes-reading-is-not-billed.md) | A resume's prompt, and the replay that checks it, are not billed | **partly mended** |  |
 | [W480](w480-slip-goes-into-value.md) | A slip after a closing tag went into the value | mended |  |
 | [W483](w483-nullable-takes-values-away.md) | `nullable` failed or replaced a valid answer | mended |  |
 | [W484](w484-valid-format-refused.md) | Strings that their RFCs allow were changed or refused | mended |  |
 | [W486](w486-harmony-marks-in-answer.md) | Harmony's marks reached the answer | mended |  |
 | [W487](w487-history-gains-a-call.md) | A past turn gained a call in the prompt | mended |  |
-| [W490](w490-gateways-disagree-after-an-upgrade.md) | A gateway that is upgraded later has other totals than the first | **open** |  |
+| [W490](w490-gateways-disagree-after-an-upgrade.md) | A gateway that is upgraded later has other totals than the first | mended |  |
 | [W491](w491-an-empty-resume-counted-again.md) | A resume with no token counted again | mended |  |
 | [W492](w492-a-resume-behind-many-alike.md) | A resume counted again if 32 shorter requests of its prompt came between | mended |  |
-| [W493](w493-identical-streams-that-break-twice.md) | Identical streams that each break twice are billed too much | **open** |  |
+| [W493](w493-identical-streams-that-break-twice.md) | Identical streams that each break twice are billed too much | mended |  |
+| [W521](w521-long-answers-passed-the-limit.md) | Long answers passed a limit on tokens by up to twice | **partly mended** |  |
+| [W570](w570-an-ended-stream-held-its-place.md) | A stream that had ended held its place at a lost core | mended |  |
+| [W602](w602-a-move-drops-the-override.md) | Moving a model dropped `--override-generation-config` in silence | mended |  |
+| [W612](w612-flags-for-a-removed-model.md) | Flags for a removed model did nothing, in silence | mended |  |
+| [W621](w621-half-a-failed-setting-is-inherited.md) | Half of a `relay config set` held, though it exited 1 | mended |  |
+| [W622](w622-a-failed-setting-holds-on-a-full-disk.md) | On a full disk, `relay config set` failed and yet held | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -232,7 +245,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H69](h69-catching-up-in-one-piece.md) | A stage followed up to 4,096 costly tokens without a pause | mended |  |
 | [H56](h56-reset-ends-the-agent.md) | Interrupting one gateway ended its agent, and all of `relay up` | mended |  |
 | [H57](h57-more-logprobs-than-tokens.md) | A commit with more log-probabilities than tokens failed its request with a traceback | mended |  |
-| [H75](h75-resume-needs-a-fingerprint.md) | A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone | **open** |  |
+| [H75](h75-resume-needs-a-fingerprint.md) | A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone | mended |  |
 | [H90](h90-front-drops-its-own-links.md) | Large grammars made a front drop every link, and ended other tenants' streams | mended |  |
 | [H100](h100-drain-stopped-the-service.md) | `relay drain` could stop the service | mended |  |
 | [H101](h101-idle-pages-fill-a-container.md) | Workers that shared a container could fill it with idle pages | mended |  |
@@ -295,6 +308,13 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H494](h494-removal-failed-at-an-old-gateway.md) | `relay remove` failed if a gateway of 0.5 was the one to answer | mended |  |
 | [H495](h495-whole-totals-were-called-short.md) | Whole totals were called short while a gateway's disk was full | mended |  |
 | [H514](h514-damaged-identity-stopped-every-gateway.md) | One gateway's damaged `identity.json` kept all from serving after they had restarted | mended |  |
+| [H520](h520-a-request-outran-its-hang-up.md) | A tenant with no open stream got a 429 if it asked again at once | mended |  |
+| [H601](h601-restore-after-a-move.md) | A gateway that was restored from before a model moved did not start | mended |  |
+| [H605](h605-removed-copy-takes-the-link.md) | Deleting a removed copy of a model took the weights from the original | mended |  |
+| [H609](h609-serve-forgets-an-adopted-model.md) | Deleting a replaced model stopped a reboot, if it had once been added by command | mended |  |
+| [H611](h611-one-lost-model-stops-the-other.md) | Losing the weights of one of two models stopped the only gateway | mended |  |
+| [H613](h613-unconfirmed-change-stops-a-reboot.md) | A replacement that was never confirmed stopped a reboot | mended |  |
+| [H614](h614-restore-needs-a-deleted-draft-model.md) | A restore needed a draft model that had been deleted | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -328,10 +348,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | **open** |  |
 | [S413](s413-short-keys-can-be-guessed.md) | A short imported key can be found from its digest | **open** |  |
 | [S378](s378-another-port-dropped-the-keys.md) | `relay serve` with another `--port` served anyone | mended |  |
-| [S460](s460-own-key-goes-to-any-listener.md) | The local operator's key goes to whatever listens on the port | **open** |  |
+| [S460](s460-own-key-goes-to-any-listener.md) | The local operator's key goes to whatever listens on the port | mended |  |
 | [S461](s461-damaged-secret-gave-a-known-key.md) | An emptied `operator-secret` gave an operator's key that anyone could work out | mended |  |
 | [S385](s385-a-front-can-misreport.md) | A front that is taken over can misreport usage | **open** |  |
-| [S386](s386-a-grant-can-be-used-again.md) | A front that is taken over can run an admitted job again for a day | **open** |  |
+| [S386](s386-a-grant-can-be-used-again.md) | A front that is taken over can run an admitted job again for a day | **partly mended** |  |
 | [S511](s511-swapped-pair-with-a-marked-name.md) | `key-bank sk-…` made the tenant's name a key | mended |  |
 | [S512](s512-forced-removal-needed-etcd.md) | `relay remove --force` of a running gateway was refused without etcd | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
@@ -392,6 +412,19 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T355](t355-distilled-drafter-loses-to-a-found-sibling.md) | A running ring keeps a found sibling over a newly distilled drafter | **open** |  |
 | [T357](t357-worse-drafter-took-the-name.md) | The worse drafter got the name | mended |  |
 | [T475](t475-drain-waited-for-an-idle-ring.md) | A drain to a smaller spare waited for an idle ring, though every stream fitted | mended |  |
+| [T300](t300-a-ring-fills-slowly.md) | While a flood fills a ring, it makes 0.65 of its output tokens a second | **open** |  |
+| [T301](t301-rolling-restart.md) | A quick rolling restart keeps less than 0.9 of the throughput | **open** |  |
+| [T302](t302-stage-lost-in-a-flood-is-late.md) | A stage lost in a flood cost more than promised | mended |  |
+| [T305](t305-the-other-of-two-cells.md) | When one of two cells is lost, the other keeps 0.54 of its speed for 2 s | **open** |  |
+| [T560](t560-stall-limit-starts-afresh.md) | A stream's limits on waiting started afresh when its core was lost | mended |  |
+| [T561](t561-metric-showed-half-the-work.md) | On a busy machine, `relay:stage_recompute_seconds` showed half the work | mended |  |
+| [T562](t562-weights-under-one.md) | On a ring that was full of streams, a weight under 1 counted as 1 | mended |  |
+| [T563](t563-short-conversations-leave-their-pages.md) | With several rings, a short conversation may be computed again | **partly mended** |  |
+| [T564](t564-slower-repair-after-a-false-alarm.md) | After a false alarm, a lost stage is replaced later | **partly mended** |  |
+| [T565](t565-straggler-with-only-smaller-spares.md) | A straggler that limits the context is kept if every spare is smaller | **open** |  |
+| [T566](t566-chats-wait-out-a-slow-prefill.md) | Chats wait out the prefill of a prompt that needs nearly all of the KV cache | **open** |  |
+| [T567](t567-a-flood-of-new-names.md) | A flood of new names can have a quiet tenant refused | **open** |  |
+| [T568](t568-late-refusals-on-full-cores.md) | On full cores, refusals came late | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
