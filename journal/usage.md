@@ -51,6 +51,12 @@ After three days a day's lines are replaced by what they came to, but only while
 Lines of 0.5 have no marks, so any resume follows them, and their totals stay as they were. That was checked against 0.5's own code on 400 random sets of books. Pages keep 0.5's rows, with the rest in fields that it ignores, and [fetches once it is upgraded](bugs/w490-gateways-disagree-after-an-upgrade.md).
 Two real gateways of 0.5 were upgraded in turn, and both gave exact totals at each step.
 
+## Across cells
+
+Two real cells, of 18 and 3 one-stage rings, served 16 clients through four gateways. The small cell lost both cores, a gateway lost power, and then that cell lost its workers. Clients hung up and resumed 876 times, half of them with ids.
+All four gateways gave the same totals, with exactly the clients' 1,170 requests and 23,400 prompt tokens. Output was 140,408 for 140,400: one answer had been sent whole three times, which passes its allowance by 8.
+Under `--max-streams 3`, 3 of 24 requests at once began. This was one run, on four cores.
+
 ## Who holds unsaved usage
 
 A front keeps each report until a core says that a disk has it. A core keeps its book's last half minute in memory, and all that is unwritten, and sends that to three other gateways itself. Its own disk is just one more copy.
