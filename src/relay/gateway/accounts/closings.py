@@ -5,21 +5,22 @@ plain lines, by which an answer may count twice. Its total is set aside if we ha
 from, or a closing that `is_complete`: one by a gateway that had them.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from relay.gateway.accounts.answers import answers_in
 from relay.gateway.accounts.totals import OLD_LINES, Counts, Heading, Row, add_up
 
 
 def with_closings(
-    answers: Mapping[Heading, Counts], lines: Iterable[Row], closings: Iterable[Row]
+    answers: Mapping[Heading, Counts], lines: Sequence[Row], closings: Iterable[Row]
 ) -> Iterator[Row]:
     """The closing that each heading would now get. `answers` are what the lines come to."""
     complete, doubtful = dict[Heading, Counts](), dict[Heading, Counts]()
     for row in closings:
         totals = complete if row.is_complete else doubtful
         totals[row.heading] = row.counts.at_least(totals.get(row.heading, row.counts))
-    tenants = {heading.tenant for heading in doubtful.keys() - complete.keys()}
+    with_lines = {row.heading for row in lines}
+    tenants = {heading.tenant for heading in doubtful.keys() - complete.keys() if heading in with_lines}
     plain = (
         row._replace(detail=None) for row in lines if row.heading.tenant in tenants and not row.is_summed
     )
