@@ -2,18 +2,20 @@
 
 import asyncio
 import shutil
+import sqlite3
 import time
 from contextlib import closing
 from functools import partialmethod
 from itertools import permutations
 from pathlib import Path
 from random import Random
+from threading import Timer
 
 import pytest
 from msgspec.structs import replace
 
 from relay.gateway.accounts.book import Book
-from relay.gateway.accounts.database import Database
+from relay.gateway.accounts.database import FILE, Database
 from relay.gateway.accounts.pages import PAGE_ROWS, Books
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import MAX_RECORDS
@@ -99,6 +101,16 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
         assert 1 < len(kept) < 45  # The rest are in the sums.
 
     asyncio.run(story())
+
+
+def test_a_new_file_opens_though_another_process_is_just_making_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("relay.gateway.accounts.database.LOCK_TIMEOUT_S", 600)
+    maker = sqlite3.connect(tmp_path / FILE, check_same_thread=False)
+    maker.execute("BEGIN IMMEDIATE")
+    Timer(0.3, maker.close).start()
+
+    with closing(Database(tmp_path)) as database:
+        assert database.usage() == []
 
 
 def test_a_long_book_is_copied_in_pages_and_is_never_overcounted_on_the_way(one, other):

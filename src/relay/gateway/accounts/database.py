@@ -29,7 +29,7 @@ from relay.gateway.accounts.stubs import STUBS, forgotten
 from relay.gateway.accounts.totals import OLD_LINES, SUM, Counts, Entry, Heading, Row, Usage, add_up
 
 FILE = "accounts.sqlite"
-LOCK_TIMEOUT_S = 10.0
+LOCK_TIMEOUT_S, LOCK_POLL_S = 10.0, 0.01
 CHECKPOINT_TIMEOUT_S = 0.5  # Writers wait while it waits for readers.
 MAX_SUMMED_LINES = 200_000  # Of finished choices, the latest keep a line. The rest have only a stub.
 
@@ -50,11 +50,24 @@ class Database:
         folder.mkdir(0o700, exist_ok=True)
         self._sql = sqlite3.connect(folder / FILE, LOCK_TIMEOUT_S, isolation_level=None)
         self._sql.text_factory = partial(str, encoding="utf-8", errors="replace")  # Then its seal fails.
-        for each in ("journal_mode=WAL", "synchronous=NORMAL", "temp_store=MEMORY", "recursive_triggers=ON"):
+        self._use_a_log()
+        for each in ("synchronous=NORMAL", "temp_store=MEMORY", "recursive_triggers=ON"):
             self._sql.execute(f"PRAGMA {each}")
         if schema.format_of(self._sql) < schema.FORMAT:
             with self._transaction():
                 schema.migrate(self._sql)
+
+    def _use_a_log(self) -> None:
+        """The core and the agent may both be making a new file, and for this lock SQLite does not wait."""
+        deadline_s = time.monotonic() + LOCK_TIMEOUT_S
+        while True:
+            try:
+                self._sql.execute("PRAGMA journal_mode=WAL")
+                return
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode != sqlite3.SQLITE_BUSY or time.monotonic() > deadline_s:
+                    raise
+            time.sleep(LOCK_POLL_S)
 
     def close(self) -> None:
         self._sql.close()
