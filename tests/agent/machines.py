@@ -70,7 +70,14 @@ def keys_on_disk(machine: Machine) -> set[str]:
 def power_off(machines: Machines, machine: Machine) -> None:
     children = psutil.Process(machine.process.pid).children(recursive=True)
     machine.power_off()
-    machines.wait_until(lambda: not any(each.is_running() and each.status() != "zombie" for each in children))
+    machines.wait_until(lambda: all(map(has_ended, children)))
+
+
+def has_ended(process: psutil.Process) -> bool:
+    try:
+        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:  # Between the two questions.
+        return True
 
 
 def status_for(machine: Machine, key: str) -> int | None:

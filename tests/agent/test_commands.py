@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from tests.agent.changing import NO_WORKER, SIBLING
-from tests.agent.machines import is_whole, keys_on_disk
+from tests.agent.machines import is_whole, keys_on_disk, list_each_other
 from tests.agent.machines import machines as machines
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
 
@@ -97,6 +97,7 @@ def test_a_gateway_that_was_cut_off_does_not_claim_to_have_revoked_all_of_a_tena
 
 def test_two_commands_at_once_leave_a_model_and_a_gateway(machines: Machines) -> None:
     pair = first, second = gateways(machines, 2)
+    machines.wait_until(lambda: list_each_other(pair, pair))  # The new model needs the spare.
     assert first.operate("model", "add", str(SIBLING), "--name=small").returncode == 0
 
     names = zip(pair, ("toy", "small"), strict=True)

@@ -1,5 +1,6 @@
 """Whether a lone gateway waits for another machine follows from what its cluster serves."""
 
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 from unittest.mock import Mock
@@ -20,6 +21,13 @@ from relay.terminal import Notes
 from tools.random_model import write_random_checkpoint
 
 
+@pytest.fixture
+def ports() -> Iterator[Ports]:
+    """Held through both starts, since the second takes the ports of the first again."""
+    with closing(Ports()) as ports:
+        yield ports
+
+
 @pytest.mark.parametrize(
     ("stages", "rings", "set_stages", "has_worker", "waits"),
     [
@@ -31,20 +39,21 @@ from tools.random_model import write_random_checkpoint
     ],
 )
 def test_not_from_its_flags(
-    tmp_path: Path, stages: int, rings: int | None, set_stages: int, has_worker: bool, waits: bool
+    tmp_path: Path,
+    ports: Ports,
+    stages: int,
+    rings: int | None,
+    set_stages: int,
+    has_worker: bool,
+    waits: bool,
 ) -> None:
     def expects_others() -> bool:
-        with closing(Ports()) as ports:
-            node = NodeOptions(
-                state_dir=folder.path, advertise=LOOPBACK, node_port=ports.reserve(PORT_BLOCKS) + 1
-            )
-            command = ServeCommand(
-                str(model), ServingOptions(), Layout(stages, rings, (), ports.reserve(), ())
-            )
-            with startup.serve(command, ApiOptions(), node, ComputeOptions(), None, Notes(), Mock()) as agent:
-                return agent.machine.expects_others
+        with startup.serve(command, ApiOptions(), node, ComputeOptions(), None, Notes(), Mock()) as agent:
+            return agent.machine.expects_others
 
     folder, model = StateFolder(tmp_path / "state"), write_random_checkpoint(tmp_path / "model")
+    node = NodeOptions(state_dir=folder.path, advertise=LOOPBACK, node_port=ports.reserve(PORT_BLOCKS) + 1)
+    command = ServeCommand(str(model), ServingOptions(), Layout(stages, rings, (), ports.reserve(), ()))
     expects_others()
     catalog = folder.roster.catalog
     [first], pool = catalog.pools.values(), Pool(Phase.OPEN, catalog.last_stamp + 1, "b", ("model",))

@@ -135,6 +135,7 @@ def test_a_core_gives_its_last_rows_to_the_file_that_replaces_a_damaged_one(tmp_
             async with asyncio.timeout(120):
                 while await folder.use(total) != Counts(1, 10, 0, 100):  # noqa: ASYNC110
                     await asyncio.sleep(0.1)
-            assert any("Damaged accounts" in each for each in cluster.cores[0].book.notices)
+                while "Damaged accounts" not in str(cluster.cores[0].book.notices):  # noqa: ASYNC110
+                    await asyncio.sleep(0.1)
 
     asyncio.run(story())

@@ -23,7 +23,7 @@ from relay.transport.frames import FrameReader, header
 from relay.transport.tcp import split_address
 from relay.transport.tls import Credentials
 from tests.agent import links
-from tests.agent.machines import import_keys, list_each_other, revoke_key, status_for
+from tests.agent.machines import has_ended, import_keys, list_each_other, revoke_key, status_for
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, metric, reference, request
 from tests.gateway.stock_clients import KINDS, harmed, stock_load
 from tools.machines import Machine, Machines
@@ -111,6 +111,7 @@ def test_no_stock_client_notices_the_loss_of_a_core(fronted, fault):
     fronted.machines.wait_until(fronted.is_whole)
     if fault == signal.SIGSTOP:
         core.kill()  # Its lease may yet lapse, which no view shows. The next test gets a new life.
+        fronted.machines.wait_until(lambda: has_ended(core))
 
 
 def test_nor_the_restart_of_every_core(fronted):

@@ -17,7 +17,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from relay.control.joining.keyring import digest_of, id_of
-from tests.agent.machines import is_whole, list_each_other, power_off, status_for
+from tests.agent.machines import has_ended, is_whole, list_each_other, power_off, status_for
 from tools.machines import Machine, Machines
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("tenants")]
@@ -146,6 +146,7 @@ def test_streams_that_are_carried_to_another_core_count_once_and_pass_any_limit(
     assert (record["outcome"], record["output_tokens"]) == ("complete", 600) and record["recoveries"] >= 2
     if fault == signal.SIGSTOP:
         core.kill()  # Its lease may yet lapse, which no view shows. The next test gets a new life.
+        billed.machines.wait_until(lambda: has_ended(core))
 
 
 def test_a_resumed_stream_counts_once_and_a_forged_resume_in_full(billed):
