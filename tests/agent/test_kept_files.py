@@ -2,10 +2,12 @@
 
 import asyncio
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from relay.agent.state_folder import StateFolder
+from relay.agent.steward import Steward
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.errors import UserError
 from relay.model.checkpoint import CheckpointError
@@ -125,7 +127,8 @@ def test_a_file_that_changes_before_it_is_fetched_is_named(site: Site) -> None:
     with pytest.raises(UserError):
         asyncio.run(site.last.files.adopt(site.first.files.replicas[pool.spec].spec, Notes()))
 
-    assert "model.safetensors" in site.last.files.unsound[pool.spec]
+    steward = Steward(site.last, Mock(connection=lambda: site.last), site.last.files, Mock())
+    assert "model.safetensors" in asyncio.run(steward.look()).unsound[pool.spec]
 
 
 def test_a_backup_from_before_a_move_finds_the_model_in_its_new_place(site: Site) -> None:

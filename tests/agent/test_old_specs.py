@@ -50,13 +50,14 @@ def test_every_gateway_makes_the_same_pool_with_the_same_settings(version: str, 
 def test_the_same_command_asks_for_no_change(version: str, tmp_path: Path) -> None:
     folder, serving = (
         migrated(version, "first", tmp_path),
-        ServingOptions(speculation="off", served_model_name="mine,also"),
+        ServingOptions(speculation="off", served_model_name="mine,also", max_queue_s=200),
     )
     command = ServeCommand("toy", serving, Layout(2, None, (), 8000, ()))
 
     plan = Planner(command, folder, Terminal()).plan(folder.roster)
 
     assert plan.catalog.pools == folder.roster.catalog.pools
+    assert plan.catalog.settings.chosen == folder.roster.catalog.settings.chosen
 
 
 def test_a_joiner_fetches_nothing(version: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -80,20 +80,25 @@ class History:
         )
         asked = rng.sample([settings, model], rng.choice([1, 1, 2]))
         calls = [(rng.choice(boxes).set if x is settings else rng.choice(boxes).replace)(**x) for x in asked]
-        with full_disks() if rng.random() < 0.15 else nullcontext():
+        with full_disks() if (is_full := rng.random() < 0.15) else nullcontext():
             answers = self.site.begin(*calls)
         cancelled = list(self.site.sealed.catalog.starting) if rng.random() < 0.2 else []
         if cancelled:
             self.site.begin(rng.choice(boxes).cancel())
+        held = 0
         for values, answer in zip(asked, answers, strict=True):
             if isinstance(answer, Exception):
                 assert isinstance(answer, ApiError) and "nothing has changed" in str(answer), repr(answer)
+                assert is_full, repr(answer)
                 continue
             pool = answer.pool if values is settings else answer
             if not pool or pool.pool in self.site.sealed.catalog.wanted:
+                assert not (pool and pool.pool in cancelled)
+                held += 1
                 for name, value in values.items():
                     self.overruled[name] = set(self.seen[name])
                     self._expect(name, value)
+        assert held or cancelled or is_full, "a command gives way only to another"
 
     def back_up(self) -> None:
         self.backups.append(([box.back_up() for box in self.site.boxes], dict(self.site.flags)))

@@ -5,9 +5,10 @@ import shutil
 import socket
 import time
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from threading import Thread
 
 import httpx
@@ -73,28 +74,44 @@ def test_relays_own_answers_get_through_while_no_front_is_healthy(proxied):
     assert (refusal.status_code, status.status_code) == (503, 200) and "retry-after" in refusal.headers
 
 
-@pytest.mark.skipif(not shutil.which("haproxy"), reason="haproxy is not installed")
-def test_but_haproxy_does_not_then_turn_to_a_front_that_hangs(tmp_path):
+@contextmanager
+def proxy_before(config: str, hung: socket.socket, folder: Path) -> Iterator[str]:
+    """Its other front answers only with a 503."""
+    if not shutil.which(program := config.partition(".")[0]):
+        pytest.skip(f"{program} is not installed")
     with (
         ThreadingHTTPServer((LOOPBACK, 0), Unhealthy) as unhealthy,
-        socket.create_server((LOOPBACK, 0)) as hung,
         closing(Ports()) as ports,
         closing(ProcessGroup()) as proxy,
     ):
         Thread(target=unhealthy.serve_forever, daemon=True).start()
         fronts = [f"http://{LOOPBACK}:{each.getsockname()[1]}" for each in (unhealthy.socket, hung)]
-        url = f"http://{LOOPBACK}:{(port := ports.reserve())}"
-        proxy.spawn(command_for("haproxy.cfg", tmp_path, port, fronts), tmp_path / "proxy.log")
-
-        def all_are_answered() -> bool:
-            with suppress(httpx.TransportError):
-                return all("retry-after" in httpx.get(url, trust_env=False).headers for _ in range(4))
-            return False
-
+        proxy.spawn(command_for(config, folder, port := ports.reserve(), fronts), folder / "proxy.log")
         try:
-            assert wait_until(all_are_answered, 120)
+            yield f"http://{LOOPBACK}:{port}"
         finally:
             unhealthy.shutdown()
+
+
+def all_are_answered(url: str, timeout_s: float = 5) -> bool:
+    with suppress(httpx.TransportError):
+        replies = (httpx.get(url, timeout=timeout_s, trust_env=False) for _ in range(4))
+        return all("retry-after" in each.headers for each in replies)
+    return False
+
+
+def test_but_haproxy_does_not_then_turn_to_a_front_that_hangs(tmp_path):
+    with socket.create_server((LOOPBACK, 0)) as hung, proxy_before("haproxy.cfg", hung, tmp_path) as url:
+        assert wait_until(lambda: all_are_answered(url), 120)
+
+
+def test_nginx_passes_over_a_dead_machine_for_a_command_too(tmp_path):
+    with (
+        socket.create_server((LOOPBACK, 0), backlog=0) as dead,
+        socket.create_connection(dead.getsockname()),  # Its queue is now full, so the kernel answers nobody.
+        proxy_before("nginx.conf", dead, tmp_path) as url,
+    ):
+        assert wait_until(lambda: all_are_answered(f"{url}/admin/keys", 50), 120)  # nginx's own limit is 60.
 
 
 class Unhealthy(BaseHTTPRequestHandler):

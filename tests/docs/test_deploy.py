@@ -1,6 +1,7 @@
 """The files in deploy/ name only metrics and options that exist."""
 
 import re
+from configparser import RawConfigParser
 from pathlib import Path
 
 import httpx
@@ -28,3 +29,9 @@ def test_every_variable_is_an_option_of_serve_or_join():
     named = {name.lower() for file in files for name in re.findall(r"RELAY_(\w+)", file.read_text())}
 
     assert named and named - {option.name for command in commands for option in command.params} == set()
+
+
+def test_systemd_leaves_a_process_that_is_killed_for_memory_to_the_agent():
+    (unit := RawConfigParser(strict=False)).read(ROOT / "deploy/relay@.service")
+
+    assert unit["Service"].get("OOMPolicy") == "continue"

@@ -85,6 +85,8 @@ def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     jobs = (Job("a", PROMPT, TOKENS, each) for each in samplings)
     # The toy may end a description at "a", which is neither of those listed.
     unbroken = {job: unsplit_to_dead_end(TOY, job) for job in jobs}
+    cut_short = [len(tokens) for tokens in unbroken.values() if len(tokens) < TOKENS]
+    assert len(cut_short) <= 2 and all(length > TOKENS / 2 for length in cut_short)
     for job, tokens in unbroken.items():
         for cut in range(min(len(tokens) + 1, TOKENS)):
             sim.submit_job(job).tokens += tokens[:cut]
