@@ -82,4 +82,4 @@ there are enough for three rings, and only those 12 move. Ids are numbered, so t
 
 - A replacement serves from one ring until the old cells close. Each old cell's machines then go to a cell of their own. That has been tested on the catalog alone.
 - Each cell convicts a harmful job by itself, so one may kill stages in three.
-- Machines at sites that `--sites` does not name never found a cell.
+- Machines at sites that `--sites` does not name never found a cell. It is open, as [H547](bugs/h547-unnamed-sites-found-no-cell.md).

@@ -58,5 +58,5 @@ On two cores, `relay serve toy` served after 8.0 and 8.8 s, against 5.9 and 6.0 
 ## What is left
 
 - The faults have been run only with 48 clients. [`steady` is slower than at `744b338`](cost-of-0.5.md), and we do not know how much of that is the cut's.
-- A front keeps its first fingerprint for life. If every core's arithmetic changes with no change of spec, restart it.
+- A front keeps its first fingerprint for life. If every core's arithmetic changes with no change of spec, restart it. It is open, as [H544](bugs/h544-front-keeps-old-arithmetic.md).
   With no fronts the same cluster takes 240 to 270 s, so most of that time is not theirs. The rest is not explained.

@@ -7,7 +7,7 @@ processor, which is what runs out. Reading the code said that several things gre
 etcd must grow with the gateways, and not with the machines,** or a crowd of joiners starts an overload that feeds itself. So five gateways vote, and a registrar makes one
 watch, one read and one batch of renewals for all the nodes that call it. All cells share that etcd.
 
-**That was not enough.** 168 rings now form in 73 to 161 s, and carry 12,800 streams, but [the overload can still be started](#six-runs-on-32-cores), and 340 rings do not form on one host.
+**That was not enough.** 168 rings now form in 73 to 161 s, and carry 12,800 streams, but [the overload can still be started](#six-runs-on-32-cores), and 340 rings do not form on one host. [H329](bugs/h329-overload-feeds-itself.md) has since traced and mended that overload, at a smaller size.
 
 ## How hollow
 

@@ -85,4 +85,4 @@ gone.
   if its trips spend longer between stages.
 - At a load of 80, a last stage slowed by 200 ms a step lost its streams only after 6 s, and kept its place. An idle
   stage's cost cannot be measured, so proof against a slow processor builds up only while a few streams are on it.
-- Gateways do not vote. If the planner's gateway has a bad path to one stage, it may have that stage replaced.
+- Gateways do not vote. If the planner's gateway has a bad path to one stage, it may have that stage replaced. This and the two stages are open, as [H545](bugs/h545-two-slow-stages.md).

@@ -80,10 +80,10 @@ None failed in the 16 seeds that strike no stage. In the other 16, which do, 145
 ## Not done
 
 - A model of many rings is down to one at the switch, until the old rings fall idle and restart. Moving half of them beforehand would be better under heavy load. No run had more than two rings on real processes.
-- A spare that becomes a stage of the last ring just as it is posted away still leaves, once that ring has run dry.
-- A gateway that missed the last `relay serve` of 0.4, and is upgraded after the rest, makes a pool of its older spec. That pool retires at once, but unposted workers may restart on the way. I only read this in the code.
+- A spare that becomes a stage of the last ring just as it is posted away still leaves, once that ring has run dry. It is open, as [H541](bugs/h541-stage-lost-in-a-change.md).
+- A gateway that missed the last `relay serve` of 0.4, and is upgraded after the rest, makes a pool of its older spec. That pool retires at once, but unposted workers may restart on the way. I only read this in the code. It is mended: [H542](bugs/h542-old-disk-restarts-every-worker.md).
 
 ## A lead: a disk of 0.3 returns
 
 In one of two runs of `audit.py from-03 --seed 6501`, a gateway that came back on its disk of 0.3 made every worker restart twice, and seven streams ended `unavailable` (P6). One run on `df50ad1e` kept P6.
-It has not been traced. That disk's spec becomes an open pool with an old stamp, and a machine with no posting goes to the oldest pool (`Catalog.pool_of`), perhaps until that is closed.
+It is mended: [H542](bugs/h542-old-disk-restarts-every-worker.md). That disk's spec becomes an open pool with an old stamp, and a machine with no posting goes to the oldest pool (`Catalog.pool_of`), perhaps until that is closed.

@@ -14,7 +14,7 @@ And one string, the fingerprint, said both whether two nodes could talk and whet
 |---|---|
 | A key in etcd | etcd may be lost or founded afresh, and a front does not read it. An operator's choice cannot be recomputed. |
 | A line on the node's standard input | A front's forked processes would share the pipe, and each line would reach only one. |
-| **The roster, and a file of orders that the agent writes** | Chosen. Nodes already watch such files. On a full disk a machine goes on with its last orders. |
+| **The roster, and a file of orders that the agent writes** | Chosen. Nodes already watch such files. On a full disk a machine went on with its last orders, until [H352](bugs/h352-full-disk-misses-orders.md). |
 
 We meant at first to make `--speculation` live too. Turning it off would be one line, but turning it on needs a drafter, room for it in the KV cache, and another split of the layers.
 A pool of the same model does all that already, and fronts carry streams between pools of one fingerprint. So there are two mechanisms, and none for each setting.

@@ -52,6 +52,6 @@ fails, it asks for the cache alone.
 
 What is left. A cache that was filled file by file has no listing, so offline nobody can tell a file that was never fetched from one that the model lacks. Relay
 insists on `tokenizer_config.json`, which nearly every model has, and names the others ([D20](bugs/d20-cache-without-a-listing.md)). A restart no longer takes a new commit ([W76](bugs/w76-restart-changes-the-model.md)). And the library moves
-a branch before it fetches the new commit's files, so after an interrupted update an offline start needs `@COMMIT` of the old one.
+a branch before it fetches the new commit's files, so after an interrupted update an offline start needs `@COMMIT` of the old one. That is mended: [H543](bugs/h543-interrupted-hub-update.md).
 
 An `OverflowError` under `HF_HUB_ETAG_TIMEOUT=1500000000` was seen once, and did not come again in these runs. A larger value gives it every time, and tests the message.

@@ -23,7 +23,7 @@ The first four of `tests/simulator/test_after_a_fault.py`.
 
 ## Cost
 
-A stream may wait up to that deadline, and not `--stall-s`, for a replacement that never finishes loading.
+A stream may wait up to that deadline, and not `--stall-s`, for a replacement that never finishes loading. That is [H548](h548-replacement-never-loads.md).
 
 ## Attempts to break it
 

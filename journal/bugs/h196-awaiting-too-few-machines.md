@@ -12,7 +12,7 @@ The gateway's own worker could not start, and was written off after a minute. Th
 
 ## Fix
 
-Those two minutes begin as soon as the lack is certain. If no machine is lost, and one only cannot fetch, it still takes seven. Fetching before the names move would avoid that, and is not built.
+Those two minutes begin as soon as the lack is certain. If no machine is lost, and one only cannot fetch, it still takes seven. Fetching before the names move would avoid that, and is not built. That is [H540](h540-one-machine-cannot-fetch.md).
 
 ## Test
 

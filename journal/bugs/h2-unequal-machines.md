@@ -28,7 +28,7 @@ choice, order and split.
 ## Cost
 
 Splitting again makes stages fetch other layers, which for a large model takes longer than a lost machine's reboot would have. The new split then
-stays. The search for an order is bounded, so above eight unlike machines it may miss a very tight fit.
+stays. The search for an order is bounded, so above eight unlike machines it may miss a very tight fit. That is [H546](h546-tight-fit-is-missed.md).
 
 ## Attempts to break it
 

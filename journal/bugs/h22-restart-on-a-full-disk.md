@@ -23,4 +23,4 @@ A start that does need room ends with one line that says so.
 
 ## Cost
 
-None. etcd itself needs room to start, so such a gateway has no vote until there is some. If most gateways are full, no ring is formed or mended.
+None. etcd itself needs room to start, so such a gateway has no vote until there is some. If most gateways are full, no ring is formed or mended. That is [H549](h549-gateways-restart-on-full-disks.md).

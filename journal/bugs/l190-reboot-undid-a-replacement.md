@@ -21,7 +21,7 @@ On one real machine, `relay serve A` and then `relay model replace A B`. Each of
 The state folder keeps the command's own words. If they are the same, and no pool that `serve` asked for is in use, the machine starts as any other gateway does.
 If it is the only gateway and every model's files are lost, it refuses to start, as it does when its own model is missing, and says how to go back. A service manager then tries again until the disk is there.
 
-New files in the very place that both the command and the cluster use still count as a change. A machine that was off during the replacement does not know of it, and needs the old files for one more start.
+New files in the very place that both the command and the cluster use still count as a change. A machine that was off during the replacement does not know of it, and needs the old files for one more start. That ended with [H301](h301-deleted-model-stops-reboot.md), whose test starts from such a disk.
 
 ## Test
 
