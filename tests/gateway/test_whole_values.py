@@ -80,6 +80,65 @@ def test_a_quote_that_lacks_its_backslash_cuts_no_value(gateway_for, form, choic
     assert delivered(gateway_for(form), call, TEXT, choice) == FAILS
 
 
+UNESCAPED = [
+    *('k, v = s.split(": "); print(k)', 'print(name + ", hello")', 's.split(", ")', 'a 27", 4K monitor'),
+    *('x = a + "]"', 'x = a + "}"', "import os\nimport sys", "a\tb", r"grep -E '\d+'", r"rm my\ file"),
+]
+
+
+@pytest.mark.parametrize("form", [each for each in CallFormat if each not in WITH_TAGS])
+@pytest.mark.parametrize("schema", [TEXT, TEXT | {"maxLength": 4000}], ids=str)
+def test_nor_does_any_other_character_that_lacks_its_escape(gateway_for, form, schema):
+    for value in UNESCAPED:
+        call = call_of(form, {"p": "@"}).replace("@", value)
+        assert delivered(gateway_for(form), call, schema, "required") == FAILS, value
+
+
+@pytest.mark.parametrize("others", [False, True])
+@pytest.mark.parametrize("value", UNESCAPED)
+def test_even_where_another_member_may_follow(gateway_for, value, others):
+    schema = {"properties": {"p": TEXT, "q": NUMBER}, "required": ["p"], "additionalProperties": others}
+
+    with pytest.raises(DeadEnd):
+        driven(gateway_for(TAGGED).model, Grammar(json_form(schema)), f'{{"p": "{value}", "q": 1}}')
+
+
+@pytest.mark.parametrize("rest", [', "q": "b"}', ', "q": ["b", "c"]}', ",}", ',\n"q": "b"}'])
+def test_a_member_that_is_refused_does_not_fail_the_string_before_it(gateway_for, rest):
+    grammar = Grammar(json_form({"properties": {"p": TEXT}, "additionalProperties": False}))
+
+    assert driven(gateway_for(TAGGED).model, grammar, '{"p": "a"' + rest) == '{"p": "a"}'
+
+
+WHOLE = {"type": "integer"}
+NOT_ALLOWED = [
+    (NUMBER | {"maximum": 100}, 450),
+    (NUMBER | {"maximum": 1}, 45),
+    (NUMBER | {"minimum": 0}, -5),
+    ({"type": "number", "minimum": 0.001}, 1e-05),
+    (WHOLE, 12.5),
+    ({"enum": [2, 3]}, 25),
+    ({"type": "array", "items": WHOLE | {"maximum": 100}}, [1, 450, 2]),
+    ({"type": "array", "items": WHOLE | {"maximum": 100}}, [450, *range(80)]),
+    ({"type": "object", "properties": {"a": WHOLE}}, {"a": 1.5, "b": "kg"}),
+    ({"type": "object", "properties": {"a": WHOLE}, "additionalProperties": False}, {"a": 1.5, "b": "kg"}),
+]
+
+
+@EACH_FORMAT
+@GUIDED
+def test_a_number_that_its_schema_does_not_allow_is_not_replaced(gateway_for, form, choice):
+    for schema, value in NOT_ALLOWED:
+        assert delivered(gateway_for(form), call_of(form, {"p": value}), schema, choice) == FAILS, value
+
+
+@pytest.mark.parametrize("indent", [None, 2])
+@pytest.mark.parametrize(("schema", "value"), NOT_ALLOWED)
+def test_nor_is_such_a_number_in_an_answer(gateway_for, schema, value, indent):
+    with pytest.raises(DeadEnd):
+        driven(gateway_for(TAGGED).model, Grammar(json_form(schema)), json.dumps(value, indent=indent))
+
+
 TOO_SHORT = [
     (NUMBER | {"minimum": 10}, 4),
     (NUMBER | {"minimum": 10}, 4.5),
@@ -90,8 +149,15 @@ TOO_SHORT = [
     (TEXT | {"format": "date-time"}, "2024-03-05T10:30:00"),
     (TEXT | {"pattern": "^[0-9]{5}$"}, "2000"),
     (TEXT | {"minLength": 30, "maxLength": 32}, "a"),
-    ({"enum": ["delete_all", "keep"]}, "delete"),
 ]
+
+
+@pytest.mark.parametrize("form", [TAGGED, XML])
+@pytest.mark.parametrize("label", ["technical_support", "technical support", "technical2"])
+def test_a_label_is_completed_wherever_the_model_stops_in_it(gateway_for, form, label):
+    call, schema = call_of(form, {"p": "technical"}), {"enum": [label, "billing"]}
+
+    assert delivered(gateway_for(form), call, schema, "required") == [{"p": label}]
 
 
 @EACH_FORMAT

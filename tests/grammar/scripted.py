@@ -54,7 +54,8 @@ def decode(state: State, meant: bytes, resumed: Sequence[int] = ()) -> list[int]
         state = TOKENS.after(state, token)
     while len(output) < MAX_TOKENS and output[-1:] != [END]:
         scores = scores_after(text_of(output), meant)
-        token = int(scores.argmax())
+        is_closed = state.may_end and text_of(output)[-1:] in (b"}", b"]")
+        token = END if is_closed and not meant.startswith(text_of(output)) else int(scores.argmax())
         if TOKENS.settles(state, token):
             fork = len(output), state, scores, token
         if (after := TOKENS.after(state, token)) is None:

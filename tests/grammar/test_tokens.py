@@ -36,8 +36,8 @@ def favouring(*texts: bytes) -> np.ndarray:
         (closed(price={"type": "number"}), '{"price": 20, "currency": "USD"}', '{"price": 20}'),
         (closed(price={"type": "number"}), '{"price": 25, "currency": "USD"}', '{"price": 25}'),
         (closed(rate={"maximum": 1}), '{"rate": 5e-05, "steps": 1}', '{"rate": 5e-05}'),
-        (closed(hours=WHOLE), '{"hours": 12.5}', '{"hours": 12}'),
-        (closed(level={"enum": [2, 3]}), '{"level": 2.5}', '{"level": 2}'),
+        (closed(hours=WHOLE), '{"hours": 12.5 h}', '{"hours": 12}'),
+        (closed(level={"enum": [2, 3]}), '{"level": 2.5%}', '{"level": 2}'),
         ({"items": WHOLE, "maxItems": 2}, "[7, 8, 9]", "[7, 8]"),
     ],
 )
@@ -69,7 +69,7 @@ def test_a_model_is_not_driven_to_a_key_that_it_has_used():
 
 
 def test_a_number_that_is_out_of_bounds_is_not_rescued_by_an_exponent():
-    text = answer(closed(share={"type": "number", "minimum": 0, "maximum": 1}), '{"share": 45}')
+    text = answer(closed(share={"type": "number", "minimum": 0, "maximum": 1}), '{"share": 45%}')
 
     assert text.startswith(('{"share": 0', '{"share": 1'))
 

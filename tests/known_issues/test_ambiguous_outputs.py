@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.gateway.calls import NUMBER, TAGGED, TEXT, XML
+from tests.gateway.calls import TAGGED, TEXT, XML
 from tests.gateway.calls import gateway_for as gateway_for
 from tests.gateway.delivery import FAILS, call_of, delivered
 from tests.known_issues.marks import known_issue
@@ -22,9 +22,14 @@ def test_a_string_of_digits_in_tags_stays_a_string(gateway_for):
 
 @known_issue("W422")
 @pytest.mark.parametrize(
-    ("schema", "value"), [(NUMBER | {"maximum": 100}, 450), ({"enum": ["warning", "error"]}, "warn")]
+    ("schema", "value"),
+    [
+        (TEXT | {"maxLength": 5}, "one two three"),
+        ({"enum": ["warning", "error"]}, "warn"),
+        ({"enum": ["delete_all", "keep"]}, "delete"),
+    ],
 )
-def test_a_value_that_its_schema_does_not_allow_is_not_replaced(gateway_for, schema, value):
+def test_a_string_that_its_schema_does_not_allow_is_not_replaced(gateway_for, schema, value):
     found = delivered(gateway_for(TAGGED), call_of(TAGGED, {"p": value}), schema, "required")
 
     assert found in (FAILS, [{"p": value}])

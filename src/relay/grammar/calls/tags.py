@@ -167,6 +167,10 @@ class _Value(State):
         else:
             self.is_settled = any(self._closed(each.content) for each in begun or closings)
 
+    @property
+    def must_be_decided(self) -> bool:  # type: ignore[override]
+        return bool(self._content and self._content.json and self._content.json.must_be_decided)
+
     def step(self, byte: int, usual: bool) -> State | None:
         content, ends = self._content, self._list.ends
         closings = self._closings

@@ -57,7 +57,7 @@ class InNumber(State):
 
     def step(self, byte: int, usual: bool) -> State | None:
         if byte not in _IN_NUMBERS:
-            return (closed := self._closed()) and closed.step(byte, usual)
+            return (after := self._closed() or self._passed()) and after.step(byte, usual)
         text = self._text + bytes([byte])
         is_begun = _NUMBER.fullmatch(text) or _NUMBER.fullmatch(text + b"0")
         return (
@@ -73,7 +73,7 @@ class InNumber(State):
             return None
         if closed := self._closed():
             return closed.finished(byte) or closed
-        return SPOILED if self.is_settled else None  # One on trial is taken back.
+        return SPOILED if self.is_settled else (passed := self._passed()) and passed.finished(byte)
 
     def stopped(self) -> State:
         return self._closed() or (SPOILED if _NUMBER.fullmatch(self._text) else self)
@@ -85,6 +85,37 @@ class InNumber(State):
         kept = [each for each in self._shapes if each.holds(self._text)]
         return self._then(kept) if kept else None
 
+    def _passed(self) -> State | None:
+        """After it, if it is a whole number on trial, and not a valid one."""
+        if self.is_settled or not _NUMBER.fullmatch(self._text):
+            return None
+        return (after := self._then(self._shapes)) and _PastWrongNumber(after, is_next=True)
+
+
+class _PastWrongNumber(State):
+    """If the model goes on with its document, it meant that number, and no other may take its place.
+
+    If it strays from JSON first, the trial is dropped, and it is driven to a valid one.
+    """
+
+    __slots__ = ("_after", "_is_next")
+
+    is_settled, must_be_decided = False, True
+
+    def __init__(self, after: State, is_next: bool) -> None:
+        self._after, self._is_next = after, is_next
+
+    def step(self, byte: int, usual: bool) -> State | None:
+        if usual or self.finished(byte) or (after := self._after.step(byte, False)) is None:
+            return None
+        return after if isinstance(after, _PastWrongNumber) else _PastWrongNumber(after, is_next=False)
+
+    def finished(self, byte: int) -> State | None:
+        is_taken = byte in b'"\0' and self._after.step(byte, False)
+        has_gone_on = is_taken or self._after.may_end or byte in (b"}," if self._is_next else b"}")
+        is_next_item = byte == ord(",") and self._after.step(byte, False)
+        return SPOILED if has_gone_on and not is_next_item else None
+
 
 class InString(State):
     """Between two characters of a string or a key."""
@@ -93,6 +124,10 @@ class InString(State):
 
     def __init__(self, text: Text, then: AfterText) -> None:
         self._text, self._then, self.is_settled = text, then, text.is_usual
+
+    @property
+    def is_free_text(self) -> bool:
+        return self._text.is_open_ended
 
     def step(self, byte: int, usual: bool) -> State | None:
         if byte == QUOTE:
@@ -114,6 +149,8 @@ class InString(State):
         return bytes(sorted({QUOTE, *first_bytes(ranges)}))
 
     def finished(self, byte: int) -> State | None:
+        if 0 < byte < 0x20 and self.is_free_text:  # It lacks its escape, and any replacement would lose it.
+            return SPOILED
         if byte != QUOTE or self._text.is_key:
             return None
         if after := self.step(byte, False):
@@ -144,3 +181,7 @@ class _InCharacter(State):
 
     def step(self, byte: int, usual: bool) -> State | None:
         return self._string.begun(self._written + bytes([byte]))
+
+    def finished(self, byte: int) -> State | None:
+        is_unknown_escape = self._written == b"\\" and byte and not self.step(byte, False)
+        return SPOILED if is_unknown_escape and self._string.is_free_text else None

@@ -4,32 +4,58 @@ Text that JSON refuses there is on trial to the end of its line. If it closes th
 rest of the line is valid, the output is at a dead end. Else half a command would pass for a whole one.
 """
 
+import re
+
 from relay.grammar.schema.characters import QUOTE
-from relay.grammar.states import SPOILED, State
+from relay.grammar.states import SPOILED, State, read
 from relay.grammar.work import spend
+
+MAX_WATCHED_BYTES = 128
+
+# What shows that the quote did end its string, whether or not the schema allows it there.
+_STRING = rb'"(?:[^"\\]|\\.)*"'
+_NEXT_MEMBER = re.compile(rb' *(?:\}[^"]|, *(?:\}|%b *:))' % _STRING)
+_NEXT_ITEM = re.compile(rb' *(?:\][^"]|\}|, *(?:[\]\[{]|(?:%b|[-+.\w]+) *[,\]]))' % _STRING)
 
 
 class AfterQuote(State):
-    """Reads as the state after the string does, for as long as that takes the text."""
+    """Reads as the state after the string does, until the text shows that the string did end."""
 
-    __slots__ = ("_after",)
+    __slots__ = ("_after", "_is_item", "_state", "_text", "is_settled", "must_be_decided", "takes_any_text")
 
-    def __init__(self, after: State) -> None:
-        self._after = after
+    def __init__(self, after: State, is_item: bool, state: State | None = None, text: bytes = b"") -> None:
+        """`state` has read the `text` that has followed the quote."""
+        self._after, self._is_item, self._text = after, is_item, text
+        self._state = state = state or after
+        self.is_settled, self.must_be_decided = state.is_settled, state.must_be_decided
+        self.takes_any_text = state.takes_any_text
+
+    @property
+    def may_end(self) -> bool:
+        return self._state.may_end
 
     def step(self, byte: int, usual: bool) -> State | None:
-        if after := self._after.step(byte, usual):
-            return AfterQuote(after) if byte == ord(" ") else after
-        return None if usual or byte in b",:]}" else _RestOfLine(self._after, ()).step(byte, False)
+        state, text = self._state.step(byte, usual), self._text + bytes([byte])
+        is_stray = isinstance(self._state, _RestOfLine)
+        if (_NEXT_ITEM if self._is_item else _NEXT_MEMBER).match(text):
+            return None if is_stray else state
+        if byte < 0x20 or len(text) > MAX_WATCHED_BYTES or isinstance(state, AfterQuote):
+            return state
+        if state is None and not (usual or is_stray or self._state.finished(byte) is SPOILED):
+            state = read(_RestOfLine(self._after, ()), text)
+        return state and AfterQuote(self._after, self._is_item, state, text)
 
     def ahead(self) -> bytes:
-        return self._after.ahead()
+        return self._state.ahead()
 
     def choices(self) -> bytes:
-        return self._after.choices()
+        return self._state.choices()
 
     def finished(self, byte: int) -> State | None:
-        return self._after.finished(byte)
+        return self._state.finished(byte)
+
+    def stopped(self) -> State:
+        return self._state.stopped()
 
 
 class _RestOfLine(State):

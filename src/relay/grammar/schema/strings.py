@@ -16,6 +16,7 @@ from relay.grammar.work import attempt, spend
 MAX_PATTERNS = 8  # Of one string. Further ones are passed over.
 MAX_CHOICES = 96
 SEARCH_UNITS = 1000
+FREE_TEXT_CHARS = 100  # A string with a lower `maxLength` is taken for a label, and not for prose or code.
 MAX_KEY_ON_TRIAL = 48  # Characters. A key that has grown so long stands.
 
 _Places = tuple[Place, ...]
@@ -58,7 +59,7 @@ class StringShape(Shape):
 
     @property
     def is_open_ended(self) -> bool:
-        return self.most == UNLIMITED and not self.starts and self.listed is None
+        return self.most >= FREE_TEXT_CHARS and not self.starts and self.listed is None
 
     def has_room(self, places: Sequence[Place], length: int) -> bool:
         """Whether the lengths that the patterns still need fit those that are allowed."""
@@ -164,18 +165,18 @@ class Text:
         return [shape for shape, places in self._shapes(usual) if self._may_close(shape, places)]
 
     @property
-    def may_be_completed(self) -> bool:
-        """Whether more is added though the model ends it: if it has no choice, or stops inside a listed word.
+    def is_open_ended(self) -> bool:
+        spend(len(self._alive))
+        return not self.is_key and any(shape.is_open_ended for shape, _ in self._alive)
 
-        A model that is driven to a listed string often stops so, and no text shows who wrote it.
+    @property
+    def may_be_completed(self) -> bool:
+        """Whether more is added though the model ends it. Only a listed string is.
+
+        A model that is driven to one often stops inside it, and no text shows who wrote it.
         """
         spend(len(self._alive))
-        lists = [shape for shape, _ in self._alive if shape.listed]
-        around = (
-            (each.first_from(self.written) or "")[self._length - 1 : self._length + 1] for each in lists
-        )
-        has_no_choice = any(len(each.listed or ()) == 1 or not self._length for each in lists)
-        return has_no_choice or any(each.isalpha() for each in around)
+        return any(shape.listed for shape, _ in self._alive)
 
     def ahead(self) -> tuple[str, bool]:
         """The characters with which all usual strings go on, and whether they all end there."""

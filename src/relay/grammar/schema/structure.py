@@ -126,7 +126,7 @@ class BeforeValue(_Between):
 
 def _after(value: Sequence[Shape], state: State) -> State:
     is_free_text = any(isinstance(each, StringShape) and each.is_open_ended for each in value)
-    return AfterQuote(state) if is_free_text else state
+    return AfterQuote(state, isinstance(state, _InArray)) if is_free_text else state
 
 
 class _InArray(_Between):
