@@ -1,6 +1,6 @@
 # H365: a message with a word that is always a control token gets a 400
 
-State: open
+State: partly mended
 
 ## How it showed
 
@@ -12,11 +12,11 @@ A client's text must never become a control token, so Relay breaks such a text w
 
 ## Fix
 
-None yet. A token that only pads, and that the model has learned as text, need not count as a control token. A whole word needs its pieces tokenized apart.
+A single character that only pads no longer counts as a control token. A whole word is still refused: it needs its pieces tokenized apart.
 
 ## Test
 
-`tests/known_issues/test_spelling.py` is expected to fail.
+`tests/known_issues/test_spelling.py` has both. The word is expected to fail.
 
 ## Cost
 

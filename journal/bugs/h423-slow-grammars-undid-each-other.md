@@ -13,6 +13,7 @@ A tenant that keeps too much has some of its grammars' states forgotten. One str
 ## Fix
 
 Of the streams that are rebuilding, the one that has done most is spared (`grammar/constraint.py`).
+With three streams that was not enough: the other two used up the tenant's time, and the spared one got none. So one that is forgotten now waits until the spared one has caught up.
 
 ## Test
 

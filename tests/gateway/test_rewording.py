@@ -71,3 +71,26 @@ def test_a_model_whose_template_has_no_tools_is_told_to_answer_once_it_has_a_res
     text = prompt(ServedModel(CHECKPOINT), tools=[{"function": {"name": "f"}}])
 
     assert "answer in plain words" in text.partition("</tool_call>")[2]
+
+
+def words_of(history: str) -> list[dict]:
+    """`Cab` makes the calls a and b, and a small letter is that call's result."""
+
+    def message(word: str) -> dict:
+        if word in "UA":
+            return TURNS[word] | {"content": "Words."}
+        if word[0] != "C":
+            return {"role": "tool", "tool_call_id": word, "content": f"result_{word}"}
+        return CALL | {"tool_calls": [CALL["tool_calls"][0] | {"id": each} for each in word[1:]]}
+
+    return [*map(message, history.split())]
+
+
+@ALL
+@pytest.mark.parametrize(
+    ("history", "late"), [("U Ca U Cb U A a", "a"), ("U Cab b x a", "x"), ("U Ca U Cc a c", "a")]
+)
+def test_a_result_that_would_stand_as_another_calls_is_labelled(name, history, late):
+    text = prompt(model_of(name), messages=words_of(history), tools=TOOLS)
+
+    assert f"returned: result_{late}" in text and "result_a" not in text.partition("result_b")[2]

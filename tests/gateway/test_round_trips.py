@@ -1,7 +1,6 @@
 """A valid value, in any ordinary spelling, passes its grammar and its parser, and arrives as it was."""
 
 import json
-import re
 from datetime import timedelta
 from decimal import Decimal
 from functools import cache
@@ -18,6 +17,7 @@ from relay.gateway.api.tools.syntax import Syntax
 from relay.grammar.calls.formats import MARKS, CallFormat
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
+from relay.grammar.states import DeadEnd
 from tests.gateway.arguments import MODEL, NULL, ONLY_F, RATE, allowed, arguments_in, call_with
 from tests.gateway.calls import TEXT, WITH_TAGS, is_unguided, may_write, tool, written
 from tests.gateway.calls import gateway_for as gateway_for
@@ -200,9 +200,8 @@ def test_a_number_is_allowed_just_if_it_is_within_its_bounds(schema):
 def test_a_number_out_of_bounds_is_not_brought_within_them_by_an_exponent_or_zeros(low, high, meant):
     grammar = Grammar(json_form({"type": "number", "minimum": low, "maximum": high}))
 
-    number = driven(MODEL, grammar, meant)
-
-    assert re.fullmatch(r"[0-9]{1,3}(\.[0-9]{1,2})?", number) and low <= float(number) <= high
+    with pytest.raises(DeadEnd, match=f"after '{meant}'"):
+        driven(MODEL, grammar, meant)
 
 
 @pytest.mark.parametrize(

@@ -198,7 +198,10 @@ def test_a_built_in_tool_is_called_by_its_own_item_which_can_be_sent_back(tool, 
     reply = gateway.http.post(RESPONSES, json={"input": HELLO, "tools": [tool]}).json()
     with gateway.gpt.responses.stream(model="toy", input=HELLO, tools=[tool]) as stream:
         (streamed,) = stream.get_final_response().output
+    events = gateway.http.post(RESPONSES, json={"input": HELLO, "tools": [tool], "stream": True}).text
+    opened = json.loads(events.partition("response.output_item.added\ndata: ")[2].partition("\n")[0])
 
+    Response.model_validate(reply | {"output": [opened["item"]]})
     (item,) = Response.model_validate(reply).output
     assert item.type == streamed.type == f"{tool['type']}_call"
     assert arguments.items() <= reply["output"][0][field].items()
@@ -268,3 +271,18 @@ def test_a_priority_or_a_tier_ranks_the_job(route):
     asked = {}, {"priority": 7, "service_tier": "flex"}, {"service_tier": "priority"}, {"priority": -(2**40)}
 
     assert [parse(route, **fields).prompts[0].job.priority for fields in asked] == [0, 7, -1, -(2**31)]
+
+
+def test_a_choice_may_hold_the_character_del():
+    request = parse(RESPONSES, input=HELLO, structured_outputs={"choice": ["a\x7f"]})
+
+    state = MODEL.engines.start(request.prompts[0].job.sampling.grammar)
+    assert state.after(MODEL.encode("a\x7f")).allows(*MODEL.end_tokens)
+
+
+def test_a_required_value_that_no_listed_uri_fits_is_refused_at_once():
+    schema = {"type": "object", "properties": {"p": {"format": "uri", "enum": ["a b"]}}, "required": ["p"]}
+
+    reply = ScriptedGateway(MODEL).http.post("/v1/completions", json={"prompt": "a", "guided_json": schema})
+
+    assert reply.status_code == 400 and "allows no value" in reply.text

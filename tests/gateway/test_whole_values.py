@@ -36,6 +36,14 @@ def test_a_file_that_holds_the_closing_tag_is_whole_or_an_error(gateway_for, for
 
 @TAGS
 @EACH_CHOICE
+def test_a_file_may_hold_a_whole_element_that_is_spelled_like_a_parameter(gateway_for, form, choice):
+    file = {"p": '<c>\n<parameter name="port">8080</parameter>\n</c>'}
+
+    assert delivered(gateway_for(form), call_of(form, file), TEXT, choice) == [file]
+
+
+@TAGS
+@EACH_CHOICE
 def test_a_slip_after_a_closing_tag_does_not_go_into_the_value(gateway_for, form, choice):
     tag = MARKS[form].parameter[2]
 

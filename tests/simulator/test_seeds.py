@@ -81,6 +81,10 @@ def test_a_stream_whose_trial_outgrows_the_smaller_of_two_rings_goes_on():
     assert not isinstance(outcome := try_seed(41962, "windowed"), str), outcome
 
 
+def test_a_flood_that_hung_up_after_its_rings_were_lost_leaves_no_page_in_use():
+    assert not isinstance(outcome := try_seed(640023), str), outcome
+
+
 def test_streams_that_wait_while_others_resume_are_not_taken_for_stalled():
     """On this seed's full ring each such failure was resumed, and so held up the next."""
     assert not isinstance(outcome := try_seed(2286), str), outcome

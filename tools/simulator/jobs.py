@@ -10,7 +10,7 @@ from relay.grammar.lark.grammars import regex_grammar
 from relay.grammar.spec import Grammar
 from relay.model.checkpoint import Checkpoint
 from relay.ring.messages import Job
-from tools.simulator.models import unsplit, unsplit_to_dead_end
+from tools.simulator.models import unsplit_to_dead_end
 
 MAX_PREFIX_TOKENS, MAX_OWN_TOKENS, MAX_OUTPUT_TOKENS = 120, 40, 100
 TENANTS = ("one", "another")
@@ -61,7 +61,7 @@ class Jobs:
         prompt = prefix + self._tokens(rng.choice([not prefix, rng.randint(1, MAX_OWN_TOKENS)]))
         max_tokens = rng.choice([rng.randint(1, 3), *rng.choices(range(1, MAX_OUTPUT_TOKENS), k=5)])
         job = Job(rng.choice(TENANTS), prompt, max_tokens, self._sampling())
-        output = (unsplit_to_dead_end if self._with_dead_ends else unsplit)(self._checkpoint, job)
+        output = unsplit_to_dead_end(self._checkpoint, job)
         self._texts.append((*prompt, *output))
         predicted = rng.random() < 0.3
         prediction = tuple(token if rng.random() < 0.9 else 1 for token in output) if predicted else ()

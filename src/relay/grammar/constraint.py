@@ -110,7 +110,7 @@ class Constraints:
 
     def reach(self, constraint: "Constraint", work: Callable[[], GrammarState | None]) -> Place | None:
         """Do the work and compute the mask, unless the tenant must wait. Raises GrammarError, StateLost."""
-        now_s = self.clocks.wall_s()
+        constraint.asked_s = now_s = self.clocks.wall_s()
         if constraint.needs_helper:
             self.turns.note_work(constraint, now_s)
         if self._repaid_s.get(constraint.tenant, now_s) > now_s + MAX_DEBT_S:
@@ -177,7 +177,7 @@ class Constraints:
     def _keep(self, constraint: "Constraint", slow_s: float) -> None:
         """If its tenant now keeps too much, the costliest of its other sequences forget theirs.
 
-        One that is rebuilding is spared, or two could undo each other's work for ever.
+        One that is rebuilding is spared and goes first, or two could undo each other's work for ever.
         """
         kept_s = self._kept_s
         kept_s[constraint] = kept_s.get(constraint, 0) + slow_s
@@ -190,6 +190,7 @@ class Constraints:
             excess_s -= others.pop(costliest)
             del kept_s[costliest]
             costliest.forget()
+            costliest.waits_for = spared
 
 
 class Constraint:
@@ -209,10 +210,17 @@ class Constraint:
         self._asked = 1  # How many it last tried to take.
         self._short_until = 0  # Runs do not grow before this place in the text.
         self._forgotten_at = 0  # The furthest that it had come.
+        self.asked_s = -math.inf  # When it last wanted work done.
+        self.waits_for: Constraint | None = None  # It starts again once that one has been rebuilt.
 
     @property
     def is_rebuilding(self) -> bool:
         return self._length <= self._forgotten_at
+
+    @property
+    def is_catching_up(self) -> bool:
+        is_wanted = self._constraints.clocks.wall_s() < self.asked_s + SHUT_OUT_S
+        return self.is_rebuilding and self._place is not None and is_wanted
 
     @property
     def has_time_to_spare(self) -> bool:
@@ -275,6 +283,9 @@ class Constraint:
     def _start(self) -> None:
         self._length, self._place, self._asked = self._prompt_length, None, 1
         constraints = self._constraints
+        if (other := self.waits_for) and other.is_catching_up:
+            return
+        self.waits_for = None
         if constraints.has_room_for(self):
             self._place = constraints.reach(self, lambda: constraints.start(self.tenant, self._grammar))
         if self._place and self.needs_helper:

@@ -125,6 +125,8 @@ class _Arguments(JsonObject):
 
 def in_own_style(turns: list[Turn], template: ChatTemplate) -> list[Turn]:
     """Past calls and thoughts as the template's family has them, in every wording."""
+    if template.numbers_calls_by_turn:  # Its ids would no longer show which turn a result is for.
+        turns = list(beside_their_calls(turns))
     if template.call_format:
         call_id = MARKS[template.call_format].call_id
         turns = list(_with_own_calls(turns, call_id, template.numbers_calls_by_turn))

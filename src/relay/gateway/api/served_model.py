@@ -73,7 +73,9 @@ class ServedModel(ModelFacts):
         self.tools_template = templates.get(TOOL_USE, self.chat_template)  # For a chat that has tools.
         literals = [literal for each in templates.values() for literal in each.literals]
         written = " ".join([*sources.values(), *checkpoint.special_tokens.values()])
-        self.escaped = SpecialTokens(self._tokenizer, written, literals).escaped
+        padding = checkpoint.special_tokens.get("pad_token", "")
+        only_pads = [*checkpoint.special_tokens.values()].count(padding) == 1 and "pad_token" not in written
+        self.escaped = SpecialTokens(self._tokenizer, written, literals, padding * only_pads).escaped
         self._encoder = PromptEncoder(self._tokenizer, written, self.context)
         hidden = hidden_tokens(self._tokenizer)
         self.plain_token_bytes = [

@@ -55,13 +55,19 @@ def _is_term(text: str, signs: str) -> bool:
 
 
 class SpecialTokens:
-    def __init__(self, tokenizer: Tokenizer, template: str, literals: Iterable[str]) -> None:
+    def __init__(
+        self, tokenizer: Tokenizer, template: str, literals: Iterable[str], padding: str = ""
+    ) -> None:
         """Changes the tokenizer, though not its tokens for any text without the mark.
 
         A template may join a mark from its `literals` and a role, so that its source never has it whole.
+        A single character that only serves as `padding` is text too.
         """
         pieces = {*_ROLES, *_PIECE.findall(" ".join(literals).casefold())}
         added = tokenizer.get_added_tokens_decoder()
+        added = {
+            token: entry for token, entry in added.items() if len(padding) != 1 or entry.content != padding
+        }
         control = {token: entry for token, entry in added.items() if _is_control(entry, template, pieces)}
         # The tokenizer would look for these after normalizing, when the mark has gone.
         tokenizer.add_tokens([_unnormalized(entry) for entry in control.values() if entry.normalized])

@@ -12,15 +12,19 @@ _MISSING = "[This call has no result.]"
 
 
 def beside_their_calls(turns: list[Turn]) -> Iterator[Turn]:
-    """A result that comes after a later reply is the user's, under its tool's name."""
+    """A result that could be taken for another call's is the user's, under its tool's name."""
     earlier: dict[str, str] = {}
+    latest: list[str] = []  # The ids of the last calls that were made.
     for replies, others in _exchanges(turns):
         calls = [call for turn in replies for call in turn.get("tool_calls", ())]
         names = {call["id"]: call["function"]["name"] for call in calls}
-        for at, turn in enumerate(others):
-            if turn["role"] == "tool" and (key := turn.get("tool_call_id")) in earlier and key not in names:
-                late = f"An earlier call of {earlier[key]} returned: " + turn["content"]
-                others[at] = {"role": "user", "content": late} if calls else turn
+        latest = [*names] or latest
+        results = {at: key for at, turn in enumerate(others) if (key := turn.get("tool_call_id"))}
+        uses_ids = not names.keys().isdisjoint(results.values())
+        for at, key in results.items():
+            if key not in names and latest != [key] and (key in earlier or uses_ids):
+                whose = f"An earlier call of {earlier[key]}" if key in earlier else "An earlier call"
+                others[at] = {"role": "user", "content": f"{whose} returned: " + others[at]["content"]}
         earlier |= names
         yield from _gathered(replies, others, [*names]) if len(names) == len(calls) else replies + others
 

@@ -50,7 +50,8 @@ def regex_grammar(pattern: str) -> str:
 
 
 def choice_grammar(choices: Sequence[str]) -> str:
-    return "start: CHOICE\nCHOICE: " + " | ".join(json.dumps(each, ensure_ascii=False) for each in choices)
+    texts = (json.dumps(each, ensure_ascii=False).replace("\x7f", "\\u007f") for each in choices)
+    return "start: CHOICE\nCHOICE: " + " | ".join(texts)
 
 
 class _ParsedState(LarkState):

@@ -8,11 +8,12 @@ from bisect import bisect_right
 from collections.abc import Iterable
 
 from relay.grammar.schema.characters import Ranges, all_but
+from relay.grammar.schema.formats import FORMATS
 from relay.grammar.schema.keywords import UNLIMITED, Parts, named
 from relay.grammar.schema.pattern_classes import properties_in
 from relay.grammar.schema.pattern_syntax import ANYTHING, Parsed, parse
 from relay.grammar.schema.pattern_terms import Characters, Thread, lengths_of, may_be_empty, moves, widest
-from relay.grammar.work import Cache, attempt, spend
+from relay.grammar.work import Cache, attempt, bounded, spend
 
 MAX_THREADS = 256
 UNITS_PER_PLACE, UNITS_PER_PATTERN = 10_000, 50_000
@@ -86,6 +87,8 @@ class Patterns:
         return self._cache.get(source, self._start, source)
 
     def _parse(self, source: str) -> Parsed | None:
+        if source in FORMATS.values():  # They are few, and would use up a probe of the object that has one.
+            return bounded(UNITS_PER_PATTERN, parse, source)
         return (
             None if source in self._passed_over else attempt(UNITS_PER_PATTERN, lambda: parse(source), None)
         )

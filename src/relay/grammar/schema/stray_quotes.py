@@ -7,7 +7,7 @@ rest of the line is valid, the output is at a dead end. Else half a command woul
 import re
 
 from relay.grammar.schema.characters import QUOTE
-from relay.grammar.states import SPOILED, State, read
+from relay.grammar.states import END, SPOILED, State, read
 from relay.grammar.work import spend
 
 MAX_WATCHED_BYTES = 128
@@ -39,7 +39,7 @@ class AfterQuote(State):
         is_stray = isinstance(self._state, _RestOfLine)
         if (_NEXT_ITEM if self._is_item else _NEXT_MEMBER).match(text):
             return None if is_stray else state
-        if byte < 0x20 or len(text) > MAX_WATCHED_BYTES or isinstance(state, AfterQuote):
+        if byte < 0x20 or len(text) > MAX_WATCHED_BYTES or state is END or isinstance(state, AfterQuote):
             return state
         if state is None and not (usual or is_stray or self._state.finished(byte) is SPOILED):
             state = read(_RestOfLine(self._after, ()), text)

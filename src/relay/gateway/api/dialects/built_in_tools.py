@@ -27,8 +27,9 @@ class BuiltIn(NamedTuple):
     field: str = ""  # Of the item that a call is in Responses: where its arguments go.
     implied: Mapping[str, object] = {}  # Arguments that its item needs, and the model does not write.
     beside: Mapping[str, object] = {}  # Likewise, the item's other fields.
+    blank: Mapping[str, object] = {}  # The arguments of a call that is not finished. SDKs check those too.
 
-    def item(self, arguments: JsonObject) -> JsonObject:
+    def item(self, arguments: Mapping[str, object]) -> JsonObject:
         return {self.field: {**self.implied, **arguments}, **self.beside}
 
 
@@ -74,12 +75,14 @@ OPENAIS = {
         "Runs shell commands, in order.",
         _object("commands", commands=_TEXTS, timeout_ms=_NUMBER, max_output_length=_NUMBER),
         "action",
+        blank={"commands": []},
     ),
     "local_shell": BuiltIn(
         "Runs a program. The command is its name and its arguments.",
         _object("command", command=_TEXTS, timeout_ms=_NUMBER, working_directory=_TEXT),
         "action",
         implied={"type": "exec", "env": {}},
+        blank={"command": []},
     ),
     "apply_patch": BuiltIn(
         "Creates, changes or deletes a file. In a diff, each hunk opens with a line @@, "
@@ -92,6 +95,7 @@ OPENAIS = {
             diff=_TEXT,
         ),
         "operation",
+        blank={"type": "update_file", "path": "", "diff": ""},
     ),
     "tool_search": BuiltIn(
         "Finds more tools.", _object("query", query=_TEXT), "arguments", beside={"execution": "client"}

@@ -155,7 +155,7 @@ class ResponseReply(BlockReply):
         alias = self._alias(block)
         item["call_id"] = f"call_{self._choice.call_id(block.call)}"
         if built_in := OPENAIS.get(alias.type):
-            arguments = msgspec.json.decode(block.content) if block.is_finished else {}
+            arguments = msgspec.json.decode(block.content) if block.is_finished else built_in.blank
             return item | {"type": f"{alias.type}_call"} | built_in.item(arguments)
         item |= {"name": alias.name} | ({"namespace": alias.namespace} if alias.namespace else {})
         if alias.type == "custom":

@@ -35,8 +35,11 @@ def flaw_in_form(call: Call, syntax: Syntax) -> str | None:
         json.loads(call.arguments, object_pairs_hook=refuse_repeats)
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         return f"has arguments that are not a JSON object ({error})"
-    tags = MARKS[syntax.calls].parameter
-    if tags and any(tags[0] in value for value in arguments.values() if isinstance(value, str)):
+    tags, texts = (
+        MARKS[syntax.calls].parameter,
+        (each for each in arguments.values() if isinstance(each, str)),
+    )
+    if tags and any(text.count(tags[0]) > text.count(tags[2].strip()) for text in texts):
         return "has a parameter that runs on into the next"
     return None
 

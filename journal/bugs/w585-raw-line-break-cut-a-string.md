@@ -1,0 +1,24 @@
+# W585: A raw line break or an unknown escape cut or changed a guided string
+
+State: mended. The request ends with `invalid_output`.
+
+## How it showed
+
+Found by an independent test of the clients. SmolLM2's file of three lines arrived as `import os`, and `\d+` as a line break and a plus, each as a success.
+
+## Cause
+
+JSON refuses those characters, so they were replaced like any token, often by the closing quote.
+
+## Fix
+
+In free text they are a dead end. That is a string with no pattern, format or list, and with room for 100 characters.
+Writing the escape for the model was considered. But a replacement is one token, and after a lone backslash nothing in the text says which escape was meant.
+
+## Test
+
+`test_nor_does_any_other_character_that_lacks_its_escape`, in `tests/gateway/test_whole_values.py`.
+
+## Cost
+
+With [W586](w586-quote-before-a-comma.md) and [W422](w422-guidance-replaces-a-value.md), 21 of the toy's 200 answers with a name and an age fail, where 2 did.
