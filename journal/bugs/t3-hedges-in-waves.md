@@ -54,6 +54,8 @@ has no key, and holds drafts that may yet be rejected, so a mistake there would 
 Since then a stage that closes its link is hedged at once, and with no limit but a window. That took the slower case to about 1.3 s. The rest is work: the twin computes
 some 1,500 rows of unfinished pages, which is 0.8 s, beside its own streams and before a trip. So that case is still expected to fail.
 
+After [T302](t302-stage-lost-in-a-flood-is-late.md) it is 1.45 s. The audit's `twins-300`, with seed 612 on four cores that were 98% busy, saw 0.83 s for a pause, 1.10 for a kill and 1.62 for a cut.
+
 ## Test
 
 `tests/simulator/test_gaps.py`, `tests/ring/test_time_floor.py` and `tests/ring/test_reading_between_steps.py`.

@@ -5,7 +5,7 @@ State: mended
 ## How it showed
 
 In the audit's `flood-kill`, with seed 611, a stream had a gap of 3.66 s, where P74 allows 3.5. In `flood-cold`, which has no partner, a first token took 67.8 s, where P75 allowed 60.4.
-The same find had a miss with twins, which is [T3](t3-hedges-in-waves.md), and one of a handover, which is in [T301](t301-rolling-restart.md).
+The same find had a miss with twins, which is [T3](t3-hedges-in-waves.md), and one of a handover, which is in [T569](t569-times-on-too-few-cores.md).
 
 ## Cause
 

@@ -4,12 +4,15 @@ from statistics import median
 
 import pytest
 
+from relay.backend.interface import Sampling
+from relay.ring.messages import Job
 from tests.known_issues.marks import known_issue
-from tests.simulator import cells, chats
+from tests.simulator import cells, chats, stored_pages
+from tests.simulator.busy_machines import BOUNDS_S, gap_of_300_streams_s
 from tests.simulator.false_alarms import after_false_alarms
 from tests.simulator.floods import audits_flood, cold_cluster
 from tests.simulator.load import cluster, job
-from tests.simulator.prompts import rows_for_each_new_token
+from tests.simulator.prompts import cached_tokens, rows_for_each_new_token, text
 from tests.simulator.stories import assert_unnoticed
 from tests.simulator.twins import slow_down, twins_gap_s
 from tools.simulator.models import tiny_checkpoint
@@ -114,3 +117,22 @@ def test_a_quiet_tenant_is_served_in_a_flood_of_new_names_whose_prompts_are_no_l
     sim.run_until(quiet.ended)
 
     assert not quiet.failures
+
+
+@known_issue("T306")
+def test_a_tenants_stored_text_outlasts_anothers_flood_of_long_texts():
+    sim = stored_pages.cluster(stages=2, checkpoint=tiny_checkpoint(4096), disk_bytes=2**20)
+    own = Job("quiet", text("own", 800), 1, Sampling(1))
+    for each in (own, *(Job("flood", text(number, 800), 1, Sampling(1)) for number in range(8))):
+        sim.submit_job(each)
+        sim.finish()
+        sim.run_for(2)
+
+    stored_pages.restart(sim, power_loss=True)
+
+    assert cached_tokens(sim, own) > 700
+
+
+@known_issue("T569")
+def test_a_handover_and_a_lost_stage_keep_their_bounds_on_machines_that_wait_for_a_core():
+    assert all(gap_of_300_streams_s(fault, paused_share=0.7) <= bound_s for fault, bound_s in BOUNDS_S)

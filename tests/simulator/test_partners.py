@@ -4,6 +4,7 @@ import pytest
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.placement.backups import recompute_s
+from tests.simulator.busy_machines import BOUNDS_S, gap_of_300_streams_s
 from tests.simulator.load import cluster, job, longest_gap_s
 from tests.simulator.stored_pages import rows_computed
 from tests.simulator.twins import placed, slow_down
@@ -59,6 +60,11 @@ def test_a_spare_has_the_pages_of_a_lost_stage_however_cheap_they_are(stage, row
 
     assert sim.plans[0].stages[stage].replaced.why == "silent"
     assert_moved_warm(sim, within_s=2.5)
+
+
+@pytest.mark.parametrize(("fault", "bound_s"), BOUNDS_S)
+def test_a_handover_and_a_lost_stage_keep_their_bounds_under_300_streams(fault, bound_s):
+    assert gap_of_300_streams_s(fault) <= bound_s
 
 
 def test_a_first_stages_spare_has_a_prompt_by_its_first_token():

@@ -1,0 +1,28 @@
+# T569: Where nodes wait for cores, promises of time are missed
+
+State: open
+
+## How it showed
+
+Each of these had every node on one machine, whose cores were full or shared.
+
+| | saw | bound |
+|---|---|---|
+| A lost stage, beside other load (P41) | 3.3 to 3.7 s | 2.5 |
+| A handover under 300 streams (P93) | 1.39 to 1.60 s | 1.5 |
+| [A flood on three cores](../fair-queue.md#the-floods-on-too-few-cores) (P68, P74, P76) | 0.62 of the tokens a second, and gaps of 7.1 s | 0.9; 3.5 |
+| A first token beside [30 tenants that flood with many choices](t21-tokens-wait-behind-refusals.md), on three cores (P96 speaks of one) | 2 to 5 s | 2 |
+| [Other gateways' streams](../hollow-workers.md), when one is lost among 12,800 | A gap of 3.6 s | |
+
+## Cause
+
+The first three keep their bounds in virtual time, which charges nothing for Python's own work, and the first and third kept them on quiet cores. The last two were not traced or run again.
+When every worker is paused for 0.7 of the time, virtual time misses too. There a sound stage is replaced just after the fault, and gaps reach 6.9 s.
+
+## Fix
+
+None. Give each node a core of its own.
+
+## Test
+
+`test_a_handover_and_a_lost_stage_keep_their_bounds_on_machines_that_wait_for_a_core` is expected to fail, and passes with no pauses in `tests/simulator/test_partners.py`. No test shows the last three rows.
