@@ -72,13 +72,14 @@ class History:
     async def past_contexts(self) -> set[int]:
         return self._contexts
 
-    async def began_under(self, digest: str) -> int | None:
-        return max(self._sizes[digest], key=lambda size: size or math.inf, default=None)
+    async def began_under(self, digest: str, max_tokens: int) -> int | None:
+        return max(self._sizes[digest, max_tokens], key=lambda size: size or math.inf, default=None)
 
     def on_report(self, report) -> None:
         for line in report.lines:
             if not line.resumed_tokens:
-                self._sizes[tenants_digest(line.digest, report.tenant)].add(line.detail.began_under)
+                key = tenants_digest(line.digest, report.tenant), line.detail.max_tokens
+                self._sizes[key].add(line.detail.began_under)
 
 
 class ScriptedGateway:

@@ -71,3 +71,13 @@ def test_tokens_alone_are_refused_if_their_prompt_may_have_been_cut_and_nothing_
     reply = gateway.http.post("/v1/completions", json=BODY | {"resume": {"token_ids": [7]}})
 
     assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]
+
+
+def test_a_shorter_request_with_the_same_prompt_does_not_say_where_this_ones_was_cut(gateway):
+    gateway.cache_slots = [101]
+    gateway.http.post("/v1/completions", json=BODY | {"max_tokens": 1}).raise_for_status()
+    gateway.http.post("/v1/completions", json=BODY | {"user": "another"}).raise_for_status()
+
+    reply = gateway.http.post("/v1/completions", json=BODY | {"resume": {"token_ids": [7]}})
+
+    assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]

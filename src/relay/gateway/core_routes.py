@@ -43,8 +43,8 @@ class CoreRoutes:
             return _json(ask, {"status": "ok", "max_model_len": self._context})
         if ask.path == CONTEXTS_PATH:
             return _json(ask, await self._contexts(ask))
-        if ask.path == ORIGINS_PATH:
-            return _json(ask, await self._origins.began_under(ask.body.decode(errors="replace")))
+        if ask.path == ORIGINS_PATH and ask.body.isdigit():
+            return _json(ask, await self._origins.began_under(ask.query, int(ask.body)))
         if ask.path.startswith(ADMIN_PREFIX) and {".", ".."}.isdisjoint(ask.path.split("/")):
             return await self._ask_agent(ask)  # Dots would lead to its other routes.
         async with self._turn:  # Each takes milliseconds, so only one runs in a pass of the event loop.

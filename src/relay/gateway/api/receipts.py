@@ -143,6 +143,7 @@ class Receipt:
             self._ended_ms,
             self._reply.began_under or 0,
             self._request.answer,
+            job.max_tokens,
         )
         return Line(choice.index, choices_digest(self._prompts[first], job.sampling), resumed, tokens, detail)
 

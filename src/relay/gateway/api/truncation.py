@@ -30,7 +30,7 @@ class ContextHistory(Protocol):
     async def past_contexts(self) -> Set[int]:
         """Those that it has cut prompts to."""
 
-    async def began_under(self, digest: str) -> int | None:
+    async def began_under(self, digest: str, max_tokens: int) -> int | None:
         """As in `Detail`, or None if it is not known to have begun that choice."""
 
 
@@ -47,8 +47,10 @@ class ClustersHistory:
         answer = await self._cells.ask(Ask(0, self._keys, CONTEXTS_PATH))
         return msgspec.json.decode(answer.body, type=frozenset[int])
 
-    async def began_under(self, digest: str) -> int | None:
-        answer = await self._cells.ask(Ask(0, self._keys, ORIGINS_PATH, body=digest.encode()))
+    async def began_under(self, digest: str, max_tokens: int) -> int | None:
+        answer = await self._cells.ask(
+            Ask(0, self._keys, ORIGINS_PATH, query=digest, body=b"%d" % max_tokens)
+        )
         size: int | None = msgspec.json.decode(answer.body, type=int | None)
         return size
 
@@ -79,11 +81,10 @@ async def _as_it_began(
         cuts = [_cut_to(each, request) for each in await history.past_contexts() if each in sizes]
     if not cuts and (request.must_fit or not admissions.may_fill_cache(request)):
         return request
-    ways = [(each, await history.began_under(_digest_of(each, model))) for each in (request, *cuts)]
+    ways = [(each, await _began_under(each, model, history)) for each in (request, *cuts)]
     if len(known := [(each, size) for each, size in ways if size is not None]) == 1:
         begun, size = known[0]
-        # A size that would cut this prompt is that of another request, which asked for less output.
-        return replace(begun, began_under=begun.cut_to or (size if size >= _uncut_slots(request) else None))
+        return replace(begun, began_under=begun.cut_to or size or None)
     if cuts:
         raise bad_field(
             "resume", "needs its stream's system_fingerprint, which says where its prompt was cut"
@@ -91,9 +92,12 @@ async def _as_it_began(
     return request
 
 
-def _digest_of(request: ParsedRequest, model: str) -> str:
+async def _began_under(request: ParsedRequest, model: str, history: ContextHistory) -> int | None:
     job = request.prompts[0].job
-    return tenants_digest(choices_digest(hash_of_prompt(model, job.prompt), job.sampling), job.tenant)
+    digest = tenants_digest(choices_digest(hash_of_prompt(model, job.prompt), job.sampling), job.tenant)
+    size = await history.began_under(digest, job.max_tokens)
+    # A size that would cut this prompt is that of another request, which asked for no cut.
+    return None if size and size < _uncut_slots(request) else size
 
 
 def _uncut_slots(request: ParsedRequest) -> int:

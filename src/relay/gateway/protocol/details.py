@@ -44,6 +44,7 @@ class Detail(Struct, frozen=True, array_like=True, gc=False):
     ended_ms: Milliseconds = 0  # Only of a whole reply that failed.
     began_under: Count = 0  # The KV cache's size in its reply's fingerprint, if that has one.
     answer: Annotated[str, Meta(max_length=24)] = ""  # The serial in the id that a resume named.
+    max_tokens: Count = 0  # `began_under` holds only for requests with the same.
 
     def skew_ms(self, other: "Detail", between_machines_ms: int) -> int:
         """By how much their times may disagree."""
