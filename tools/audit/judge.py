@@ -191,18 +191,25 @@ class Judge:
                 self.contents(name, request, reading, true)
             elif reading.end == "complete":
                 self.untested(f"{name} has nothing to be compared with")
+        failed_as_due = outcome.attempts[-1:] if true and true.is_invalid and outcome.attempts[-1].is_invalid else []
+        if true and true.is_invalid:
+            self.check("P1", outcome.end != "complete", f"{name} was completed, and an idle server calls it invalid")
+            self.check("P109", "free" not in request, f"{name} is invalid, though its free answer was valid")
         if request["retries"] or outcome.end not in ("refused", "unreachable"):
             met_fault = any(self.faults_during(each.attempt) for each in outcome.attempts)
             is_done = outcome.end in ("complete", "hung up") or (outcome.end == "error" and not request["retries"])
+            is_done |= bool(failed_as_due)
             self.check("P4" if met_fault else "P3", is_done, f"{name} never finished: its end was '{outcome.end}'")
         if request.get("is_stock"):
             why = outcome.attempts[-1].error or outcome.attempts[-1].attempt.get("why")
             is_served = [each.end for each in outcome.attempts] in (["complete"], ["hung up"])
+            is_served |= outcome.attempts == failed_as_due
             is_served |= outcome.end == "refused" and self.had_no_ring(outcome)
             promises = self.settings.get("stock_promises", "P110")
             self.check(promises, is_served, f"{name} failed a stock client: {outcome.end}, {str(why)[:160]}")
         if promise := request.get("is_never_cut_by"):
             cut = [each for each in outcome.attempts if each.end in ("error", "silent", "broken", "gave up")]
+            cut = [each for each in cut if each not in failed_as_due]
             self.check(promise, not cut, f"{name} was cut: {[(each.end, str(each.error)[:160]) for each in cut]}")
         return outcome
 
@@ -245,6 +252,10 @@ class Judge:
             reading.output_tokens = len(line["token_ids"])
             return reading
         reading = Reading(request, line["attempt"], opening(request))
+        if reading.is_invalid and "schema" in request:
+            for part in () if reading.is_stream else parts_of(reading.error):
+                reading.choices[part["index"]] = Choice(part["committed"]["token_ids"], part["committed"]["text"])
+            return reading
         is_whole = self.check(
             "P3", reading.end == "complete", f"an idle server did not finish request {request['id']}: {reading.error}"
         )
@@ -284,7 +295,7 @@ class Judge:
     def error(self, name: str, request: dict, reading: Reading, true: Reading | None) -> None:
         error, attempt, body = reading.error, reading.attempt, request["body"]
         code, faults = error.get("code"), self.faults_during(attempt)
-        parts = error.get("choices") or [{"index": 0, "committed": error.get("committed")}]
+        parts = parts_of(error)
         is_sound = len(parts) == body.get("n", 1) and (error.get("seed", 0) - body["seed"]) % 2**64 == 0
         self.check("P25", is_sound and error.get("message"), f"{name} has an error without its seed or choices")
         for part in parts:
@@ -295,8 +306,8 @@ class Judge:
                 is_exact = (not has_ids or tokens == held.tokens) and ("tools" in body or text == held.text)
             elif is_exact and true:
                 whole = true.choices[part["index"]]
-                is_exact = (not has_ids or starts(whole.tokens, tokens)) and (
-                    "tools" in body or whole.text.startswith(text)
+                is_exact = (not has_ids or begins(body, true, whole.tokens, tokens)) and (
+                    "tools" in body or begins(body, true, whole.text, text)
                 )
             self.check(
                 "P3 P25", is_exact, f"{name}'s error does not carry what its client holds: {str(committed)[:80]}"
@@ -316,6 +327,9 @@ class Judge:
             is_due = is_due and self.were_others_served(attempt)
             is_due = is_due and attempt["status"] == 200 and self.settings.get("max_queue_s", 300) > EARLY_200_S
             self.check("P6 P69", is_due, f"{name} ended as full after {waited_s:.1f} s")
+        elif code == "invalid_output" and true and true.is_invalid:
+            ours, theirs = ((each.get("committed") or {}).get("token_ids") for each in (error, true.error))
+            self.check("P1 P14", len(parts) > 1 or ours == theirs, f"{name} became invalid at another token")
         elif code != "harmful":
             is_due = code == "shutdown" and any(attempt["url"] in each["gateways"] for each in faults)
             self.check("P6", is_due, f"{name} ended with the error {code}: {error.get('message')}")
@@ -329,7 +343,7 @@ class Judge:
             self.check("P26", not reading.repeated_calls, f"{name} sent the calls {reading.repeated_calls} again")
 
         def agrees(held: list | str, whole: list | str) -> bool:
-            return held == whole if is_whole else starts(whole, held)
+            return held == whole if is_whole else begins(body, true, whole, held)
 
         for index, held in reading.choices.items():
             whole = true.choices.get(index, Choice())
@@ -356,7 +370,7 @@ class Judge:
                 wrong = [
                     (i, each, whole.logprobs.get(i))
                     for i, each in held.logprobs.items()
-                    if each != whole.logprobs.get(i)
+                    if each != whole.logprobs.get(i, each if true.is_invalid else None)
                 ]
                 self.check(
                     ["P13", *also], is_there and not wrong, f"{name}'s log-probabilities differ: {str(wrong[:1])[:300]}"
@@ -607,6 +621,15 @@ def bounds_of(fault: dict) -> tuple:
 
 def overlap(one: dict, other: dict) -> bool:
     return one["sent"] < other["ended"] and other["sent"] < one["ended"]
+
+
+def parts_of(error: dict) -> list[dict]:
+    return error.get("choices") or [{"index": 0, "committed": error.get("committed")}]
+
+
+def begins(body: dict, true: Reading, whole: list | str, held: list | str) -> bool:
+    """One invalid choice ends the others wherever they have got to, so then `held` may be the longer."""
+    return starts(whole, held) or (true.is_invalid and body.get("n", 1) > 1 and starts(held, whole))
 
 
 def starts(whole: list | str, part: list | str) -> bool:

@@ -30,18 +30,22 @@ OPENINGS = {  # Each has the tokens that may follow it. One that is listed twice
 }
 FREE_ANSWERS, FREE_TOKENS, ENOUGH = 1500, 32, 30
 STOPS = "e1", "e2", "e3", ".5", "e-"  # They come in trials that pass, and in trials that are dropped.
-# A number may end at any digit, or the first that ended too soon would end its answer with an error.
-INTEGERS = {"type": "array", "items": {"type": "integer", "minimum": 0, "maximum": 10**6}, "minItems": 12}
-RECORD = {
-    "a": {"type": "null"},
-    "e": INTEGERS | {"minItems": 0, "maxItems": 4},
-    "ee": {"type": "string", "maxLength": 3},
-}
-RECORDS = {
-    "type": "array",
-    "items": {"type": "object", "properties": RECORD, "required": ["a", "e"], "additionalProperties": False},
-    "minItems": 3,
-}
+# Under 10, the first number that the model ends too soon ends its answer with an error. Under 0, answers run on.
+MINIMUMS = 0, 10
+
+
+def integers(minimum: int) -> dict:
+    return {"type": "array", "items": {"type": "integer", "minimum": minimum, "maximum": 10**6}, "minItems": 12}
+
+
+def records(minimum: int) -> dict:
+    members = {
+        "a": {"type": "null"},
+        "e": integers(minimum) | {"minItems": 0, "maxItems": 4},
+        "ee": {"type": "string", "maxLength": 3},
+    }
+    record = {"type": "object", "properties": members, "required": ["a", "e"], "additionalProperties": False}
+    return {"type": "array", "items": record, "minItems": 3}
 
 
 def tightest(value: object) -> dict:
@@ -119,7 +123,8 @@ class Requests:
     def spoiled(self, rng: random.Random) -> dict:
         """A free list under a schema that few of its numbers fit."""
         request = rng.choice([each for each in self.free if each["text"].startswith("[")])
-        return varied(rng, request | {"schema": INTEGERS, "body": request["body"] | {"max_tokens": 70}})
+        schema = integers(rng.choice(MINIMUMS))
+        return varied(rng, request | {"schema": schema, "body": request["body"] | {"max_tokens": 70}})
 
     def lured(self, rng: random.Random) -> dict:
         """Whole answers and calls, with no opening, and with lures too weak to shut other tokens out."""
@@ -129,7 +134,7 @@ class Requests:
         if rng.random() < 0.3:
             body |= TOOLS[CHAT] | ONE_CALL[CHAT] | {"stream": rng.random() < 0.7}
             return {"path": CHAT, "body": body, "is_plain": False, "schema": SCHEMA}
-        return varied(rng, {"path": CHAT, "body": body, "is_plain": False, "schema": RECORDS})
+        return varied(rng, {"path": CHAT, "body": body, "is_plain": False, "schema": records(rng.choice(MINIMUMS))})
 
     def any(self, rng: random.Random) -> dict:
         request = rng.choice([self.again] * 6 + [self.spoiled] * 2 + [self.lured, plain])(rng)
@@ -171,11 +176,13 @@ async def trials(run: Run) -> None:
         for _ in range(FREE_ANSWERS // 300):
             for each in await ask_all(requests.unconstrained, 300):
                 requests.note(each)
+        spoiled = [each for _ in MINIMUMS for each in await ask_all(requests.spoiled, 300)]
         counts = {
             "valid free answers with an exponent": sum(bool(re.search(r"\de[-\d]", r["free"])) for r in requests.valid),
             "valid free answers with an escape": sum("\\" in each["free"] for each in requests.valid),
             "valid free answers that are objects": sum(each["free"][0] == "{" for each in requests.valid),
-            "answers that dropped a trial": sum(map(has_dropped_a_trial, await ask_all(requests.spoiled, 300))),
+            "answers that dropped a trial": sum(map(has_dropped_a_trial, spoiled)),
+            "answers that became invalid": sum([*readings(each)][-1].is_invalid for each in spoiled),
         }
         print(f"  {len(requests.valid)} free answers are documents; {counts}", flush=True)
         for what, count in counts.items():
