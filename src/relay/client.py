@@ -39,6 +39,10 @@ class _Broken(Exception):
     """This gateway cannot go on; another may."""
 
 
+class _OtherModel(_Broken):
+    """This gateway would write other tokens, as one of another release may."""
+
+
 @dataclass(frozen=True, slots=True)
 class Chunk:
     text: str
@@ -108,13 +112,10 @@ class Client:
         return self._stream("/v1/chat/completions", {"messages": messages, **options})
 
     def _stream(self, path: str, fields: Mapping[str, Any]) -> Iterator[Chunk]:
-        if fields.get("n", 1) != 1 or "resume" in fields:
-            raise ValueError("the client streams one choice, and resumes it by itself")
-        body = {**fields, "stream": True, "return_token_ids": True}
-        if (fields.get("stream_options") or {}).get("include_usage"):
-            body["stream_options"] = {**fields["stream_options"], "continuous_usage_stats": True}
+        body = _streamed(fields)
         received: list[int] = []
         give_up_s: float | None = None
+        with_other_models: set[int] = set()
         for tries in itertools.count(1):
             gateway = self._preferred
             try:
@@ -131,6 +132,10 @@ class Client:
                         tokenless.append(chunk)
                 return
             except (_Broken, httpx.TransportError) as failure:
+                if isinstance(failure, _OtherModel):
+                    with_other_models.add(gateway)
+                if len(with_other_models) == len(self._urls):
+                    raise RelayError(str(failure)) from None
                 give_up_s = give_up_s or time.monotonic() + self._patience_s
                 self._preferred = (gateway + 1) % len(self._urls)
                 if tries % len(self._urls) == 0:
@@ -144,10 +149,10 @@ class Client:
             if response.status_code != 200:
                 raise _refusal(response)
             response.request.extensions["timeout"]["read"] = SILENCE_S
-            for event in _events(response):
-                if "error" in event:
-                    raise _failure(event["error"], event["error"].get("code") not in _FINAL_IN_LAST_RELEASE)
+            for event in (events := _events(response)):
                 for choice in event["choices"]:
+                    if choice["finish_reason"] and body.get("prediction") and _asks_for_usage(body):
+                        event["usage"] = _last_usage(events)
                     yield _chunk(event, choice)
                     if choice["finish_reason"]:
                         return
@@ -172,14 +177,39 @@ def _chunk(event: Mapping[str, Any], choice: Mapping[str, Any]) -> Chunk:
     )
 
 
+def _streamed(fields: Mapping[str, Any]) -> dict[str, Any]:
+    if fields.get("n") not in (None, 1) or fields.get("resume") is not None:
+        raise ValueError("the client streams one choice, and resumes it by itself")
+    body = {**fields, "stream": True, "return_token_ids": True}
+    if _asks_for_usage(fields):
+        body["stream_options"] = {**fields["stream_options"], "continuous_usage_stats": True}
+    return body
+
+
+def _asks_for_usage(body: Mapping[str, Any]) -> bool:
+    return bool((body.get("stream_options") or {}).get("include_usage"))
+
+
+def _last_usage(events: Iterator[dict[str, Any]]) -> dict[str, Any]:
+    """Only this one counts predicted tokens."""
+    for event in events:
+        if not event["choices"] and event.get("usage"):
+            return dict(event["usage"])
+    raise _Broken("the stream was cut short")
+
+
 def _events(response: httpx.Response) -> Iterator[dict[str, Any]]:
+    """Raises at an error."""
     # Not `iter_lines`: it also splits at Unicode's line separators, which a token may hold.
     unfinished = b""
     for received in response.iter_bytes():
         *lines, unfinished = (unfinished + received).split(b"\n")
         for line in lines:
             if line.startswith(b"data: {"):
-                yield json.loads(line.removeprefix(b"data: "))
+                event = json.loads(line.removeprefix(b"data: "))
+                if "error" in event:
+                    raise _failure(event["error"], event["error"].get("code") not in _FINAL_IN_LAST_RELEASE)
+                yield event
 
 
 def _refusal(response: httpx.Response) -> Exception:
@@ -193,4 +223,6 @@ def _refusal(response: httpx.Response) -> Exception:
 def _failure(error: Mapping[str, Any], should_retry: bool) -> Exception:
     """`should_retry` holds unless the error says otherwise."""
     message = error["message"]
+    if error.get("code") == "fingerprint_mismatch":
+        return _OtherModel(message)
     return _Broken(message) if error.get("should_retry", should_retry) else RelayError(message)

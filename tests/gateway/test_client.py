@@ -59,6 +59,23 @@ def test_scores_and_usage_arrive(client):
     assert sum(len(chunk.logprobs["tokens"]) for chunk in chunks) == chunks[-1].usage["total_tokens"] == total
 
 
+def test_predicted_tokens_are_counted_once_the_output_is_whole(client):
+    options = {"max_tokens": 40, "ignore_eos": True, "logit_bias": {TOKENIZER.token_to_id("self"): 100}}
+    prediction = {"type": "content", "content": "self" * 40}
+
+    *others, last = client.complete(
+        PROMPT, prediction=prediction, stream_options={"include_usage": True}, **options
+    )
+
+    counts = last.usage["completion_tokens_details"]
+    assert (counts["accepted_prediction_tokens"], counts["rejected_prediction_tokens"]) == (40, 0)
+    assert {count for each in others for count in each.usage["completion_tokens_details"].values()} == {0}
+
+
+def test_a_null_counts_as_absent(client):
+    assert list(client.complete(PROMPT, max_tokens=1, n=None, resume=None))[-1].finish_reason
+
+
 @pytest.mark.parametrize("prompts", [["a", "b"], [[1], [2]]], ids=str)
 def test_a_list_of_prompts_is_refused(prompts):
     with Client("http://127.0.0.1:1") as client, pytest.raises(ValueError, match="one prompt"):

@@ -1,5 +1,7 @@
 """Responses reports the log-probabilities of the tokens that wrote its text, and of no others."""
 
+import json
+
 import pytest
 
 from tests.gateway.conversations import HELLO
@@ -24,6 +26,14 @@ def reported(response) -> list[int]:
     return [-int(each.logprob) for part in parts for each in part.logprobs]
 
 
+def until_it_stalls(gateway) -> tuple[list[int], dict]:
+    """The tokens that a stream reports, and what its error says is committed."""
+    lines = gateway.http.post("/v1/responses", json=ASK | {"seed": 1, "stream": True}).text.splitlines()
+    *events, error, _ = (json.loads(line[6:]) for line in lines if line.startswith("data:"))
+    deltas = (each for each in events if each["type"] == "response.output_text.delta")
+    return [-int(x["logprob"]) for each in deltas for x in each["logprobs"]], error["error"]["committed"]
+
+
 @pytest.mark.parametrize("parts", OUTPUTS)
 def test_they_are_the_texts_whether_whole_streamed_or_resumed(served, parts):
     gateway = ScriptedGateway(served(TEMPLATE))
@@ -38,10 +48,13 @@ def test_they_are_the_texts_whether_whole_streamed_or_resumed(served, parts):
     assert (
         [-int(each.logprob) for delta in deltas for each in delta.logprobs] == expected == reported(streamed)
     )
-    for cut in range(len(tokens)):
-        resume = {"seed": 1, "resume": {"token_ids": gateway.tokens[:cut]}}
-        rest = gateway.gpt.responses.create(**ASK, extra_body=resume)
-        assert reported(rest) == [token for token, is_text in tokens[cut:] if is_text]
+    for cut in range(1, len(tokens) + 1):
+        whole, gateway.tokens = gateway.tokens, gateway.tokens[:cut]
+        first, committed = until_it_stalls(gateway)
+        gateway.tokens = whole
+        for resume in committed, {"token_ids": whole[:cut]}:
+            rest = gateway.gpt.responses.create(**ASK, extra_body={"seed": 1, "resume": resume})
+            assert first + reported(rest) == expected
 
 
 def test_a_stream_that_keeps_too_many_ends_with_an_error(served, monkeypatch):

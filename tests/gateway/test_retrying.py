@@ -6,7 +6,7 @@ import httpx
 import pytest
 
 from relay.client import SILENCE_S, Client, RelayError
-from relay.gateway.errors import error_for
+from relay.gateway.errors import bad_field, error_for
 from relay.placement.record import Reason
 from relay.placement.timing import Timing
 from tests.gateway.readings import connect
@@ -91,3 +91,28 @@ def test_a_final_error_is_final_from_a_gateway_that_has_yet_to_be_upgraded(monke
 
     with Client("http://127.0.0.1:1") as client, pytest.raises(RelayError, match="Do not use it"):
         list(client.complete("a"))
+
+
+@pytest.mark.parametrize("with_other_models", [2, 3])
+def test_a_stream_is_given_up_only_if_every_gateway_has_another_model(monkeypatch, with_other_models):
+    error, asked = bad_field("resume", "is another model's", "fingerprint_mismatch"), []
+
+    def reply(_, request: httpx.Request) -> httpx.Response:
+        if "resume" not in json.loads(request.content):
+            return httpx.Response(
+                200, content=event(ENDING | {"choices": [CHOICE | {"finish_reason": None}]})
+            )
+        asked.append(request.url.port)
+        if len(asked) > with_other_models:
+            return httpx.Response(200, content=event(ENDING))
+        return httpx.Response(error.status, json=error.body())
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", reply)
+
+    with Client([f"http://127.0.0.1:{port}" for port in (1, 2, 3)]) as client:
+        if with_other_models == 2:
+            assert [chunk.text for chunk in client.complete("a")] == ["a", "a"]
+        else:
+            with pytest.raises(RelayError, match="another model's"):
+                list(client.complete("a"))
+    assert sorted(asked) == [1, 2, 3]

@@ -1,10 +1,12 @@
 """Checks a `resume` that names no fingerprint, since its stream may have begun on another model.
 
 Output is a function of the request. So if this model writes those very tokens, going on mixes nothing.
+The same replay scores a resumed Response's last tokens, if their text had been held back.
 """
 
 from msgspec.structs import replace
 
+from relay.backend.interface import Logprobs
 from relay.fields import Tokens
 from relay.gateway.api.writers import KEEP_ALIVE_S
 from relay.gateway.cores import Stream
@@ -21,14 +23,16 @@ REPLAY_TERMS = Terms(queued_s=None, was_queued=True)  # A resumed stream is neve
 _FIRST = -(2**31)  # Among its tenant's.
 
 
-def replay_of(job: Job, resumed: Tokens) -> Job:
+def replay_of(job: Job, resumed: Tokens, *, is_scored: bool) -> Job:
     """The tokens are their own drafts."""
-    sampling = replace(job.sampling, logprobs=None, prompt_logprobs=None)
+    logprobs = job.sampling.logprobs if is_scored else None
+    sampling = replace(job.sampling, logprobs=logprobs, prompt_logprobs=None)
     return replace(job, sampling=sampling, prediction=resumed, speculate=True, trace=False, priority=_FIRST)
 
 
-async def check_replay(stream: Stream, resumed: Tokens) -> None:
-    """Raises ApiError or StreamError."""
+async def check_replay(stream: Stream, resumed: Tokens) -> list[Logprobs]:
+    """Returns their scores, if the job asks for any. Raises ApiError or StreamError."""
+    scores: list[Logprobs] = []
     while resumed:
         progress = await stream.read(KEEP_ALIVE_S)
         written = tuple(progress.tokens[: len(resumed)])
@@ -36,4 +40,6 @@ async def check_replay(stream: Stream, resumed: Tokens) -> None:
             raise bad_field("resume", NOT_ITS_TOKENS, "fingerprint_mismatch")
         if progress.is_out_of_room:
             raise StreamError(Reason.TOO_LARGE)
+        scores += progress.logprobs[: len(written)]
         resumed = resumed[len(written) :]
+    return scores

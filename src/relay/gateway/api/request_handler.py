@@ -59,7 +59,7 @@ class RequestHandler(Response):
         self._admissions, self._metrics, self._arrived_s = admissions, metrics, arrived_s
         self._streams: dict[int, Stream] = {}  # Those that are open, by choice.
         self._is_room_known = bool(request.room_slots)
-        self._checking: asyncio.Task[None] | None = None  # Of a `resume` that has no fingerprint.
+        self._checking: asyncio.Task[None] | None = None  # Of resumed tokens that are generated again.
         self._outcome = "disconnected"
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -160,27 +160,32 @@ class RequestHandler(Response):
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
         if self._request.is_by_tokens_alone:
-            await self._begin_check(choice, keys)
+            await self._begin_check(choice, keys, trusted=0)
         elif self._request.scored_tokens and not self._request.has_fingerprint:
             raise bad_field("resume", NO_TOKENS_TO_CHECK, "fingerprint_mismatch")
+        elif unscored := _unscored(choice):
+            await self._begin_check(choice, keys, trusted=len(resumed) - unscored)
         else:
             await self._start(choice, keys)
 
-    async def _begin_check(self, choice: Choice, keys: Keys) -> None:
-        resumed, self._reply.is_vouched_for = self._request.resumed, False
-        job, item = replay_of(choice.job, resumed), self._receipt.item(choice)
-        unbilled = dataclasses.replace(item, line=lambda: None)
+    async def _begin_check(self, choice: Choice, keys: Keys, trusted: int) -> None:
+        """Generates the resumed tokens again, but for the first so many."""
+        resumed, self._reply.is_vouched_for = self._request.resumed, not self._request.is_by_tokens_alone
+        job = replay_of(choice.job, resumed, is_scored=bool(_unscored(choice)))
+        unbilled = dataclasses.replace(self._receipt.item(choice), line=lambda: None)
         self._streams[choice.index] = await self._admissions.cluster.start(
-            job, (), keys, unbilled, REPLAY_TERMS
+            job, resumed[:trusted], keys, unbilled, REPLAY_TERMS
         )
-        self._checking = asyncio.create_task(self._start_once_checked(choice, keys))
+        self._checking = asyncio.create_task(self._start_once_checked(choice, keys, trusted))
         # A long check goes on after the 200, so that the client hears keep-alives.
         left_s = self._arrived_s + CHECK_BEFORE_STATUS_S - time.monotonic()
         if (await asyncio.wait([self._checking], timeout=max(left_s, 0)))[0]:
             self._checking.result()
 
-    async def _start_once_checked(self, choice: Choice, keys: Keys) -> None:
-        await check_replay(self._streams[choice.index], self._request.resumed)
+    async def _start_once_checked(self, choice: Choice, keys: Keys, trusted: int) -> None:
+        scores = await check_replay(self._streams[choice.index], self._request.resumed[trusted:])
+        if choice.text_tokens and _unscored(choice):
+            choice.text_tokens.score_held(scores)
         self._streams.pop(choice.index).close()
         self._reply.is_vouched_for = True
         await self._start(choice, keys)
@@ -277,6 +282,11 @@ class RequestHandler(Response):
             completion_tokens=sum(len(choice.output.tokens) for choice in self._choices),
             duration_s=round(time.monotonic() - self._arrived_s, 3),
         )
+
+
+def _unscored(choice: Choice) -> int:
+    """How many of the resumed tokens may have scores that the client has yet to be sent."""
+    return choice.text_tokens.held if choice.text_tokens and not choice.has_ended else 0
 
 
 def _write_if_plain(

@@ -4,7 +4,7 @@ Responses reports log-probabilities with each piece of text, which the parser ma
 """
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from relay.backend.interface import Logprobs
@@ -44,6 +44,16 @@ class TextTokens:
 
     def forget_found(self) -> None:
         self._found.clear()
+
+    @property
+    def held(self) -> int:
+        """How many of the last tokens may yet turn out to have written text."""
+        return len(self._pending)
+
+    def score_held(self, scores: Sequence[Logprobs]) -> None:
+        """`scores` end with the last token's."""
+        pairs = zip(self._pending, scores[len(scores) - self.held :], strict=True)
+        self._pending = deque(each._replace(logprobs=score) for each, score in pairs)
 
     def _tokens_of(self, text: str) -> Iterator[Written]:
         if text not in self._unread:

@@ -55,7 +55,7 @@ class ChunkedReply(Reply):
         self._kept = [Blocks() for _ in choices]
         self._begun: set[int] = set()  # The choices that have had a chunk.
         self._kept_prompt_logprobs: dict[int, _GrowingList] = defaultdict(_GrowingList)
-        self._accepted_predictions = 0
+        self._accepted_predictions = self._rejected_predictions = 0  # Until the output is whole.
         self._gaps: list[list[bytes]] = []
 
     def on_began_under(self, context: int | None) -> None:
@@ -114,6 +114,7 @@ class ChunkedReply(Reply):
         outputs = (choice.output.tokens for choice in self._choices)
         if prediction := self._choices[0].job.prediction:
             self._accepted_predictions = await count_accepted(prediction, outputs, self._request.tenant)
+            self._rejected_predictions = len(prediction) * len(self._choices) - self._accepted_predictions
 
     def whole_error(self, error: ApiError, committed: Json) -> Iterator[bytes]:
         for number, part in enumerate(encode(self.error_body(error, committed)).split(_GAP)):
@@ -171,10 +172,10 @@ class ChunkedReply(Reply):
             "prompt_tokens_details": {"cached_tokens": self._cached_tokens},
         }
         details = {"reasoning_tokens": self._reasoning_tokens} if self._reasoning_tokens else {}
-        if predicted := len(self._choices[0].job.prediction) * len(self._choices):
+        if self._choices[0].job.prediction:
             details |= {
                 "accepted_prediction_tokens": self._accepted_predictions,
-                "rejected_prediction_tokens": predicted - self._accepted_predictions,
+                "rejected_prediction_tokens": self._rejected_predictions,
             }
         return (usage | {"completion_tokens_details": details}) if details else usage
 
