@@ -22,3 +22,4 @@ Writing the escape for the model was considered. But a replacement is one token,
 ## Cost
 
 With [W586](w586-quote-before-a-comma.md) and [W422](w422-guidance-replaces-a-value.md), 21 of the toy's 200 answers with a name and an age fail, where 2 did.
+Under ten plain schemas, so do 4 of SmolLM2 135M's 60 answers. One had `4.5` for an integer, and three a character that JSON refuses.
