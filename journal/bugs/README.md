@@ -158,7 +158,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
 | [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | **open** |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | **open** |  |
-| [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | **open** |  |
+| [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | **partly mended** |  |
 | [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | **open** |  |
 | [W367](w367-replace-moves-the-commit.md) | `relay model replace` by a Hub id with no revision took the newest commit | mended |  |
 | [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
@@ -182,6 +182,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W612](w612-flags-for-a-removed-model.md) | Flags for a removed model did nothing, in silence | mended |  |
 | [W621](w621-half-a-failed-setting-is-inherited.md) | Half of a `relay config set` held, though it exited 1 | mended |  |
 | [W622](w622-a-failed-setting-holds-on-a-full-disk.md) | On a full disk, `relay config set` failed and yet held | mended |  |
+| [W585](w585-raw-line-break-cut-a-string.md) | A raw line break or an unknown escape cut or changed a guided string | mended |  |
+| [W586](w586-quote-before-a-comma.md) | A guided string was cut at a bare quote that a comma, a colon or a bracket followed | mended |  |
+| [W587](w587-late-result-was-another-calls.md) | A late or stray result was shown as another call's | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -282,7 +285,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H325](h325-silence-after-the-last-token.md) | A stream had no keep-alive for 15 s after its last token | mended |  |
 | [H330](h330-what-others-defaults-do.md) | What systemd, the proxies, the SDKs and `fsync` do by default | mended |  |
 | [H351](h351-restarted-worker-fetched-other-layers.md) | A restarted worker fetched layers that were not its own | mended |  |
-| [H365](h365-a-word-that-is-always-a-control-token.md) | A message with a word that is always a control token gets a 400 | **open** |  |
+| [H365](h365-a-word-that-is-always-a-control-token.md) | A message with a word that is always a control token gets a 400 | **partly mended** |  |
 | [H369](h369-three-small-breaches.md) | A failed reply lacked its log-probabilities, two tracebacks, and too many bytes of headers | mended |  |
 | [H376](h376-drain-beside-a-stopping-gateway.md) | `relay drain` took the last gateway that served, if the other had had SIGTERM | mended |  |
 | [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that is still being read when its front must exit has no ending | **open** |  |
@@ -300,7 +303,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H474](h474-client-retried-an-older-gateways-error.md) | The client retried a final error from a gateway of 0.5 | mended |  |
 | [H394](h394-a-long-wait-was-called-a-stall.md) | A request that had only waited its turn ended `stalled` | mended |  |
 | [H473](h473-carried-stream-did-not-ask-for-room.md) | A carried stream failed beside a spare that could hold it | mended |  |
-| [H329](h329-overload-feeds-itself.md) | An overload of the gateways' agents feeds itself | **open** |  |
+| [H329](h329-overload-feeds-itself.md) | An overload of the gateways' agents feeds itself | mended |  |
 | [H481](h481-code-after-call-fails-it.md) | A block of code after a call failed the call | mended |  |
 | [H482](h482-named-draft-dropped.md) | One newer keyword switched off the draft that a schema named | mended |  |
 | [H485](h485-prose-after-forced-call.md) | A forced call in tags fails if long prose would follow it | **open** |  |
@@ -315,6 +318,23 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H611](h611-one-lost-model-stops-the-other.md) | Losing the weights of one of two models stopped the only gateway | mended |  |
 | [H613](h613-unconfirmed-change-stops-a-reboot.md) | A replacement that was never confirmed stopped a reboot | mended |  |
 | [H614](h614-restore-needs-a-deleted-draft-model.md) | A restore needed a draft model that had been deleted | mended |  |
+| [H331](h331-front-keeps-finished-requests.md) | A front's memory grew with the requests that it had served | mended |  |
+| [H530](h530-long-scored-response-is-too-large.md) | A Response with 20 rivals for each token ends `reply_too_large` after about 9,000 tokens | **open** |  |
+| [H531](h531-impossible-uri-got-a-500.md) | A required `uri` that no listed value fits got a 500, and not a 400 | mended |  |
+| [H532](h532-large-gbnf-is-too-costly.md) | A valid GBNF grammar that recurs and lists thousands of names is `too_costly` | **open** |  |
+| [H540](h540-one-machine-cannot-fetch.md) | A change that one machine cannot fetch stops the only ring for seven minutes | **open** |  |
+| [H541](h541-stage-lost-in-a-change.md) | A stage that is lost during a change of model may have no spare | **open** |  |
+| [H542](h542-old-disk-restarts-every-worker.md) | A gateway that returned on a disk of 0.3 or 0.4 made every worker restart twice | mended |  |
+| [H543](h543-interrupted-hub-update.md) | After an interrupted update from the Hub, an offline start failed | mended |  |
+| [H544](h544-front-keeps-old-arithmetic.md) | A front uses no core once every core's arithmetic has changed | **open** |  |
+| [H545](h545-two-slow-stages.md) | Two slow stages both stay, and one gateway's bad path replaces a sound one | **open** |  |
+| [H546](h546-tight-fit-is-missed.md) | Many unlike machines that only just hold the model may form no ring | **open** |  |
+| [H547](h547-unnamed-sites-found-no-cell.md) | Machines at sites that `--sites` does not name never found a cell | **open** |  |
+| [H548](h548-replacement-never-loads.md) | A replacement that never finishes loading keeps its stage from a sound spare | **open** |  |
+| [H549](h549-gateways-restart-on-full-disks.md) | If most gateways restart on full disks, no ring is formed or mended | **open** |  |
+| [H590](h590-built-in-calls-opened-invalid.md) | A streamed call of a built-in tool opened with an invalid item | mended |  |
+| [H592](h592-valid-file-and-choice-refused.md) | A file with a whole `<parameter name=...>` element failed under MiniMax, and a `choice` with DEL got a 400 | mended |  |
+| [H593](h593-plain-enum-failed.md) | An `enum` of labels such as `technical_support` failed with small models | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -425,6 +445,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T566](t566-chats-wait-out-a-slow-prefill.md) | Chats wait out the prefill of a prompt that needs nearly all of the KV cache | **open** |  |
 | [T567](t567-a-flood-of-new-names.md) | A flood of new names can have a quiet tenant refused | **open** |  |
 | [T568](t568-late-refusals-on-full-cores.md) | On full cores, refusals came late | mended |  |
+| [T303](t303-silent-during-a-trial.md) | Under a schema, a stream has no token for as long as a trial lasts | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
@@ -443,3 +464,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D300](d300-a-test-trusted-a-stale-view.md) | A test of fronts failed now and then | mended |  |
 | [D301](d301-loosened-tests.md) | Fault tests had been loosened | mended |  |
 | [D302](d302-tests-that-could-not-fail.md) | Some tests and checks could not fail | mended |  |
+| [D620](d620-reruns-hide-a-read-of-discarded-slots.md) | The simulator hardly noticed a stage that read discarded slots | mended |  |

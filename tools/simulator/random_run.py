@@ -104,9 +104,9 @@ class RandomRun:
     def play(self) -> Coverage:
         """Raises SimulationError, or whatever the code under test does."""
         sim = self.sim
-        self.provoke_rejects()
-        self._provoke_recovery()
-        self._provoke_race()
+        for provoke in (self.provoke_rejects, self._provoke_recovery, self._provoke_race):
+            provoke()
+            self._check_that_no_poison_was_read()
         self._inject_faults()
         self._say("heal")
         heal(sim)
@@ -120,6 +120,11 @@ class RandomRun:
         sim.run_until(self._has_tried_abandoned, "the abandoned suspects to be tried", SETTLING_S)
         sim.run_until(self._pages_are_free, "every page to be free", FREEING_S)
         return self._coverage()
+
+    def _check_that_no_poison_was_read(self) -> None:
+        """Discarded slots hold NaN. A stream that meets one is run again, so its tokens would not show it."""
+        if any(worker.runner.nan_guard.events for worker in self.sim.workers.values()):
+            raise SimulationError("a stage met a NaN before any was planted, so it read a discarded slot")
 
     def _is_mended(self) -> bool:
         """Gateways take a hung first stage for a slow one at first, so their word is not enough."""
