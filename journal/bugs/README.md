@@ -185,6 +185,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W585](w585-raw-line-break-cut-a-string.md) | A raw line break or an unknown escape cut or changed a guided string | mended |  |
 | [W586](w586-quote-before-a-comma.md) | A guided string was cut at a bare quote that a comma, a colon or a bracket followed | mended |  |
 | [W587](w587-late-result-was-another-calls.md) | A late or stray result was shown as another call's | mended |  |
+| [W588](w588-resumed-response-lost-scores.md) | A resumed Response lost the log-probabilities of held text | mended |  |
+| [W589](w589-own-client-miscounted-a-prediction.md) | Relay's own client called every predicted token rejected | mended |  |
+| [W662](w662-resume-took-a-shorter-requests-prompt.md) | A `resume` by tokens alone went on from the uncut prompt of a shorter request | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -335,6 +338,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H590](h590-built-in-calls-opened-invalid.md) | A streamed call of a built-in tool opened with an invalid item | mended |  |
 | [H592](h592-valid-file-and-choice-refused.md) | A file with a whole `<parameter name=...>` element failed under MiniMax, and a `choice` with DEL got a 400 | mended |  |
 | [H593](h593-plain-enum-failed.md) | An `enum` of labels such as `technical_support` failed with small models | mended |  |
+| [H591](h591-own-client-gave-up-at-another-edition.md) | Relay's own client gave a stream up at a gateway of another edition | mended |  |
+| [H661](h661-shorter-request-failed-a-resume.md) | An earlier, shorter request made a resumed chat end `cache_too_small` | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -446,6 +451,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T567](t567-a-flood-of-new-names.md) | A flood of new names can have a quiet tenant refused | **open** |  |
 | [T568](t568-late-refusals-on-full-cores.md) | On full cores, refusals came late | mended |  |
 | [T303](t303-silent-during-a-trial.md) | Under a schema, a stream has no token for as long as a trial lasts | **open** |  |
+| [T306](t306-exceptions-in-the-documents.md) | The documents gained exceptions to their promises | **partly mended** |  |
+| [T569](t569-times-on-too-few-cores.md) | Where nodes wait for cores, promises of time are missed | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
