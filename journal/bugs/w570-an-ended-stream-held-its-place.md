@@ -12,11 +12,11 @@ An ending freed the place only for the core that told of it. The dead core's cla
 
 ## Fix
 
-An ending also frees it for any core that has been silent since the stream was carried away.
+A core tells the arbiter each stream's ticket, which its front raises at every try. Only the latest try holds the place.
 
 ## Test
 
-`test_a_carried_stream_that_ends_frees_its_place_at_a_silent_core` in `tests/gateway/test_tenant_limits.py`.
+`test_a_carried_stream_holds_its_place_until_it_ends_at_its_latest_core` in `tests/gateway/test_tenant_limits.py`.
 
 ## Cost
 

@@ -175,16 +175,18 @@ def test_a_stream_whose_end_was_told_to_another_arbiter_gives_up_its_place():
     assert arbiter.allows(arbiter.new(), 0.5)
 
 
-@pytest.mark.parametrize("is_lost", [True, False], ids=["its first core is lost", "it has gone back there"])
-def test_a_carried_stream_that_ends_frees_its_place_at_a_silent_core(is_lost):
-    claim = (arbiter := Arbiter(max_streams=1)).new()
+@pytest.mark.parametrize("wakes_s", [None, 0.5, FORGET_S + 1])
+def test_a_carried_stream_holds_its_place_until_it_ends_at_its_latest_core(wakes_s):
+    claim, at_s = (arbiter := Arbiter(max_streams=1)).new(), wakes_s or 0.5
+    carried = replace(claim, ticket=1)
     arbiter.tell("first", 0, running(claim, 1))
-    arbiter.tell("second", 0.1, running(claim, 2))
-    if not is_lost:
-        arbiter.tell("first", 0.2, running(claim, 3))
-    arbiter.tell("second", 0.3, ended(claim, 3))
+    arbiter.tell("second", at_s - 0.1, running(carried, 1))
+    for use in (running(claim, 2), ended(claim, 2), running(claim, 2)) if wakes_s else ():
+        arbiter.tell("first", at_s, use)
+        assert not arbiter.allows(arbiter.new(), at_s)
+    arbiter.tell("second", at_s, ended(carried, 3))
 
-    assert arbiter.allows(arbiter.new(), 0.4) == is_lost
+    assert arbiter.allows(arbiter.new(), at_s)
 
 
 async def starts(limits: Limits, held: ExitStack, prompt: int = 1) -> bool:

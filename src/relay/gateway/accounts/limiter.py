@@ -33,6 +33,7 @@ class Use(Struct, frozen=True, array_like=True, gc=False):
     reserved_tokens: int | None  # Its output counts as at least so many. None once it has ended.
     paid_tokens: int | None = None  # Of its output, under this limiter or an earlier. None if it is new.
     choices: int = 1
+    ticket: int = 0  # Its front's. A try with a lower one has been given up.
 
 
 class Call(Struct, frozen=True):
@@ -69,7 +70,7 @@ class _Request:
     serial: str
     since_s: float
     ended_s: float = 0  # When a core last let a stream of it go.
-    placed_s: dict[int, float] = field(default_factory=dict)  # By choice, when a core last took it up.
+    tickets: dict[int, int] = field(default_factory=dict)  # By choice, the latest.
     passes: int = 0  # Claims that its own debt may yet not refuse.
     prompt_tokens: int = 0
     outputs: dict[int, int] = field(default_factory=dict)  # By choice, once it is accepted.
@@ -144,6 +145,12 @@ class Limiter:
         request.prompt_tokens = max(request.prompt_tokens, use.prompt_tokens)
         if use.output_tokens is not None:
             outputs[choice] = max(outputs.get(choice, 0), use.output_tokens)
+        if use.ticket < request.tickets.setdefault(choice, use.ticket):
+            return request
+        if use.ticket > request.tickets[choice]:  # It has been carried, perhaps from a core that is lost.
+            request.tickets[choice] = use.ticket
+            for other in request.reserved.pop(choice, ()):
+                self._held.get(other, set()).discard((request, choice))
         request.release(choice, _AWAITED)
         if use.reserved_tokens is None:
             request.release(choice, core)
@@ -151,13 +158,7 @@ class Limiter:
             self._held[core].discard((request, choice))
             self._recent.add(request)
             request.ended_s = now_s
-            for other in list(request.reserved.get(choice, ())):
-                if self._called_s[other] < request.placed_s[choice]:  # Silent since it was carried away.
-                    self._held[other].discard((request, choice))
-                    request.release(choice, other)
         else:
-            if core not in request.reserved.get(choice, ()):
-                request.placed_s[choice] = now_s
             self._held[core].add((request, choice))
             request.reserved.setdefault(choice, {})[core] = use.reserved_tokens
         return request

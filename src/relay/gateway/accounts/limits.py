@@ -43,7 +43,13 @@ class Hold:
         reserved = min(job.max_tokens, (0 if start.is_carried else committed) + RESERVED_TOKENS)
         names = job.tenant, label.serial or secrets.token_hex(12), start.choice
         self.claim = Use(
-            *names, max(label.prompt_tokens, len(job.prompt)), None, reserved, None, label.choices
+            *names,
+            max(label.prompt_tokens, len(job.prompt)),
+            None,
+            reserved,
+            None,
+            label.choices,
+            start.ticket,
         )
         self._paid: int | None = None
 
