@@ -186,6 +186,17 @@ def test_an_answer_counts_once_whichever_of_its_resumes_name_it(bill, named):
     assert bill(story) == Counts(1, 10, 0, 100)
 
 
+@pytest.mark.parametrize("is_reported", [True, False])
+def test_the_id_of_a_resume_that_came_to_nothing_leads_to_its_answer(bill, is_reported):
+    async def story(cluster):
+        await (first := await cluster.ask()).generate(30).end()
+        failed = await cluster.ask(resume=first.resume(), stream=is_reported)
+        await failed.fail(Reason.SHUTDOWN)
+        await cluster.answer(1, resume=failed.named())
+
+    assert bill(story) == Counts(1, 10, 0, 100)
+
+
 @pytest.mark.parametrize("change", ["prompt", "last token", "logit_bias"])
 def test_an_answers_id_pays_for_no_other_text(bill, change):
     async def story(cluster):

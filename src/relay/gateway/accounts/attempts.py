@@ -39,6 +39,7 @@ class Attempt:
         self.detail = row.detail or _plain_detail(copies)
         self.counts = bool(self.detail.prompt_tokens) or not row.detail
         self.answer = self.detail.answer or serial_of(row.line)  # As in its reply's id.
+        self.is_traced = False  # That id is a known first attempt's. Any other may be a failed resume's.
         self.is_complete = self.detail.ending == Ending.COMPLETE
         self.length = row.counts.output_tokens  # Or that of what it took over, if that is greater.
         # It neither takes over nor is taken over: a resume that came to nothing, or an end with no marks.
@@ -57,9 +58,8 @@ class Attempt:
 
     def follows(self, earlier: "Attempt") -> bool:
         ours, theirs = self.detail, earlier.detail
-        # Its client may know it by another id, if it is plain, was made from a stub, or named none itself.
-        is_surely_named = theirs.began_ms and (theirs.answer or not theirs.is_resume)
-        if ours.answer and is_surely_named and earlier.answer != ours.answer:
+        may_be_renamed = not earlier.row.detail or (theirs.is_resume and not theirs.answer)
+        if self.is_traced and earlier.answer != self.answer and not may_be_renamed:
             return False
         brought, had = self.row.resumed_tokens, earlier.row.counts.output_tokens
         is_later = not ours.began_ms or theirs.began_ms <= ours.began_ms + ours.skew_ms(
@@ -81,6 +81,9 @@ def _plain_detail(copies: list[Row]) -> Detail:
 def choices_in(attempts: Iterable[Attempt]) -> list[list[Attempt]]:
     """They have one tenant, model, prompt and seed. A resume that follows none of them begins a choice."""
     in_order = sorted(attempts, key=attrgetter("order"))
+    firsts = {each.answer for each in in_order if not each.detail.is_resume}
+    for attempt in in_order:
+        attempt.is_traced = attempt.answer in firsts
     taken_over = _Takeovers([each for each in in_order if not each.is_apart]).earlier
     choices, going_on = list[list[Attempt]](), dict[Attempt | None, tuple[list[Attempt], int]]()
     for attempt in in_order:
