@@ -230,7 +230,11 @@ class Cores:
         terms: Terms = NEW,
     ) -> Stream:
         """Returns once a core has accepted it, to go on after `committed`. Raises StreamError or ApiError."""
-        if self.refuses:
+        # A choice that follows its own replay has been admitted already.
+        grant = (
+            item.bill.grant if item and item.bill.grant and item.bill.grant.choice == item.choice else None
+        )
+        if self.refuses and not grant:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
         held = HeldStream(
             keys,
@@ -239,6 +243,7 @@ class Cores:
             item,
             terms.room_slots,
             terms.queued_s,
+            grant,
             was_placed=terms.was_queued,
             since_s=self._host.now_s(),
             spec=spec,

@@ -82,6 +82,7 @@ class Carried:
 
 
 def digest_of_job(job: Job) -> bytes:
-    """A stream that has had its prompt's scores does not ask for them again, and is still the same job."""
-    job = replace(job, sampling=replace(job.sampling, prompt_logprobs=None))
+    """Of what decides its tokens. So a job is the same after its prompt's scores, and as its own replay."""
+    sampling = replace(job.sampling, logprobs=None, prompt_logprobs=None)
+    job = replace(job, sampling=sampling, prediction=(), speculate=True, trace=False, priority=0)
     return hashlib.sha256(msgspec.msgpack.encode(job)).digest()
