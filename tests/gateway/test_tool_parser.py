@@ -152,5 +152,18 @@ def test_without_parallel_calls_the_first_ends_the_output():
     assert read(TAGGED, written(TAGGED, {}) * 2, one_call=True) == [("f", "{}")]
 
 
+@pytest.mark.parametrize("more", ["", written(TAGGED, {})])
+def test_without_parallel_calls_the_text_after_the_call_is_kept(more):
+    text = written(TAGGED, {}) + "\nDone." + more
+
+    assert read(TAGGED, text, one_call=True) == [("f", "{}"), ("text", "Done.")]
+
+
+def test_two_thoughts_do_not_run_together():
+    text = "<|start|>assistant".join(f"<|channel|>analysis<|message|>{each}<|end|>" for each in "12")
+
+    assert read(None, text, reasoning="harmony") == [("reasoning", "1\n2")]
+
+
 def test_a_fill_in_ends_where_the_block_does():
     assert read(None, "a\n    b\n\n      c\n  d", min_indent=4) == [("text", "a\n    b\n\n      c")]

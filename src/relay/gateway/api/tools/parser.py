@@ -88,7 +88,7 @@ class OutputParser:
                 rest.release()
             else:
                 self._make(rest.last_calls())
-        self.parts.is_reasoning = False
+        self.parts.end_thought()
 
     def _make(self, calls: list[Call] | None) -> None:
         if calls is None:

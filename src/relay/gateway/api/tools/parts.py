@@ -55,6 +55,7 @@ class Parts:
         self._after_call: list[str] | None = None  # The text since it was closed, if it has been.
         self._last_char = " "  # Of the text that has been passed on.
         self._is_parted = False  # From that, by a call or a message's end.
+        self._has_thought = self._follows_thought = False
         self._has_slipped = False
         self._held: list[Delta] = []  # All since the first slip.
         self._held_calls: list[Call] = []
@@ -65,7 +66,12 @@ class Parts:
 
     def reasoning(self, text: str) -> None:
         if text:
-            self._add(Delta("reasoning", text))
+            self._add(Delta("reasoning", "\n" * self._follows_thought + text))
+            self._has_thought, self._follows_thought = True, False
+
+    def end_thought(self) -> None:
+        """Clients join all the reasoning, so any more begins on a new line."""
+        self.is_reasoning, self._follows_thought = False, self._has_thought
 
     def text(self, text: str) -> None:
         require(not (self._has_slipped and text.strip()))
@@ -126,7 +132,7 @@ class Parts:
         call = Call(self._open_call[0], "".join(self._open_call[1:]))
         (self._held_calls if self._has_slipped else self.finished).append(call)
         self._add(Delta("end", "", self.calls - 1))
-        ends_output = self._syntax.one_call or self._syntax.calls is CallFormat.HARMONY
+        ends_output = self._syntax.calls is CallFormat.HARMONY
         if not (ends_output or self._has_slipped):
             self._pass_on(text)
 
