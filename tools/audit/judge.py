@@ -330,6 +330,11 @@ class Judge:
         elif code == "invalid_output" and true and true.is_invalid:
             ours, theirs = ((each.get("committed") or {}).get("token_ids") for each in (error, true.error))
             self.check("P1 P14", len(parts) > 1 or ours == theirs, f"{name} became invalid at another token")
+        elif code == "cache_too_small":
+            held = len(error.get("committed", {}).get("token_ids", ()))
+            room = min((each["room"] for each in faults if "room" in each), default=None)
+            is_due = room and len(body["prompt"]) + body["max_tokens"] > room
+            self.check("P6", is_due, f"{name} ended with cache_too_small after {held} tokens, though it had room")
         elif code != "harmful":
             is_due = code == "shutdown" and any(attempt["url"] in each["gateways"] for each in faults)
             self.check("P6", is_due, f"{name} ended with the error {code}: {error.get('message')}")

@@ -284,3 +284,21 @@ async def hybrid(run: Run) -> None:
 async def windowed(run: Run) -> None:
     """A tiny Gemma 3 with an EAGLE-3 head, on twins."""
     await other_model(run, "windowed", f"--draft-model={run.folder / 'windowed' / 'head'}")
+
+
+async def streak(run: Run) -> None:
+    """Five stages are killed, each as soon as the ring has mended. The same few streams meet them all."""
+    async with run.cluster(Up, "--profile=lan", "--layer-step-ms=5") as up:
+
+        async def has_mended() -> bool:
+            (ring,) = (await up.status())["rings"]
+            return ring["state"] == "serving" and ring["generation"] > generation
+
+        async with (
+            run.load(up, 4, lambda rng: plain(rng, max_tokens=400, speculation="off") | {"is_never_cut_by": "P98"}),
+            run.fault(up, "second fault", "five stages are killed in a row", await up.nodes(url=None), count=5),
+        ):
+            for _ in range(5):
+                generation = (await up.status())["rings"][0]["generation"]
+                await up.harm("kill", await up.stage(run.rng.randrange(4)), 0)
+                run.saw("P4", "the ring mends", await eventually(has_mended, 60))

@@ -1,15 +1,17 @@
-"""Resumes that no fault has to bring about: from anywhere in an answer, by its tokens alone."""
+"""Resumes: from anywhere in an answer, after a hang-up, of single choices, and on a smaller KV cache."""
 
 import asyncio
 import json
+import os
 import random
 import shutil
+import signal
 import time
 
-from clusters import Up
+from clusters import Unequal, Up, core_of, eventually
 from replies import WITH_IDS, readings
 from run import PATIENCE_S, TOY, Run, attempt, resumption
-from workload import plain, rich
+from workload import excerpt, plain, rich
 
 ANSWERS = 24
 CACHE_TOKENS = 8192
@@ -45,11 +47,15 @@ async def resume_on_each_gateway(run: Run, up: Up, what: str, request: dict, who
     return made
 
 
-async def resumes(run: Run) -> None:
-    """Two gateways, and a copy of the toy whose context is longer than the KV cache."""
+def lengthen_the_context(run: Run) -> None:
     run.model = str(folder := shutil.copytree(TOY, run.folder / "toy"))
     config = folder / "config.json"
     config.write_text(json.dumps(json.loads(config.read_text()) | {"max_position_embeddings": 2 * CACHE_TOKENS}))
+
+
+async def resumes(run: Run) -> None:
+    """Two gateways, and a copy of the toy whose context is longer than the KV cache."""
+    lengthen_the_context(run)
     async with run.cluster(Up, f"--kv-cache-tokens={CACHE_TOKENS}", "--profile=lan", gateways=2, spares=0) as up:
         asked = await asyncio.gather(*(run.ask(up, resumable(run.rng), retries=False) for _ in range(ANSWERS)))
         made = [await resume_on_each_gateway(run, up, "a resume", each, *each["attempts"]) for each in asked]
@@ -59,3 +65,83 @@ async def resumes(run: Run) -> None:
         cut = plain(run.rng, prompt=too_long, max_tokens=40, truncate_prompt_tokens=-1, speculation="off")
         whole, what = await send(up, cut, up.urls[0]), "a resume whose prompt was cut"
         run.saw("", what, await resume_on_each_gateway(run, up, what, cut, whole))
+
+
+async def hang_ups(run: Run) -> None:
+    """Each client is a tenant. It leaves its stream, perhaps behind a proxy that reads on, and resumes elsewhere."""
+    run.is_metered = True
+
+    def leaving(number: int) -> dict:
+        request, how = resumable(run.rng), {"leaves_after": run.rng.randrange(2, 12), "is_proxied": number % 2 == 0}
+        request["body"]["user"] = f"u{number}"
+        return request | {"at_first": how, "keeps_fingerprint": number % 4 < 2}
+
+    async with run.cluster(Up, "--profile=lan", gateways=2, spares=0) as up:
+        asked = await asyncio.gather(*(run.ask(up, leaving(number)) for number in range(ANSWERS)))
+        run.saw("", "most answers were resumed", sum(bool(x["attempts"][-1]["resume"]) for x in asked) > ANSWERS / 2)
+
+
+async def choices(run: Run) -> None:
+    """A list of prompts has two choices for each. Each must equal a request of its own, and resume by itself."""
+    async with run.cluster(Up, "--profile=lan", gateways=2, spares=0) as up:
+        for tenant, more in {"a": {}, "b": {"echo": True}, "c": {"ignore_eos": False, "min_tokens": 20}}.items():
+            prompts = [excerpt(run.rng, run.rng.randrange(20, 400)) for _ in range(3)]
+            batch = plain(run.rng, prompt=prompts, n=2, max_tokens=40, temperature=1, user=tenant, **more)
+            (whole,) = readings(batch | {"attempts": [await send(up, batch, up.urls[0])]})
+            run.saw("P3", "the choices of a list", sorted(whole.choices), list(range(6)))
+            for index, choice in whole.choices.items():
+                body = batch["body"] | {"prompt": prompts[index // 2], "n": 1, "seed": choice.seed}
+                single = batch | {"body": body, "is_plain": False}
+                *_, alone = readings(await run.ask(up, single | {"body": body | {"user": "alone"}}))
+                ours, its = ([each.tokens, each.text, each.finish] for each in (choice, alone.choices[0]))
+                run.saw("P15", "a choice of a list, beside a request of its own", ours, its)
+                had = choice.tokens[: run.rng.randrange(1, 20)]
+                resume = {"token_ids": had, "system_fingerprint": next(iter(whole.fingerprints))}
+                end, (tokens, *_) = held(single, await send(up, single, run.rng.choice(up.urls), resume))
+                run.saw("P26", "a choice that is resumed by itself", [end, had + tokens], ["complete", choice.tokens])
+            rows = [x for x in json.loads(await up.admin(up.machines[0], "usage", "--json")) if x["tenant"] == tenant]
+            billed = [sum(row[name] for row in rows) for name in ("requests", "prompt_tokens", "output_tokens")]
+            run.saw(
+                "P113", "the usage of a list that was resumed", billed, [1, whole.prompt_tokens, whole.output_tokens]
+            )
+
+
+async def smaller_spare(run: Run) -> None:
+    """A long request's worker is lost before its first token, and then its core. The spare cannot hold its answer."""
+    lengthen_the_context(run)
+    flags, options = ("--sites=sydney", "--no-worker"), {"joiners": ["sydney"], "memory_gb": [1, 0.45, 1]}
+    async with run.cluster(Unequal, *flags, node_flags=["--layer-row-us=100"], **options) as cluster:
+
+        async def context() -> int:
+            return (await cluster.call("/health"))[1].get("max_model_len", 0)
+
+        async def is_large() -> bool:
+            return await context() > room
+
+        async def is_small() -> bool:
+            return await context() == room
+
+        async def leave_the_small_one() -> None:
+            cluster.power_off(small)
+            run.saw("", "the large worker serves", await eventually(is_large, 60))
+            small.start()
+
+        (gateway, small), room = cluster.machines, await context()
+        large = cluster.add("sydney", "join", await cluster.admin(gateway, "token"))
+        cluster.size += 1
+        await leave_the_small_one()
+        await cluster.started()
+        (core,) = map(core_of, await cluster.nodes(role="gateway"))
+        request = plain(run.rng, prompt=[run.rng.randrange(1, 4000) for _ in range(room - 50)], max_tokens=150)
+        asking = asyncio.create_task(run.ask(cluster, request))
+        await asyncio.sleep(2)
+        async with run.fault(
+            cluster, None, "a worker is lost beside a smaller spare, and then the core", [], room=room
+        ):
+            cluster.power_off(large)
+            run.saw("", "the small worker took over", await eventually(is_small, 30))
+            os.kill(core["pid"], signal.SIGKILL)
+            await asyncio.wait([asking], timeout=30)
+            large.start()
+            await leave_the_small_one()
+            await asking
