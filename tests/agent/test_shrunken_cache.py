@@ -49,6 +49,12 @@ def test_a_new_setting_does_not_make_a_cut_answer_look_finished(machines: Machin
 
     assert reply["error"]["code"] == "cache_too_small"
 
+    # So does the next resume, and one whose prompt no longer fits. Neither is the client's mistake.
+    for prompt_tokens in room - 8, room + 8:
+        again = body | {"prompt": [5] * prompt_tokens, "resume": reply["error"]["committed"]}
+        refusal = httpx.post(f"{small.url}/v1/completions", json=again, timeout=None, trust_env=False)
+        assert (refusal.status_code, refusal.json()["error"]["code"]) == (503, "cache_too_small")
+
     def chat(**fields: object) -> dict:
         body = {"messages": [{"role": "user", "content": " self" * words}], "seed": 1, "ignore_eos": True}
         return httpx.post(

@@ -9,8 +9,9 @@ from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import room_for_output
 from relay.gateway.cores import Cells
-from relay.gateway.errors import ApiError
+from relay.gateway.errors import ApiError, error_for
 from relay.grammar.trials import MAX_TRIAL_TOKENS
+from relay.placement.record import Reason
 
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
 MAX_OPEN_CHOICES = 2048
@@ -85,6 +86,8 @@ class AdmissionControl:
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse one whose choices could never all fit, each with its whole prompt."""
         longest = max(len(prompt.job.prompt) for prompt in request.prompts)
+        if request.resumed and self.context <= longest < self._most_context:
+            raise error_for(Reason.CACHE_TOO_SMALL)
         must_fit = (
             request.prompts[0].stop_criteria.max_tokens if request.must_fit and not request.resumed else None
         )
