@@ -63,6 +63,8 @@ async def _check_schema(question: bytes) -> str | None:
 class History:
     """Implements `ContextHistory`."""
 
+    lag_s = 0.0
+
     def __init__(self) -> None:
         self._contexts, self._sizes = set[int](), defaultdict(set)
 

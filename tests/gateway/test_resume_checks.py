@@ -1,10 +1,12 @@
 """A `resume` goes on only with its own model, and with the room that its answer began with."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 
 from relay.gateway.api.served_model import ServedModel
 from tests.gateway.conversations import CHECKPOINT
-from tests.gateway.scripted import ScriptedGateway
+from tests.gateway.scripted import History, ScriptedGateway
 
 CHAT = "/v1/chat/completions"
 BODY = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 500, "seed": 1}
@@ -118,3 +120,13 @@ def test_a_chat_that_comes_before_any_ring_is_known_has_the_room_of_the_one_that
     reply = gateway.http.post(CHAT, json=BODY | {"stream": True})
 
     assert gateway.terms.room_slots == 0 and reply.text.count("_cut256") == reply.text.count("fp_") > 2
+
+
+def test_a_resume_waits_for_its_answers_line_to_come_from_another_gateway(gateway, monkeypatch):
+    monkeypatch.setattr(History, "lag_s", 600)
+    monkeypatch.setattr(History, "began_under", AsyncMock(side_effect=[None, 256]))
+    gateway.cache_slots = [256]
+
+    gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7]}})
+
+    assert gateway.terms.room_slots == 256

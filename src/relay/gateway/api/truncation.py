@@ -7,6 +7,8 @@ cluster's accounts are asked. If they do not know its answer, that has the whole
 it is refused if the cluster may have cut its prompt.
 """
 
+import asyncio
+import time
 from collections.abc import Set
 from typing import Protocol
 
@@ -21,9 +23,13 @@ from relay.gateway.interface import CONTEXTS_PATH, ORIGINS_PATH
 from relay.gateway.protocol.details import choices_digest, hash_of_prompt, tenants_digest
 from relay.gateway.protocol.messages import Ask, Keys
 
+ASK_EVERY_S = 0.5
+
 
 class ContextHistory(Protocol):
     """What the cluster remembers of its KV caches' sizes. Each method raises ApiError."""
+
+    lag_s: float  # How long an answer that began on another gateway may be unknown.
 
     async def record_context(self, context: int) -> None: ...
 
@@ -36,6 +42,8 @@ class ContextHistory(Protocol):
 
 class ClustersHistory:
     """Implements `ContextHistory`, by asking a core in the name of one client."""
+
+    lag_s = 5.0
 
     def __init__(self, cells: Cells, keys: Keys) -> None:
         self._cells, self._keys = cells, keys
@@ -81,8 +89,14 @@ async def _as_it_began(
         cuts = [_cut_to(each, request) for each in await history.past_contexts() if each in sizes]
     if not cuts and (request.must_fit or not admissions.may_fill_cache(request)):
         return request
-    ways = [(each, await _began_under(each, model, history)) for each in (request, *cuts)]
-    if len(known := [(each, size) for each, size in ways if size is not None]) == 1:
+    until_s = time.monotonic() + history.lag_s
+    while True:
+        ways = [(each, await _began_under(each, model, history)) for each in (request, *cuts)]
+        known = [(each, size) for each, size in ways if size is not None]
+        if known or time.monotonic() >= until_s:
+            break
+        await asyncio.sleep(ASK_EVERY_S)
+    if len(known) == 1:
         begun, size = known[0]
         return replace(begun, began_under=begun.cut_to or size or None)
     if cuts:
