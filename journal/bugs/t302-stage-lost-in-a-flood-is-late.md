@@ -32,6 +32,8 @@ With no partner, letting prompts in took the longest first token from 48.1 s to 
 | `flood-cold`: longest first token, s | **67.8** | 20.3 | 60.4; 61.8 |
 | `flood-cold`: longest gap, s | 57.8 | 57.8 | the same |
 
+With seed 612, `flood-cold` had a first token of 23.2 s and a gap of 57.7, for 61.7.
+
 ## Test
 
 `test_a_request_that_had_queued_before_a_cold_loss_does_not_then_wait_out_the_whole_recovery` and `test_streams_go_back_to_a_partner_in_the_order_of_their_silence_and_lose_no_trip`.
