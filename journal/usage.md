@@ -43,7 +43,7 @@ A resume takes over an attempt only if it came later, their marks agree wherever
 Without ids, requests that are the same to the token cannot be told apart. As many resumes as possible are given an attempt each, broken ones first. Taking the nearest greedily failed the property test on at least ten of twenty seeds, by billing a
 request too many. If one of two such requests was abandoned and the other finished unread, the resume is taken for the first's ([W381](bugs/w381-an-abandoned-twin-is-not-billed.md)).
 
-A choice is forgiven regenerated tokens up to its own length, and one ending. A client can still have the prompt and the resumed tokens of a stream that it broke read again at no charge, within its limits.
+A choice is forgiven regenerated tokens up to its own length, and one ending that took its client no further. A client can still have the prompt and the resumed tokens of a stream that it broke read again at no charge, within its limits.
 
 A finished request joins its book's sum at once, and leaves a line that is marked as summed. Only those that share a prompt with a resume are ever added up. The latest 200,000 are kept, and [a stub](bugs/w380-a-forgotten-answer-counts-again.md) of the rest.
 After three days a day's lines are replaced by what they came to, but only while every gateway answers.

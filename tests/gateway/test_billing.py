@@ -77,6 +77,15 @@ def test_a_finished_answer_is_sent_again_for_nothing_only_once(bill):
     assert bill(story) == Counts(2, 20, 0, 200)
 
 
+def test_an_answer_whose_ending_is_missed_again_and_again_counts_once_while_its_client_gets_further(bill):
+    async def story(cluster):
+        last = await cluster.answer()
+        for had in (70, 80, 90):
+            last = await cluster.answer(resume=last.named(had))
+
+    assert bill(story) == Counts(1, 10, 0, 100)
+
+
 @pytest.mark.parametrize("breaks_again", [False, True])
 def test_a_finished_answer_counts_once_with_its_resume_however_many_came_between(bill, breaks_again):
     async def story(cluster):

@@ -85,14 +85,16 @@ def choices_in(attempts: Iterable[Attempt]) -> list[list[Attempt]]:
     for attempt in in_order:
         attempt.is_traced = attempt.answer in firsts
     taken_over = _Takeovers([each for each in in_order if not each.is_apart]).earlier
-    choices, going_on = list[list[Attempt]](), dict[Attempt | None, tuple[list[Attempt], int]]()
+    choices, going_on = list[list[Attempt]](), dict[Attempt | None, tuple[list[Attempt], list[int]]]()
     for attempt in in_order:
-        choice, endings = going_on.get(taken_over.get(attempt), ([], 0))
+        choice, ended_from = going_on.get(taken_over.get(attempt), ([], []))
+        if len(ended_from) > 1 and attempt.row.resumed_tokens <= ended_from[-1]:
+            choice, ended_from = [], []  # A client that has missed two endings must have got further.
         if not choice:
             choices.append(choice)
         choice.append(attempt)
-        if endings + attempt.is_complete < 2:  # A client may have missed one ending, but not two.
-            going_on[attempt] = choice, endings + attempt.is_complete
+        ended_from += [attempt.row.resumed_tokens] * attempt.is_complete
+        going_on[attempt] = choice, ended_from
     return choices
 
 
