@@ -44,6 +44,30 @@ def test_a_row_or_two_show_a_thin_link_but_jitter_does_not(row_s: float, jitter_
     assert meter.row_s == approx(row_s, rel=0.4, abs=30e-6)
 
 
+def test_a_few_short_prompts_show_a_thin_link() -> None:
+    meter = LinkMeter()
+    for step, rows in enumerate([0] * 8 + [8, 1] * 12):
+        meter.observe(rows, step * 0.03, step * 0.03 + 0.06 + rows * 0.001)
+    assert meter.row_s > 0.0005
+
+
+def test_a_first_long_prompt_that_an_earlier_link_has_paced_is_not_taken_for_a_longer_route() -> None:
+    meter = LinkMeter()
+    for step, rows in enumerate([0] * 2 + [100] * 12):
+        meter.observe(rows, step * 0.1, step * 0.1 + 0.005 + rows * 0.001)
+    assert meter.row_s == approx(0.001, rel=0.15)
+
+
+def test_a_link_that_was_slow_after_an_overflow_is_soon_filled_again() -> None:
+    meter, row_s, step_s, sent_s = LinkMeter(), 100e-6, 0.025, 0.0
+    for rows in [0] * 10 + [400] * 10:
+        meter.observe(rows, sent_s := sent_s + 0.1, sent_s + 0.05 + rows * 1.8 * row_s)
+    for _ in range(80):
+        rows = int(step_s / meter.row_s)
+        meter.observe(rows, sent_s := sent_s + step_s, sent_s + 0.05 + rows * row_s)
+    assert meter.row_s == approx(row_s, rel=0.15)
+
+
 def test_a_slow_start_is_forgotten_though_no_large_batch_follows():
     meter = LinkMeter()
     batches = [(0, 0.0), *[(500, 0.1)] * 10, *[(35, 0.0002)] * 200]

@@ -10,7 +10,8 @@ _MIN_WEIGHT = 0.02
 _PRIOR_ROWS_SQUARED = 200  # Sizes must spread this far before they say more about the slope than the prior.
 _OUTLIER_S = 0.02  # A pause of the process is not a cost of the batch.
 _RECENT_BLEND = 0.03
-_WIDE_JITTER_S = 0.005
+_WIDE_JITTER_S, _PRIOR_BATCHES = 0.005, 2  # A new link counts as having shown that much, in so many batches.
+_SURE_ERRORS = 3  # A slope of more standard errors than this is not jitter.
 
 
 class CostMeter:
@@ -35,39 +36,45 @@ class CostMeter:
         mean[2] += blend * (seconds - mean[2])
         self.cost = self._fit()
 
-    @property
-    def _prior_rows_squared(self) -> float:
-        return _PRIOR_ROWS_SQUARED
+    def _slope(self, rise: float, spread: float) -> float:
+        return (rise + _PRIOR_ROWS_SQUARED * self._prior.row_s) / (spread + _PRIOR_ROWS_SQUARED)
 
     def _fit(self) -> Cost:
         means = self._means.values()
         weight = sum(w for w, _, _ in means)
         rows = sum(w * x for w, x, _ in means) / weight
         seconds = sum(w * y for w, _, y in means) / weight
-        spread = sum(w * (x - rows) ** 2 for w, x, _ in means) + self._prior_rows_squared
-        rise = sum(w * (x - rows) * y for w, x, y in means) + self._prior_rows_squared * self._prior.row_s
-        row_s = max(rise / spread, 0)
+        spread = sum(w * (x - rows) ** 2 for w, x, _ in means)
+        rise = sum(w * (x - rows) * y for w, x, y in means)
+        row_s = max(self._slope(rise, spread), 0)
         return Cost(max(seconds - rows * row_s, 0), row_s)
 
 
 class LinkCostMeter(CostMeter):
     """Nothing is known of a link beforehand, so its prior only keeps jitter from being taken for a slope.
 
-    With little jitter, batches of a row or two are enough to show that a link is thin.
+    So the prior counts only against the part of a slope that jitter could explain. With little jitter,
+    batches of a row or two are enough to show that a link is thin.
     """
 
     def __init__(self) -> None:
         super().__init__(Cost(0, 0))
-        self._noise = 1.0  # The mean square of the fit's errors, in units of `_WIDE_JITTER_S`.
+        self._noise = 1.0  # The mean square of the fit's errors, in units of `_WIDE_JITTER_S`...
+        self._batches = _PRIOR_BATCHES  # ...over this many.
 
     def observe(self, rows: int, seconds: float) -> None:
         error = min(abs(seconds - self.cost.of(rows)) / _WIDE_JITTER_S, 2)
-        self._noise += _RECENT_BLEND * (error**2 - self._noise)
+        self._batches += 1
+        self._noise += max(1 / self._batches, _RECENT_BLEND) * (error**2 - self._noise)
         super().observe(rows, seconds)
 
-    @property
-    def _prior_rows_squared(self) -> float:
-        return max(min(self._noise, 1) * _PRIOR_ROWS_SQUARED, 1)
+    def _slope(self, rise: float, spread: float) -> float:
+        doubted = rise / (spread + max(min(self._noise, 1) * _PRIOR_ROWS_SQUARED, 1))
+        # A batch weighs `_BLEND` in the fit, so this is the standard error of `rise`.
+        error = _WIDE_JITTER_S * math.sqrt(max(self._noise, 1 / _PRIOR_ROWS_SQUARED) * _BLEND * spread)
+        if rise <= _SURE_ERRORS * error:
+            return doubted
+        return max(doubted, rise / spread * (1 - (_SURE_ERRORS * error / rise) ** 2))
 
 
 class ContextMeter:

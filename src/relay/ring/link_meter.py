@@ -3,7 +3,8 @@
 A queue is what a batch's transit exceeds the link's least by. The two ends' clocks need not agree: their
 offset hides in the least. The hard part is to tell a queue, which sending less would drain, from a longer
 route, which it would not. Our own queue grows by at most one batch's time on the wire for each batch,
-so a greater *jump* is not ours: if it lasts, it becomes part of the least.
+so a greater *jump* is not ours: if it lasts, it becomes part of the least. But nobody knows that time for a
+batch far larger than any before, so such a batch is never taken for a jump.
 """
 
 import math
@@ -13,9 +14,11 @@ from relay.ring.cost_meter import LinkCostMeter, RecentRows
 
 _CLOCK_DRIFT = 1e-3
 _MAX_OVER_RECENT = 2  # Part of a batch's time on the wire may hide in the least delay.
+_PACING_SHARE = 0.5  # A link that is thought to be busier than this sets the ring's pace.
 _JITTER_S = 0.015
 _JUMP_OVER_WIRE = 3
 _JUMP_LASTS_S = 1.0
+_FAR_LARGER = 2
 _BACKLOG_BATCHES = 4
 _PLATEAU_LASTS_S = 2.0
 
@@ -55,6 +58,7 @@ class LinkMeter:
         self._sent_s = self._arrived_s = -math.inf
         self._jump: _Jump | None = None
         self._has_just_jumped = False
+        self._most_rows = 0
         self._plateau: tuple[float, float, float] | None = None  # Since when, and its least and most transit.
 
     @property
@@ -63,9 +67,12 @@ class LinkMeter:
 
         A link holds up its first large batches while its congestion window opens. The first stage then sends
         only small ones, so the fit alone would never learn that large ones have become quick.
+
+        The cap has no margin on a link that sets the pace. There, too low a cost soon shows as a queue, but
+        too high a one would only leave the link idle.
         """
         row_s = max(self._service.cost.row_s, self._backlog.row_s(self.queue_s) if self._backlog else 0)
-        return min(row_s, _MAX_OVER_RECENT * self._recent.row_s)
+        return min(row_s, self._recent.row_s)
 
     def observe(self, rows: int, sent_s: float, now_s: float) -> None:
         if sent_s < self._sent_s:
@@ -76,10 +83,12 @@ class LinkMeter:
         excess_s = transit_s - self._least_s - (self._jump.height_s if self._jump else 0)
         # The link began on this batch when it had finished the last one, or when it got this one.
         service_s = max(min(excess_s, gap_s), 0)
-        self._follow_jump(transit_s, wire_s, now_s)
+        self._follow_jump(transit_s, math.inf if rows > _FAR_LARGER * self._most_rows else wire_s, now_s)
+        self._most_rows = max(self._most_rows, rows)
         self.queue_s = max(transit_s - self._least_s - (self._jump.height_s if self._jump else 0), 0)
         self._service.observe(rows, service_s)
-        self._recent.observe(rows, service_s)
+        sets_the_pace = wire_s > _PACING_SHARE * gap_s
+        self._recent.observe(rows, service_s if sets_the_pace else _MAX_OVER_RECENT * service_s)
         self._follow_backlog(rows, gap_s)
         self._transit_s, self._sent_s, self._arrived_s = transit_s, sent_s, now_s
 
