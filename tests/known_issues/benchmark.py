@@ -10,7 +10,6 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from relay.testbed.bench.figures import FIRST_TOKEN_FACTOR
-from tests.simulator.siblings import SLOWER, slowest_on_over_off
 from tests.simulator.thin_links import first_tokens
 
 
@@ -29,19 +28,14 @@ def first_tokens_on_over_off(seeds: Sequence[int]) -> float:
     return max(ons_s) / min(offs_s)
 
 
-def off_over_on(counts: Sequence[int]) -> float:
-    return max(1 / slowest_on_over_off("135M", 0.85, SLOWER, streams) for streams in counts)
-
-
 FIGURES = (
     Figure(
         "F9",
         "first tokens' p99 behind a backlog on a thin link, with speculation over without",
         first_tokens_on_over_off,
-        range(5),
+        range(8),
         FIRST_TOKEN_FACTOR,
     ),
-    Figure("F13", "the slowest of 120 to 136 streams, off over on", off_over_on, (120, 128, 136), 1 / 0.95),
 )
 
 

@@ -12,24 +12,15 @@ from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
 from relay.testbed.traffic.workload import Request
 from tests.known_issues.marks import known_issue
-from tests.simulator.bystanders import SATURATED, speeds
 from tests.simulator.floor import FLOOR, draw, on_over_off
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
 
 @known_issue("F300")
-@pytest.mark.parametrize("seeds", [(9016, 9042, 9070), (9136,), (9192,)], ids=str)
-def test_the_drawn_rings_that_missed_keep_up_with_off(seeds):
-    """The first three miss by so little that any change may spare one, so they count together."""
-    assert min(min(on_over_off(draw(seed))) for seed in seeds) >= FLOOR
-
-
-@known_issue("F300")
-def test_an_answer_of_eight_tokens_that_is_never_guessed_keeps_up_on_a_saturated_ring():
-    (on, _), (off, _) = (speeds(mode, SATURATED, 12, "never guessed", 8) for mode in ("adaptive", "off"))
-
-    assert on >= FLOOR * off
+def test_the_drawn_rings_that_missed_keep_up_with_off():
+    """They miss by so little that any change may spare one, so they count together."""
+    assert min(min(on_over_off(draw(seed))) for seed in (9070, 10125)) >= FLOOR
 
 
 def traces(kind: str, seeds: range, prompt_tokens: int, hit_rate: float) -> list[Trace]:

@@ -7,6 +7,8 @@ from tests.simulator.siblings import SLOWER, slowest_on_over_off
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
+SLOW = Machine(fetch_s=0.0021, row_s=0.00025, pass_fixed=1.4, pass_row=1.4)
+
 
 @pytest.mark.parametrize(
     ("sibling", "hit_rate", "least", "machine"),
@@ -29,6 +31,17 @@ def test_a_poor_one_keeps_up_with_off(sibling, hit_rate):
 
 @pytest.mark.parametrize("hit_rate", [0.74, 0.8])
 def test_a_large_one_keeps_up_with_off_on_a_machine_too_slow_for_it(hit_rate):
-    slow = Machine(fetch_s=0.0021, row_s=0.00025, pass_fixed=1.4, pass_row=1.4)
+    assert slowest_on_over_off("360M", hit_rate, SLOW) >= 0.95
 
-    assert slowest_on_over_off("360M", hit_rate, slow) >= 0.95
+
+@pytest.mark.parametrize(
+    ("hit_rate", "machine", "streams"),
+    [(0.6, SLOW, 32), (0.6, Machine(), 48), (0.6, SLOWER, 48), (0.75, Machine(), 64)],
+)
+def test_a_nearly_full_ring_does_not_stay_slow_once_speculation_rests(hit_rate, machine, streams):
+    assert slowest_on_over_off("360M", hit_rate, machine, streams) >= 0.95
+
+
+@pytest.mark.parametrize("streams", [120, 128, 136])
+def test_a_full_ring_with_a_good_sibling_keeps_up_with_off(streams):
+    assert slowest_on_over_off("135M", 0.85, SLOWER, streams) >= 0.95

@@ -10,7 +10,14 @@ pytestmark = pytest.mark.long
 @pytest.mark.parametrize("kind", ["asks for none", "never guessed"])
 @pytest.mark.parametrize(
     ("profile", "others", "tokens"),
-    [(PROCESSORS, 7, 64), (PROCESSORS, 23, 64), (ACCELERATORS, 40, 64), (SATURATED, 12, 16), (LAN, 7, 200)],
+    [
+        (PROCESSORS, 7, 64),
+        (PROCESSORS, 23, 64),
+        (ACCELERATORS, 40, 64),
+        (SATURATED, 12, 8),
+        (SATURATED, 12, 16),
+        (LAN, 7, 200),
+    ],
 )
 def test_a_stream_that_gains_nothing_keeps_up_with_off(profile, others, tokens, kind):
     on, off = (speeds(mode, profile, others, kind, tokens) for mode in ("adaptive", "off"))

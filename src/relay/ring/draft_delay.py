@@ -123,7 +123,9 @@ class DraftDelay:
         stepping, decoding = steps * max(step.step_s, step.row_s), (tokens + in_place) * step.row_s
         # Jitter looks like a queue. So drafts get only the share of it for which they hold the slowest link.
         link_share = (drafts - in_place) * budget.link_row_s + self._link_load.per_s(now_s)
-        self._links_added_s = min(link_share, 1) * self._links_s
+        # Besides, a token crosses every link together with the drafts of its own batch.
+        beside_s = steps and (drafts - in_place) / steps * budget.all_links_row_s
+        self._links_added_s = min(link_share * self._links_s + beside_s, self._links_s)
         if not (drafting and steps):
             self._share = self._most_s = 0
             return

@@ -4,12 +4,15 @@ Drafts lengthen every stream's trip, and a stream whose own are wrong gets nothi
 a *lead*: the time that its tokens would have taken with speculation off, and a little more, less the time
 that they took. As a stream falls behind, a charge is added to the price of drafts. Streams that are behind
 do not pay it while their own drafts are of use, or the charge would keep them from ever *catching up*.
+So the charge alone bounds nothing. The bound is a stream's *reserve*: what is left of its whole answer's
+slack. The ledger spends no more than that.
 
 What must always hold: nothing is charged unless a stream is behind, and with no drafts every lead grows.
 See journal/bugs/f4-hard-stream-pays.md.
 """
 
 import heapq
+import math
 from dataclasses import dataclass
 
 from relay.ring.draft_delay import DraftDelay
@@ -42,6 +45,9 @@ class _Account:
     misses: float = 0  # It gets a trial, or what the drafter has read for it could never be repaid.
     is_catching_up: bool = False
 
+    def reserve(self, final_length: float) -> float:
+        return self.lead + self.allowed + _TOKEN_SLACK * (final_length - self.length)
+
 
 class Floor:
     def __init__(self, budget: TokenBudget, forest: Forest) -> None:
@@ -53,12 +59,29 @@ class Floor:
         self._token_s = 0.0  # For one that was not drafted. Unlike a trip, it counts the wait for a step.
 
     @property
+    def _spared(self) -> int:
+        return max(len(self._accounts) - 1, 0) // _STREAMS_FOR_ONE_SPARED
+
+    @property
     def charge(self) -> float:
         """What to add to the price of a draft."""
-        spared = max(len(self._accounts) - 1, 0) // _STREAMS_FOR_ONE_SPARED
-        if len(self._behind) <= spared:
+        if len(self._behind) <= (spared := self._spared):
             return 0.0
         return min(heapq.nlargest(spared + 1, self._behind.values())[-1] ** _STEEPNESS, _MAX_CHARGE)
+
+    def reserve_s(self, usual_tokens: float) -> float:
+        """How much more time the slowest stream may lose before its answer ends.
+
+        One that awaits only its last token is left out, since drafts that leave now are behind that token.
+        """
+        reserves = [
+            account.reserve(len(each.text) + each.tokens_to_come(usual_tokens))
+            for each, account in self._accounts.items()
+            if each.total - len(each.text) > 1
+        ]
+        if len(reserves) <= (spared := self._spared):
+            return math.inf
+        return heapq.nsmallest(spared + 1, reserves)[-1] * self._budget.idle_trip_s
 
     def add(self, sequence: Sequence, usual_tokens: float, now_s: float) -> None:
         """One that asks for no speculation will have no good luck, so it begins with nothing to spend."""

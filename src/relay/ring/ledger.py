@@ -8,6 +8,7 @@ The price chooses drafts by what they should gain. The ledger stops speculation 
 - Each stream brings an *allowance*, a small share of its life, with which speculation may be tried.
 
 What must always hold: once the average stream's *funds* are spent, speculation *rests*, and does no work.
+The funds never exceed the floor's *reserve*, so what some streams save cannot put another under the floor.
 Accounts end with their streams, so no stream pays for what an earlier one gained. See journal/ledger.md.
 """
 
@@ -73,6 +74,7 @@ class Ledger:
         self._reading = Rate(_READING_SPAN_S)  # Seconds of it.
         self._read_s = self._pass_s = 0.0  # The last trip's reading, and the last pass's fixed cost.
         self._cost_s = 0.0  # In all, to a stream that had always been there.
+        self._most_cost_s = math.inf  # That total, once the floor's reserve is spent.
         self._past: deque[tuple[float, float]] = deque()  # The times and totals of the last trip's reviews.
         self._review_s = self._worked_s = -math.inf
 
@@ -90,6 +92,7 @@ class Ledger:
         answer_tokens: float,
         promise: float,
         is_any_behind: bool,
+        reserve_s: Callable[[float], float],
         now_s: float,
     ) -> None:
         """Decide whether to rest. `answer_tokens` is the usual length of an answer.
@@ -110,11 +113,13 @@ class Ledger:
                 account.saved_s += unslowed * take_saved_s(sequence.number)
                 life_s = now_s - account.opened_s + trip_s * sequence.tokens_to_come(answer_tokens)
                 funds_s.append(allowance * life_s + account.saved_s - (self._cost_s - account.cost_before_s))
-            self._funds_s = sum(funds_s) / len(funds_s)
+            self._funds_s = min(sum(funds_s) / len(funds_s), left_s := reserve_s(answer_tokens))
+            self._most_cost_s = self._past[0][1] + left_s  # The floor has yet to see the last trip's cost.
             self._review_s = now_s + max(_REVIEW_S, len(funds_s) / _REVIEWED_A_SECOND)
             poor_s = median_low(funds_s) if promise else min(funds_s)
             self._short_s = is_any_behind * max(self._funds_s - poor_s, 0)
-        self.is_resting = self._funds_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_resting else 0)
+        spare_s = min(self._funds_s, self._most_cost_s - self._cost_s)
+        self.is_resting = spare_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_resting else 0)
         self.is_asleep = self.is_resting and now_s - self._worked_s >= _SETTLING_TRIPS * self._budget.trip_s
 
     def _slowing(self, now_s: float) -> float:

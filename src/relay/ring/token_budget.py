@@ -141,6 +141,10 @@ class TokenBudget:
         return max([load.link_row_s for load in self.loads], default=0)
 
     @property
+    def all_links_row_s(self) -> float:
+        return sum([load.link_row_s for load in self.loads])
+
+    @property
     def link_step_s(self) -> float:
         return self._batch_rows * self.link_row_s
 
@@ -218,16 +222,21 @@ class TokenBudget:
     def strict_share(self, streams: int, waiting: int) -> int:
         """An `even_share` that undoes convoys: the smallest batches that take every stream once a trip.
 
+        Any smaller would queue at the slowest stage, but never for long enough to merge, and so for ever.
         It is zero while the ring holds that many batches and fewer are `waiting`: they join the next.
         """
-        wire_s, row_s = self._wire_s if self.trip_s else 0, self.row_s * self.last_row_weight
-        sizes = range(1, streams + 1)
         share = 1 + bisect_left(
-            sizes,
-            True,
-            key=lambda rows: (streams / rows - self.stages) * (self.step_s + rows * row_s) <= wire_s,
+            range(1, streams + 1), True, key=lambda rows: self._batches_of(rows) * rows >= streams
         )
         return 0 if waiting < share and len(self._sent) * share >= streams else share
+
+    def _batches_of(self, rows: int) -> float:
+        """How many of this size the ring holds before they queue at its slowest stage or link."""
+        if not self.loads:
+            return self.stages
+        stages_s = [load.cost.of(rows * self.last_row_weight) for load in self.loads]
+        trip_s = self._wire_s + sum(stages_s) + rows * self.all_links_row_s
+        return trip_s / max(*stages_s, self.link_step_s + rows * self.link_row_s, _MIN_ROW_S)
 
     def spare(self, waiting_rows: int, now_s: float) -> float:
         """The share of the next second that committed rows should leave free."""

@@ -160,7 +160,9 @@ class TreeSpeculator(Speculator):
             self._has_spent_funds = False
             return None
         self._floor.promise = promise = self._policy.proven_hit_rate * budget.savable_share
-        ledger.review(self._forest.take_saved_s, self._answer_tokens, promise, charge > 0, now_s)
+        ledger.review(
+            self._forest.take_saved_s, self._answer_tokens, promise, charge > 0, self._floor.reserve_s, now_s
+        )
         if ledger.is_resting:
             self._forest.rest()
             return None
