@@ -23,6 +23,19 @@ The prompts of `starve` are 136,000 rows in 20 s. On `busy` those alone take 82%
 None. Taking away every draft of the hot streams wins back a tenth of the loss, and costs 43% of the total. More would need drafts to outrank prompts,
 which fixed windows do: their first tokens wait three times as long.
 
+The test's synthetic load shows that no share of drafts can reach its bound of 0.8:
+
+| the 130 easy streams | their median | of their speed alone | first token's p99 |
+|---|---|---|---|
+| Alone | 27.6 | 1 | 0.7 s |
+| Beside only the prompts of the 170, which end at their first token | 19.3 | 0.70 | 1.4 s |
+| Beside the 170 hot streams | 16.3 | 0.59 | 1.6 s |
+| Beside the same 170, but accepting as well as they do | 12.1 | 0.44 | 1.6 s |
+| Beside the hot ones, if waiting prompts add nothing to a draft's price | 18.8 | 0.68 | 4.5 s |
+| Speculation off | 5.0 | | 1.6 s |
+
+So streams that accept badly cost the easy ones less than as many that accept well. The last change breaks the bound on first tokens, and was not kept.
+
 ## Test
 
 `tests/known_issues/test_speculation.py` has the same load with synthetic drafts, and is expected to fail: the easy streams keep 0.59, and it asks for 0.8.
