@@ -23,5 +23,6 @@ The accounts could often show that an answer began here, but not that its last t
 ## Cost
 
 On an idle ring of the toy over Harbourline's links, a `resume` after 250 tokens has its next after 1.1 s, and not 0.26 s. Without speculation it takes as long as those tokens first did.
+On a full ring, in the audit, such checks took 8 s and more. That audit also found that their keep-alives were only comments, so they are now empty chunks, with no fingerprint.
 A lost front's clients all do that work at once, unless they send the `system_fingerprint`, as an error's `committed` and Relay's own client do.
 A `resume` that is used to put words in a model's mouth now needs the fingerprint.

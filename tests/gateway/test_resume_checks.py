@@ -87,6 +87,15 @@ def test_a_long_check_goes_on_after_the_200_and_can_still_refuse(gateway):
     assert reply.status_code == 200 and "fingerprint_mismatch" in reply.text and "[DONE]" not in reply.text
 
 
+def test_a_long_check_sends_empty_chunks_that_vouch_for_nothing(gateway, monkeypatch):
+    monkeypatch.setattr("relay.gateway.api.writers.KEEP_ALIVE_S", 0)
+    gateway.age_s = 60
+
+    reply = gateway.http.post(CHAT, json=BODY | {"stream": True, "resume": {"token_ids": [7, 9]}})
+
+    assert reply.text.count('"choices"') > 2 and "fp_" not in reply.text
+
+
 def test_a_prompts_scores_are_not_resumed_unchecked_where_another_model_may_have_begun_them(gateway):
     body = {"prompt": [5, 6, 7], "echo": True, "logprobs": 0, "stream": True, "seed": 1}
     reply = gateway.http.post(

@@ -213,7 +213,7 @@ class RequestHandler(Response):
 
     async def _relay(self, choice: Choice, writer: Writer, buffer: SendBuffer) -> None:
         if self._checking:
-            await _keeping_alive(writer, self._checking)
+            await _keeping_alive(writer, self._checking, None if choice.has_ended else choice)
         if choice.index not in self._streams:  # It asked for nothing, or resumed from all there is.
             await self._pass_on(choice, Progress((), (), ()), writer)
             return
@@ -303,11 +303,15 @@ def _write_if_plain(
     return True
 
 
-async def _keeping_alive(writer: Writer, work: Awaitable[Result]) -> Result:
+async def _keeping_alive(writer: Writer, work: Awaitable[Result], waiting: Choice | None = None) -> Result:
+    """With empty chunks of the choice that is `waiting`, since some clients count only events."""
     doing = asyncio.ensure_future(work)
     try:
         while not (await asyncio.wait([doing], timeout=writer.wait_s))[0]:
-            writer.keep_alive()
+            if waiting:
+                writer.put(waiting, Piece((), (), (), (), ()))
+            else:
+                writer.keep_alive()
         return doing.result()
     finally:
         doing.cancel()

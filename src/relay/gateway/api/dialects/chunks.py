@@ -70,6 +70,8 @@ class ChunkedReply(Reply):
         if choice.job.trace:
             fields["trace"] = piece.trace
         chunk = {**self._heading, "choices": [fields]}
+        if not self.is_vouched_for:
+            chunk["system_fingerprint"] = None
         if choice.index not in self._begun:
             (chunk if self.prompt_is_shared else fields).update(self._prompt_ids(choice))
         if self._request.options.continuous_usage:

@@ -163,7 +163,7 @@ class PlainReply(Reply):
             "tokens_predicted": self._output_tokens,
             "tokens_evaluated": self._request.prompt_tokens,
             "seed": self._choice.seed,
-            "system_fingerprint": self._fingerprint,
+            "system_fingerprint": self._fingerprint if self.is_vouched_for else None,
         }
 
     def _summary(self) -> Json:

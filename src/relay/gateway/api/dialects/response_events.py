@@ -176,7 +176,7 @@ class ResponseReply(BlockReply):
             "output": [self._item(block, status) for block in self.blocks.all],
             "usage": None if status == "in_progress" else self._usage(),
             "seed": self._choice.seed,
-            "system_fingerprint": self._fingerprint,
+            "system_fingerprint": self._fingerprint if self.is_vouched_for else None,
             **self._echoed,
         }
 
