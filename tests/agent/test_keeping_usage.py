@@ -14,17 +14,22 @@ import pytest
 from relay.gateway.accounts.database import FILE
 from tests.agent.machines import is_whole, power_off
 from tests.agent.machines import machines as machines
+from tests.gateway.readings import connect, metric
 from tools.machines import Machine, Machines
 
 pytestmark = pytest.mark.long
 
 
-def tokens_from(machine: Machine, most: int, request_id: str = "") -> int:
+def tokens_from(machine: Machine, most: int) -> int:
     """Those of a whole reply, or of its error."""
     body = {"prompt": "def f(", "max_tokens": most, "ignore_eos": True}
-    url, headers = f"{machine.url}/v1/completions", {"X-Request-Id": request_id}
-    reply = httpx.post(url, json=body, headers=headers, timeout=300, trust_env=False).json()
+    reply = httpx.post(f"{machine.url}/v1/completions", json=body, timeout=300, trust_env=False).json()
     return len(reply["error"]["committed"]["token_ids"]) if "error" in reply else most
+
+
+def has_a_token(front: Machine) -> bool:
+    with connect(front.url) as http:
+        return metric(http, "vllm:generation_tokens_total") > 0
 
 
 def billed(gateway: Machine) -> int | None:
@@ -51,21 +56,21 @@ def test_a_front_keeps_its_counts_for_longer_than_it_waits_for_a_core(machines):
     front = machines.join("front", gateway.token("--front"), "--front", "--front-processes=1")
     machines.wait_until(front.is_serving)
     with ThreadPoolExecutor() as threads:
-        stalled = threads.submit(tokens_from, front, 8000, "stalled")
-        machines.wait_until(lambda: gateway.operate("explain", "stalled").returncode == 0)
+        stalled = threads.submit(tokens_from, front, 8000)
+        machines.wait_until(lambda: has_a_token(front))
         power_off(machines, gateway)
     assert httpx.get(f"{front.url}/status", timeout=300, trust_env=False).status_code == 503
 
     machines.reboot(gateway)
-    assert stalled.result()
+    assert 0 < stalled.result() < 8000
     machines.wait_until(lambda: billed(gateway) == stalled.result())
 
 
 def test_a_gateway_that_is_removed_while_it_serves_first_gives_up_its_usage(machines):
     first, second = gateways_of(machines, 2)
     with ThreadPoolExecutor() as threads:
-        cut = threads.submit(tokens_from, second, 8000, "cut")
-        machines.wait_until(lambda: first.operate("explain", "cut").returncode == 0)
+        cut = threads.submit(tokens_from, second, 8000)
+        machines.wait_until(lambda: has_a_token(second))
         assert (done := first.operate("remove", second.name)).returncode == 0, done.stderr
 
     assert billed(first) == cut.result() > 0
