@@ -16,7 +16,7 @@ An agent whose worker is posted back tells it to stay. A gateway that gets no so
 
 ## Test
 
-The last of `tests/agent/test_faults_in_changes.py`, and `test_a_change_whose_files_no_gateway_can_send_is_given_up`.
+The last of `tests/agent/test_faults_in_changes.py`, `test_a_file_that_changes_before_it_is_fetched_is_named`, and `test_a_change_whose_files_no_gateway_can_send_is_given_up`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Two items are limits of those programs. The free nginx checks nobody's health, s
 
 ## Test
 
-`tests/agent/test_proxies.py`, `tests/agent/test_durable_files.py` and `tests/gateway/test_retrying.py`. The unit has not been run under systemd, and nginx's timeout has no test.
+`tests/agent/test_proxies.py`, `tests/agent/test_durable_files.py` and `tests/gateway/test_retrying.py`. `tests/docs/test_deploy.py` reads the unit, which has not been run under systemd.
 
 ## Cost
 

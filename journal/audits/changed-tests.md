@@ -1,0 +1,48 @@
+# The tests that changed between `df50ad1e` and `e9da7ac5`
+
+Someone who wrote none of them read each change to an existing test, oracle or workload. The audit's checks were read, and not run.
+
+## Weaker than before
+
+| test | verdict |
+|---|---|
+| `"delete"` under an `enum` with `"delete_all"` | It passed for a while, and is now an expected failure of W422. The fix of H593 brought that wrong value back, as in 0.5. |
+| Random runs, "every page to be free" | After seed 640023 failed, the run first waits up to 30 s for abandoned suspects. `docs/safety.md` lets those run on. A leak still fails, and a run with no such suspect has the same 10 s. Accepted. |
+| The audit's P35 | The check is strict for what `docs/api.md` says. P35's own words want a 503 at SIGTERM, and are frozen. So a pass means only "kept after `--shutdown-delay-s`". |
+| `test_store`, hybrid at 770 tokens; the 0.7 s and niceness of `tools/scale` | As loose as at `df50ad1e`. The 800 tokens are the expected failure T450. |
+
+## Tightened after this reading
+
+| test | what it let pass |
+|---|---|
+| `test_operations.py` | Any command that was refused or dropped for no reason, since the oracle took the product's word for that |
+| `test_replay.py` | Every answer ending at once as invalid. Now two of five may, and only past their half. |
+| `test_old_specs.py` | A reset setting. Its "same command" also lacked a flag. |
+
+## As strict, or following a stricter product
+
+- **`test_models.py`:** a removal now outlasts a changed flag. The edit that it dropped is harmless now, and `test_kept_files.py` has its like.
+- **`test_overload.py`, sent twice:** stricter than at `df50ad1e`. It allows just the error that P69 does.
+- **`test_endless_names…`:** it never had a limit in time, so its 600 s loosen nothing.
+- **`test_limits.py`, the first:** the same refusal, and now an exact count of those admitted.
+- **`test_late_addresses.py`:** one more condition.
+- **The patterns' oracle:** the independent one remains, with one class respelled.
+- **`minimum: 0` and the lenient schemas:** the earlier ones run beside them, in the simulator and the audit. Their dead ends are the unsplit model's, so those runs cannot tell a false one.
+- **The floor:** each case that left the benchmark or an expected failure is an ordinary test, with the same bound.
+- **The rest** follow renamed calls or new fields, or demand an error where a value was altered.
+
+## Fixes that were taken out
+
+Each test failed, for the right reason, without its fix: H305, W305, W367, T354, H353, H472, H328, H330, S378, H373 to H375, S461, L462, H463 and T357. That was 29 parts, one at a time.
+Three parts had no test that could fail, and now have: the steward's hearing of bad copies (H305), and nginx's timeout and `OOMPolicy` (H330). The last only reads the unit.
+
+## Races
+
+One was in the product: [H650](../bugs/h650-new-accounts-were-locked.md). The others were found by reading, and never seen to fail:
+
+- `test_fronts.py` and `test_tenants.py` did not wait for a core that they had killed for the next test.
+- `test_commands.py` added a model before its spare had surely registered.
+- `test_keeping_usage.py` could cut the power before a first token.
+- `test_company.py` gave up its ports between two starts.
+- `test_damaged_accounts.py` did not wait for a notice.
+- `power_off` could ask for the state of a process that had just gone.
