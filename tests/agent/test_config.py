@@ -131,3 +131,20 @@ def test_tokens_alone_resume_a_stream_only_if_the_present_model_would_have_writt
         refused = http.post("/v1/completions", json=request(max_tokens=30, resume={"token_ids": old[:20]}))
         assert (refused.status_code, refused.json()["error"]["code"]) == (400, "fingerprint_mismatch")
         assert Reading(http, max_tokens=30, resume={"token_ids": new[:20]}).until().tokens == new[20:]
+
+
+def test_a_setting_on_the_only_ring_pauses_a_long_stream_and_does_not_wait_for_it(tmp_path):
+    """The stream would take over four minutes."""
+    with closing(Machines(tmp_path)) as machines:
+        alone = machines.serve("toy", "--stages=1", "--speculation=off", "--layer-step-ms=4", "--stall-s=600")
+        machines.wait_until(alone.is_serving)
+        with connect(alone.url) as http:
+            reading = Reading(http, max_tokens=8000).until(1)
+            [old] = alone.folder.roster.catalog.live
+
+            Cluster(machines, alone, alone).change("kv-disk-gb=5", "--yes")
+            while old in alone.folder.roster.catalog.live and not (reading.done or reading.error):
+                reading.until(len(reading.tokens) + 10)
+
+            assert not (reading.done or reading.error)
+            assert reading.tokens == reference(len(reading.tokens))

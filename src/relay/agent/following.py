@@ -50,6 +50,10 @@ class Follower:
         return (own.id, replica) if own and replica else None
 
     @property
+    def streams_follow(self) -> bool:
+        return self._duties.streams_follow
+
+    @property
     def has_every_model(self) -> bool:
         """Or all that it can get. Until then its front would say that there is no such model."""
         lacking = {each.spec for each in self._duties.pools if each.names} - self._files.replicas.keys()

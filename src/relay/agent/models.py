@@ -219,7 +219,9 @@ class Models:
         if found.lack:
             raise ApiError(409, "does_not_fit", f"nothing has changed: {found.lack}")
         if found.loss is Loss.SERVICE and not pool.may_interrupt:
-            raise ApiError(409, DOWNTIME, _about_downtime(change.replica))
+            switched = self._catalog.merge(Catalog({pool.id: replace(pool, phase=Phase.SWITCHING)}))
+            about = _about_downtime(change.replica, streams_follow=switched.takes_over_streams(pool.id))
+            raise ApiError(409, DOWNTIME, about)
         return await self._record(replace(pool, may_interrupt=found.loss is Loss.SERVICE), change)
 
     async def _record(self, pool: Pool, change: _Change, instead_of: Collection[str] = ()) -> str:
@@ -314,10 +316,13 @@ def _state(catalog: Catalog, id: str) -> State:
     return "closed"
 
 
-def _about_downtime(replica: Replica) -> str:
+def _about_downtime(replica: Replica, *, streams_follow: bool) -> str:
+    streams = (
+        "in which open streams pause," if streams_follow else "until the open streams have ended, and then"
+    )
     size_bytes = sum(file.size_bytes for file in replica.spec.files.values())
     return (
-        "nothing has changed: with machines for only one ring, expect downtime until the open streams have "
-        f"ended, and then for about {RESTART_S + size_bytes / FETCHED_BYTES_PER_S:.0f} s, as the machines "
+        f"nothing has changed: with machines for only one ring, expect downtime {streams} "
+        f"for about {RESTART_S + size_bytes / FETCHED_BYTES_PER_S:.0f} s, as the machines "
         f"restart and fetch {size_bytes / 1e9:.2f} GB at 1 Gbit/s. New requests wait for up to --stall-s"
     )

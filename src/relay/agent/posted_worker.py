@@ -12,6 +12,7 @@ from relay.control.joining.replica import Replica
 from relay.options import ComputeOptions
 
 DRAIN_LIMIT_S = 600.0
+HURRIED_DRAIN_S = 5.0  # If its streams can go on in its next pool, for which new requests are waiting.
 
 
 class PostedWorker:
@@ -50,7 +51,8 @@ class PostedWorker:
     async def _leave(self, is_called_back: Callable[[], bool]) -> bool:
         """False if the change was given up first. Its ring then serves on, and keeps its streams."""
         self._printer.on_moving()
-        draining, deadline_s = asyncio.create_task(self._child.drain()), time.monotonic() + DRAIN_LIMIT_S
+        limit_s = HURRIED_DRAIN_S if self._follower.streams_follow else DRAIN_LIMIT_S
+        draining, deadline_s = asyncio.create_task(self._child.drain()), time.monotonic() + limit_s
         try:
             while not (await asyncio.wait([draining], timeout=EVERY_S))[0] and time.monotonic() < deadline_s:
                 if is_called_back():

@@ -54,6 +54,9 @@ class Sight:
         plans = (plan for _, plan in sorted(view.plans.items()) if plan.generation not in doubted)
         return [plan for plan in plans if plan.stages and all(each.worker in ready for each in plan.stages)]
 
+    def may_get_requests(self, pool: str) -> bool:
+        return any(each.is_partly_named or not each.is_unnamed for each in self.views[pool].gateways)
+
     def gateways_using(self, pool: str) -> list[str]:
         """Those that have a stream on it, or may yet."""
         return [

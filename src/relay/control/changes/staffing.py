@@ -62,8 +62,7 @@ def release(id: str, sight: Sight) -> Catalog:
     """Sends on a retiring pool's machines that no stream needs, so its heir need not wait for the last."""
     catalog, view, rings = sight.catalog, sight.views[id], sight.sound_rings(id)
     plans = [plan for plan in view.plans.values() if plan.stages]
-    may_get_requests = any(each.is_partly_named or not each.is_unnamed for each in view.gateways)
-    heir = catalog.heir_of(id)
+    may_get_requests, heir = sight.may_get_requests(id), catalog.heir_of(id)
     if may_get_requests or sight.missing_cores(id) or not (heir and rings) or len(rings) < len(plans):
         return Catalog()
     busy = [plan for plan in rings if not all(plan.generation in each.idle for each in view.gateways)]

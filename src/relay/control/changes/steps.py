@@ -164,7 +164,10 @@ class Steps:
                 return self._unless_idle(id, "the gateways are opening it")
             pause = "it needs the only ring's machines, so new requests wait until it serves"
             return Step(pause, sight.catalog.advance([id], Phase.SWITCHING))
-        is_in_use = any(map(sight.gateways_using, replaced))
+        if sight.catalog.takes_over_streams(id):
+            is_in_use = any(map(sight.may_get_requests, replaced))
+        else:
+            is_in_use = any(map(sight.gateways_using, replaced))
         if is_in_use and not self._has_lasted("in use", id):
             return Step("the last model is finishing its streams")
         return None

@@ -170,6 +170,19 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         pool = self.current.get(id)
         return tuple(name for name in pool.names if self._lineages[name] == pool.lineage) if pool else ()
 
+    def takes_over_streams(self, id: str) -> bool:
+        """Whether it is being switched to, and can go on with the streams of every pool that it replaces."""
+        pool = self.pools[id]
+        return (
+            pool.phase is Phase.SWITCHING
+            and not pool.is_addition
+            and all(
+                each.spec[:TOKENS_DIGITS] == pool.spec[:TOKENS_DIGITS] and set(each.names) & set(pool.names)
+                for each in self.retiring.values()
+                if each.lineage == pool.lineage
+            )
+        )
+
     def cells_of(self, id: str) -> list[str]:
         """That pool and its fellow cells. The first cell is first."""
         return [each for each in self.live if each.partition(".")[0] == id.partition(".")[0]]

@@ -48,4 +48,5 @@ class DutyTable:
             needed,
             catalog.settings.options,
             catalog.times_posted(machine),
+            own is not None and catalog.takes_over_streams(own),
         )
