@@ -288,7 +288,7 @@ async def windowed(run: Run) -> None:
 
 async def streak(run: Run) -> None:
     """Five stages are killed, each as soon as the ring has mended. The same few streams meet them all."""
-    async with run.cluster(Up, "--profile=lan", "--layer-step-ms=5") as up:
+    async with run.cluster(Up, "--profile=lan,layer_step_ms=5") as up:
 
         async def has_mended() -> bool:
             (ring,) = (await up.status())["rings"]

@@ -64,7 +64,8 @@ async def lone_front(run: Run) -> None:
     run.is_metered = True
     async with run.cluster(Machines, "--sites=sydney", joiners=[], node_flags=COST) as cluster:
         (gateway,) = cluster.machines
-        front = cluster.add("sydney", "join", await cluster.admin(gateway, "token", "--front"), "--front")
+        # It is far away, so that many reports are in flight at any time.
+        front = cluster.add("perth", "join", await cluster.admin(gateway, "token", "--front"), "--front")
         await cluster.started()
         at_the_front, itself = {"gateway": cluster.urls.index(front.url)}, [{"name": "front", "url": front.url}]
 
@@ -74,7 +75,7 @@ async def lone_front(run: Run) -> None:
             return plain(rng, **fields, **rng.choice([{}, {"stream": False, "stream_options": None}])) | at_the_front
 
         async with (
-            run.load(cluster, 80, short),
+            run.load(cluster, 40, short),
             run.fault(cluster, None, "the only gateway is off for 40 s", await cluster.nodes(), may_stall=True),
         ):
             cluster.power_off(gateway)
@@ -95,7 +96,7 @@ async def long_queue(run: Run) -> None:
     """One tenant's batch waits at three gateways. A core stops once new requests of that tenant would be refused."""
     run.write("scenario", max_queue_s=(max_queue_s := 100), stall_s=(stall_s := 10))
     run.is_metered = True
-    flags = f"--max-queue-s={max_queue_s}", f"--stall-s={stall_s}", "--profile=lan", "--layer-row-us=2000"
+    flags = f"--max-queue-s={max_queue_s}", f"--stall-s={stall_s}", "--profile=lan,layer_row_us=2000"
     async with run.cluster(Up, *flags, gateways=3, spares=0) as up:
         prompts = ([run.rng.randrange(1, 4000) for _ in range(220)] for _ in range(66))  # A second's work each.
         batch = asyncio.gather(
