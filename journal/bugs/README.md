@@ -188,6 +188,12 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W588](w588-resumed-response-lost-scores.md) | A resumed Response lost the log-probabilities of held text | mended |  |
 | [W589](w589-own-client-miscounted-a-prediction.md) | Relay's own client called every predicted token rejected | mended |  |
 | [W662](w662-resume-took-a-shorter-requests-prompt.md) | A `resume` by tokens alone went on from the uncut prompt of a shorter request | mended |  |
+| [W640](w640-text-after-a-single-call-was-dropped.md) | With `parallel_tool_calls: false`, the text after the call was dropped | mended |  |
+| [W641](w641-two-thoughts-ran-together.md) | Two thoughts in Harmony ran together | mended |  |
+| [W660](w660-the-id-of-a-failed-resume.md) | An answer counted twice if it was resumed under the id of a failed resume | mended |  |
+| [W663](w663-a-woken-core-freed-a-place.md) | A core that woke freed the place of a stream that ran elsewhere | mended |  |
+| [W665](w665-two-unread-endings.md) | An answer that was finished twice, unread, counted again at its next resume | mended |  |
+| [W670](w670-stale-front-during-a-blip.md) | A front with stale orders used a replaced model while that ring was down | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -340,6 +346,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H593](h593-plain-enum-failed.md) | An `enum` of labels such as `technical_support` failed with small models | mended |  |
 | [H591](h591-own-client-gave-up-at-another-edition.md) | Relay's own client gave a stream up at a gateway of another edition | mended |  |
 | [H661](h661-shorter-request-failed-a-resume.md) | An earlier, shorter request made a resumed chat end `cache_too_small` | mended |  |
+| [H642](h642-resume-on-a-small-cache-was-final.md) | A resume after `cache_too_small` got a final 400 | mended |  |
+| [H650](h650-new-accounts-were-locked.md) | A new file of accounts could fail to open, with "database is locked" | mended |  |
+| [H664](h664-checked-resume-was-admitted-twice.md) | A `resume` by tokens alone was admitted again after its check | mended |  |
+| [H666](h666-resume-outran-its-line.md) | A chat that was resumed at once on another gateway ended `cache_too_small` | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -389,7 +399,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F8](f8-one-stage-overhead.md) | A small model on one stage was slower with speculation | mended | yes |
 | [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens are sometimes much later with speculation | **partly mended** |  |
 | [F12](f12-good-sibling-rested.md) | A good sibling was rested when many streams came at once | mended |  |
-| [F13](f13-slow-after-a-rest.md) | A nearly full ring can stay slow after speculation has stopped | **open** |  |
+| [F13](f13-slow-after-a-rest.md) | A nearly full ring can stay slow after speculation has stopped | mended |  |
 | [F160](f160-wire-too-short.md) | The floor held back streams that ran at 1.7 times off | mended |  |
 | [F300](f300-under-the-floor.md) | Speculation falls under 0.95 of off | **open** |  |
 | [F301](f301-easy-streams-on-a-busy-ring.md) | On a busy ring, streams that accept well lose over half their speed beside those that do not | **open** |  |

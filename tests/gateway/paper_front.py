@@ -41,7 +41,9 @@ class PaperFront:
     def is_up(self, spec: Spec) -> bool:
         return any(cell.is_up(self._now_s) for cell in self.front.table.serving(spec))
 
-    def run_for(self, seconds: float, *, named: str | None = None, is_cut_off: bool = False) -> None:
+    def run_for(
+        self, seconds: float, *, named: str | None = None, is_cut_off: bool = False, is_ready: bool = True
+    ) -> None:
         """`named` is the pool that has the model's name, if the agent has any news."""
         if named:
             pools = (PoolOrder(pool, pool, ("main",) * (pool == named), ("core",)) for pool in POOLS)
@@ -53,7 +55,13 @@ class PaperFront:
             for cell in () if is_cut_off else self.front.table.linked:
                 self.front.receive(
                     cell.cores["core"],
-                    [Standing(cell.spec.fingerprint, is_named=cell.order.id == self.cores_name)],
+                    [
+                        Standing(
+                            cell.spec.fingerprint,
+                            is_ready=is_ready,
+                            is_named=cell.order.id == self.cores_name,
+                        )
+                    ],
                     self._now_s,
                 )
             self.front.tick(self._now_s)

@@ -66,3 +66,14 @@ def test_a_front_that_gets_no_orders_on_its_return_does_not_use_a_replaced_model
     cut_off.run_for(1)
 
     assert all(pool_of(each) is None and each.failure.reason is Reason.UNAVAILABLE for each in (held, later))
+
+
+def test_nor_if_a_request_comes_while_the_old_ring_is_down(cut_off: PaperFront) -> None:
+    cut_off.cores_name = "new"
+    cut_off.run_for(PATIENCE_S + 1)
+    cut_off.run_for(1, is_ready=False)
+
+    stream = cut_off.ask()
+    cut_off.run_for(PATIENCE_S + 1)
+
+    assert pool_of(stream) is None and stream.failure.reason is Reason.UNAVAILABLE

@@ -95,11 +95,11 @@ class Front:
         return self._place(errand, now_s) or self._end_if_hopeless(errand, now_s)
 
     def _relies_on_orders(self, stream: HeldStream, now_s: float) -> bool:
-        """Not if it is resumed, nor if a core is there to say why it cannot begin."""
+        """Not if it is resumed, nor if a core that agrees with them is there to say why it cannot begin."""
         cells = [each for each in self._serving(stream) if each.order.names]
         is_heard = any(core.fitness.hears_us for cell in cells for core in cell.usable)
         is_known_down = is_heard and not any(cell.is_up(now_s) for cell in cells)
-        return bool(cells) and not (stream.tokens or is_known_down)
+        return bool(cells) and not stream.tokens and (self._is_known_replaced(stream) or not is_known_down)
 
     def _is_known_replaced(self, stream: Errand) -> bool:
         """Whether a core says that the pool which our stale orders name has lost that name."""
