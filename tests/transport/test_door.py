@@ -163,3 +163,18 @@ def test_a_burst_of_clients_is_not_dropped_for_the_time_that_their_own_handshake
 
     with asyncio.Runner(loop_factory=lambda: loop) as runner:
         assert runner.run(burst()) == [b"hi"] * clients
+
+
+async def test_a_large_hello_that_comes_with_its_connection_is_answered(credentials):
+    """A browser's is over one turn's bytes, if it resumes a session with a post-quantum key."""
+    context, hello = credentials.client_context(), ssl.MemoryBIO()
+    context.set_alpn_protocols(["x" * 200] * 12)
+    with suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), hello).do_handshake()
+
+    async with echoing(credentials.server_context()) as port:
+        with socket.create_connection((LOOPBACK, port)) as sock:
+            sock.sendall(hello.read())
+            sock.setblocking(False)
+
+            assert await asyncio.get_running_loop().sock_recv(sock, 1) == b"\x16"  # A record of a handshake.

@@ -160,8 +160,8 @@ class Stranger(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket = cast(asyncio.Transport, transport)
 
-    def get_buffer(self, sizehint: int) -> memoryview:
-        return memoryview(self._buffer)[: TURN_BYTES - len(self._unread)]
+    def get_buffer(self, sizehint: int) -> bytearray:
+        return self._buffer
 
     def buffer_updated(self, nbytes: int) -> None:
         self._unread += self._buffer[:nbytes]
