@@ -16,7 +16,7 @@ When two whole rosters meet, and one that may be old has only a pool from before
 
 ## Test
 
-`tests/agent/test_stray_pools.py`.
+`tests/agent/test_stray_pools.py`. That audit was run once more, and kept P6.
 
 ## Cost
 
