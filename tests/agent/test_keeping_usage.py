@@ -66,11 +66,14 @@ def test_a_front_keeps_its_counts_for_longer_than_it_waits_for_a_core(machines):
     machines.wait_until(lambda: billed(gateway) == stalled.result())
 
 
-def test_a_gateway_that_is_removed_while_it_serves_first_gives_up_its_usage(machines):
+@pytest.mark.parametrize("is_draining", [False, True])
+def test_a_gateway_that_is_removed_while_it_serves_first_gives_up_its_usage(machines, is_draining):
     first, second = gateways_of(machines, 2)
     with ThreadPoolExecutor() as threads:
         cut = threads.submit(tokens_from, second, 8000)
         machines.wait_until(lambda: has_a_token(second))
+        if is_draining:
+            second.process.terminate()
         assert (done := first.operate("remove", second.name)).returncode == 0, done.stderr
 
     assert billed(first) == cut.result() > 0

@@ -121,10 +121,11 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         self._loop.set_exception_handler(report)
         self._loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
+        pause = Pause([self._front, self._gateway])
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             if self.services:
                 chores = await self.services.begin(stack, self._persist)
-                chores.append((pause := Pause([self._front, self._gateway])).run)
+                chores.append(pause.run)
                 self.services.accountant.pause = pause.ask
                 self._follower.own_core = self.machine.listeners.from_here(self.services.ports.core)
                 if self._served:
@@ -133,7 +134,12 @@ class Agent:
                 chores = [self._witness.run] if self._witness else []
             self._invite()
             on_listening()
-            chores += [self._poller.run, self._follow, self._keep_nodes, self._drain_when_asked]
+            chores += [
+                self._poller.run,
+                self._follow,
+                self._keep_nodes,
+                partial(self._drain_when_asked, pause),
+            ]
             chores += [credentials.keep_fresh for credentials in self.machine.nodes_credentials]
             for chore in chores:
                 stack.callback(tasks.create_task(self._persist(chore)).cancel)
@@ -199,7 +205,7 @@ class Agent:
         self._has_lost_usage |= event.get("event") == USAGE_LOST
         self._printer.on_front_event(event)
 
-    async def _drain_when_asked(self) -> None:
+    async def _drain_when_asked(self, pause: Pause) -> None:
         await self._drain.wait()
         self._printer.on_leaving()
         with suppress(TimeoutError):
@@ -209,6 +215,7 @@ class Agent:
                 if self.services:
                     await self.services.accountant.leave(self._terminal.warn)
                 await self._worker.drain()
+                await pause.outlast()
         self._stop.set()
 
 

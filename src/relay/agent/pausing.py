@@ -20,6 +20,11 @@ class Pause:
         self._is_asked.set()
         return self._has_stopped
 
+    async def outlast(self) -> None:
+        """Whoever has asked for it has yet to take the last usage from our agent."""
+        while self._is_asked.is_set():  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+
     async def run(self) -> None:
         """For ever."""
         while await self._is_asked.wait():
