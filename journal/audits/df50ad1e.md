@@ -14,6 +14,8 @@ The seed was 641. The same [audit](../../tools/audit/README.md) ran against both
 | `choices` | P113: a list with six resumed choices counted as seven requests | W303 | `f7d7325b` |
 | `streak` | P43: a gap of 22.5 s, for at most 22. After the fixes it was 8.0 s. | perhaps H320 | `427771e2` |
 
+At `29bd1d13`, with the seed 642, all but `lone-front` and `streak` ran again, and kept every promise that they check.
+
 ## How far to trust this
 
 - Up to four scenarios shared three cores, where each should have eight. So `streak`'s narrow miss proves little. For the same reason, discount the P28 that `long-queue` also broke on `df50ad1e`, by 200s that came about a second late.

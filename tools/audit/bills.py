@@ -46,7 +46,8 @@ def most(answer: list[Reading], true: Reading | None) -> tuple:
         return 1, math.inf, math.inf, math.inf
     prompt = whole.prompt_tokens or math.inf
     knows_cached = answer == [whole] and whole.cached_tokens is not None
-    return 1, prompt, whole.cached_tokens if knows_cached else prompt, whole.output_tokens
+    output = math.inf if whole.output_tokens is None else whole.output_tokens  # An error has no `usage`.
+    return 1, prompt, whole.cached_tokens if knows_cached else prompt, output
 
 
 def compare(usage: dict, outcomes: list, faults: list[dict]):
