@@ -1,6 +1,6 @@
 # F300: Speculation falls under 0.95 of off
 
-State: open. Each miss that virtual time shows now has a test.
+State: partly mended. Thin links are priced, and the slowest stream bounds what is spent. A short answer can still lose one wait by luck.
 
 ## How it showed
 
@@ -9,34 +9,66 @@ See also [F6](f6-reading-is-not-priced.md), [F9](f9-late-first-tokens-on-thin.md
 
 ## Cause
 
-These are from traces of each step. Only 9192's is confirmed by a change that removes the miss.
+- **A thin link was taken for a fast one,** at 0.04 ms a row and not 0.85. Its first large batches looked like a longer route, so the meter learned that they were free.
+  And the fit's prior held a slope near zero however plain it was.
+- **The floor hardly counted the time** for which a token's own batch holds each link with drafts.
+- **Nothing bounded a stream's loss.** The ledger went by the mean, so some streams' savings paid for drafts that slowed the rest. The floor's charge came a trip late,
+  and streams that were behind did not pay it.
+- **The ring stayed slow after a rest** ([F13](f13-slow-after-a-rest.md)).
 
-| case | slowest, over off | what the trace shows |
+## Fix
+
+- A batch over twice as large as any before is never taken for a longer route. A slope of over three standard errors is believed.
+- `ring/draft_delay.py` counts the drafts that cross each link with a token.
+- The floor works out the slowest stream's *reserve*: what is left of 4% of its whole answer. The ledger's funds never exceed it, and speculation rests when the last trip's cost does.
+
+| the slowest stream, over off | before | now |
 |---|---|---|
-| Seed 9136: a poor sibling, and predicted streams, on thin links | 0.925 | Streams that are behind are spared the floor's charge. So drafts and the sibling's passes go on for 3 s at the highest charge, paid for in the ledger by the predicted streams' savings. |
-| 9192: one stream that is never guessed, on thin links | 0.935 | A row's time on a link is taken for 0.05 to 0.4 ms until drafts have filled it. It is then found to be 1.1. |
-| 9042: wrong n-gram drafts on short, thin links | 0.944 | The ledger stops when it has counted 2%, and by then 4.6% is lost. It takes a row on two of the three links for 0.04 ms, and not 0.82: `ring/link_meter.py` took their first large batches for a longer route, and so learned that those are free. |
-| 9016 and 9070: answers of 16 and 8 tokens among dear prompts | 0.946, 0.945 | From 9 to 37 drafts in all change which tokens wait behind a prompt. One such wait is up to a tenth of an answer. |
-| Eight tokens that are never guessed, on `saturated` | 0.93 | Not traced. With 16 tokens it is 0.955. |
-| The 360M at 32 streams, on a machine 1.4 times as slow | 0.950 to 0.962 | It keeps the floor in virtual time, with no slack. |
+| Seed 9136: a poor sibling, and predicted streams, on thin links | 0.925 | 0.976 |
+| 9192: one stream that is never guessed, on thin links | 0.935 | 0.978 |
+| 9042: wrong n-gram drafts on short, thin links | 0.944 | 0.962 |
+| 9016 and 10014: answers of 16 tokens among expensive prompts | 0.946, 0.935 | 0.970, 0.969 |
+| Eight tokens that are never guessed, on `saturated` | 0.929 | 0.970 |
+| 9070 and 10125 | 0.945, 0.948 | **0.948, 0.948** |
+
+The link's meter alone gave 0.955 for 9042, and 0.961 for 9192.
+
+| `python -m tests.simulator.floor` | misses before | now |
+|---|---|---|
+| `9000:9200`, on which the causes were found | 5 of 200 | 1 of 200 |
+| `10000:10200`, of which only those near the floor were run again | 2 of 200 | 1 |
+| `11000:11200`, first run after the last change | 0 of 200 | 0 of 200; the lowest is 0.955 |
+
+Misses were rare before, too, so the last row alone shows little.
+
+## What is left
+
+In 9070, wrong drafts delay a token by 21 ms. It then waits behind a prompt, and its answer of eight tokens loses 13%. In 10125 a request's first token comes a tick of 0.1 s later, with a small KV cache.
+Any delay does that. With speculation off on both sides, making every cost and hop 2% longer gives 0.940 and 0.958. Only sending no unproven draft would rule it out.
 
 ## Tried
 
-| change | 9016 | 9042 | 9070 | 9136 | 9192 |
-|---|---|---|---|---|---|
-| A row's delay on an idle ring is shared over the latest trip's steps, if that trip was shorter than the mean | 0.957 | 0.941 | 0.961 | 0.934 | 0.937 |
-| It is shared over no more steps than there are streams | 0.946 | 0.941 | 0.944 | 0.925 | 0.936 |
-| With an unproven drafter, a stream that has used up its slack catches up only while its drafts are right | 0.950 | 0.944 | 0.949 | 0.931 | 0.935 |
-| The floor counts the drafts' own time on each link | 0.946 | 0.944 | 0.945 | 0.925 | 0.932 |
-| The last three together | 0.950 | 0.942 | 0.948 | 0.937 | 0.932 |
-| With an unproven drafter, no stream is spared a charge of one or more | 0.950 | | | 0.941 | 0.935 |
-| A batch over twice as large as any before is never taken for a longer route | | 0.949 | | 0.935 | 0.935 |
-| That, and a link's fit has no prior | | 0.939 | | 0.938 | **0.964** |
-| Those three, and the floor counts the drafts' time on each link | | 0.941 | | 0.949 | **0.996** |
-
-Each 0.950 is just under the floor. None of these was kept. The last is the best lead, but the prior is what keeps jitter from being taken for a thin link,
-and neither `steady` nor the other tests were run with it.
+| change | why it was not kept |
+|---|---|
+| The reserve is worked out from the ledger's costs, and not from the floor's lead | `steady` on `lan` fell from 1.35 to 1.18, and the eight tokens made 0.942. |
+| Drafts stop at the reserve, but with no rest | They start and stop over and over. The median of 9136 was 0.949. |
+| The last trip's cost is taken from the funds too | No miss fewer, and 18% lost beside answers of 16 tokens, where now 9% is. |
+| Sparing fewer streams the charge, or sharing a row's delay over fewer steps | 9136 reached 0.941 at best. |
 
 ## Test
 
-`tests/known_issues/test_speculation.py` has the misses, which are expected to fail. The sibling is in `tests/simulator/test_sibling_under_load.py`.
+`tests/ring/test_cost_meter.py` has the links, `tests/simulator/test_floor_at_random.py` the seeds, and `tests/simulator/test_slowest_stream.py` the eight tokens.
+`tests/known_issues/test_speculation.py` has 9070 and 10125, and is expected to fail.
+
+## Cost
+
+All of this is in virtual time, and with the fixes for F9 and F13.
+
+| the median stream, over off | before | now |
+|---|---|---|
+| `steady` on `harbourline` | 2.853 | 2.853 |
+| On `thin`, `busy` and `lan` | 2.330, 1.907, 1.351 | 2.332, 1.907, 1.359 |
+| The geometric mean of `9000:9200` | 1.158 | 1.155 |
+
+A very short answer has little reserve, so on a ring of up to 100 streams it holds the others' drafts back while it runs. With one of 4 tokens every 3 s,
+32 streams of `steady` lose 12% of their speed, and with one of 16 tokens, 9%. Where all answers have eight tokens and one is never guessed, a gain of 1.45 fell to about 1.1.

@@ -1,6 +1,6 @@
 # F9: On `thin`, first tokens are sometimes much later with speculation
 
-State: partly mended. A link's first overflow no longer cuts its rate for seconds. Behind a long backlog, runs still differ by up to a half, with speculation or without.
+State: partly mended. A link's first overflow no longer cuts its rate for seconds. Behind a long backlog, runs still differ by about a quarter, with speculation or without.
 
 ## How it showed
 
@@ -47,7 +47,7 @@ These were tried before, on `steady` with speculation on, and on the 100 request
 ## Test
 
 `tests/simulator/test_thin_links.py` has the 100 requests. `tests/transport/test_link.py` has a link that suddenly narrows.
-`tests/known_issues/test_benchmark.py` fails if five seeds of 160 requests miss the bound.
+`tests/known_issues/test_benchmark.py` fails if eight seeds of 160 requests miss the bound.
 
 ## Cost
 
@@ -62,3 +62,15 @@ several seconds to fall. Capping that estimate at what rows lately took still ga
 
 Since prompts take fair turns, the 160 requests' p99 over twelve seeds is 6.5 to 7.8 s off, and 6.6 to 8.5 s on: 1.30 at worst. In the two worst runs only six drafts left before the backlog ended, and most of the loss was the stall after the first overflow.
 Sending 1.2 or 1.4 times as fast while the link shows no queue did not help. Capping the estimate at what rows lately took gave 6.3 to 7.5 s and 6.4 to 7.7 s over eight seeds. It was not kept: it leaves the stall, and may underprice drafts on slower links.
+
+## A second fix
+
+A trace showed the transport back at its full rate a second after the overflow. But the link's meter kept what large batches had cost during it, and the first stage then sent none that large.
+So that cap now applies, but only while the link is thought to be over half busy. There, too low a cost soon shows as a queue. `tests/ring/test_cost_meter.py` has the case.
+
+| the first token's p99 of the 160 requests, on over off | seeds 0 to 11 | 12 to 23, first run after the change |
+|---|---|---|
+| The worst pair, before and now | 1.28, 1.18 | 1.23, 1.20 |
+| The worst run with speculation over the best without, before and now | 1.31, 1.21 | 1.34, **1.26** |
+
+Every pair keeps the bound of 1.25. The stall itself is left, and so the stricter measure can still just miss. `steady` on `thin` is as fast as it was.
