@@ -58,6 +58,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L607](l607-reboot-spreads-damaged-weights.md) | A reboot spread damaged weights, and the sound copies were deleted | mended |  |
 | [L608](l608-restore-goes-back-to-the-replaced-model.md) | A restore went back to a replaced model, in silence | mended |  |
 | [L610](l610-lone-machine-cannot-withdraw.md) | A lone machine dropped its model for one that it could not serve | mended |  |
+| [L681](l681-damage-spreads-from-an-old-disk.md) | Damaged weights still spread from a restored gateway | mended |  |
+| [L683](l683-lone-machine-loses-a-commands-model.md) | A lone machine still lost a command's model to one that did not fit | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -194,6 +196,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W663](w663-a-woken-core-freed-a-place.md) | A core that woke freed the place of a stream that ran elsewhere | mended |  |
 | [W665](w665-two-unread-endings.md) | An answer that was finished twice, unread, counted again at its next resume | mended |  |
 | [W670](w670-stale-front-during-a-blip.md) | A front with stale orders used a replaced model while that ring was down | mended |  |
+| [W680](w680-flags-go-to-another-model.md) | The flags of `relay serve` went to another model than they named | mended |  |
+| [W682](w682-an-override-cannot-be-dropped.md) | An override that had moved with its model could not be dropped | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -350,6 +354,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H650](h650-new-accounts-were-locked.md) | A new file of accounts could fail to open, with "database is locked" | mended |  |
 | [H664](h664-checked-resume-was-admitted-twice.md) | A `resume` by tokens alone was admitted again after its check | mended |  |
 | [H666](h666-resume-outran-its-line.md) | A chat that was resumed at once on another gateway ended `cache_too_small` | mended |  |
+| [H571](h571-setting-waits-for-a-long-stream.md) | On a lone ring, one long stream made a change of setting fail new requests | mended |  |
+| [H667](h667-removing-a-draining-gateway.md) | Removing a gateway that was draining failed, though its usage was copied | mended |  |
+| [H671](h671-large-hello-is-reset.md) | A TLS caller whose hello was over 2,048 bytes was often reset | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -482,3 +489,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D301](d301-loosened-tests.md) | Fault tests had been loosened | mended |  |
 | [D302](d302-tests-that-could-not-fail.md) | Some tests and checks could not fail | mended |  |
 | [D620](d620-reruns-hide-a-read-of-discarded-slots.md) | The simulator hardly noticed a stage that read discarded slots | mended |  |
+| [D303](d303-the-audit-saw-none-of-the-new-bugs.md) | The audit showed none of the bugs that were found in 0.5 | mended |  |

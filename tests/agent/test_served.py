@@ -342,3 +342,52 @@ def test_a_restore_needs_no_draft_model_though_a_flag_has_changed_since_the_back
     site.first.restore(backup)
 
     assert site.serve() == before
+
+
+@on_one_gateway
+def test_flags_go_to_the_model_that_they_name_though_another_was_named_between(site: Site) -> None:
+    site.serve()
+    add_small(site)
+    site.serve(model=site.model("b"), served_model_name="small")
+    template = write_template(site.path / "t.jinja", "one")
+
+    assert site.serve(model=site.model("a"), served_model_name=NAME, chat_template=template)["chat_template"]
+    assert site.serve(model=site.model("c"), served_model_name=None)["model"] == "c"
+
+
+@pytest.mark.parametrize("site", [3], indirect=True)
+def test_damaged_weights_do_not_spread_from_an_old_disk_either(site: Site) -> None:
+    site.serve()
+    backup = site.first.back_up()
+    site.do(site.last.set(kv_disk_gb=3))
+    pools, weights = site.sealed.catalog.pools, site.model("a") / "model.safetensors"
+    weights.write_bytes(weights.read_bytes()[:-64] + bytes(64))
+    site.first.restore(backup)
+
+    site.serve(kv_disk_gb=5.0)
+
+    assert site.sealed.catalog.pools == pools and site.first.replica.is_intact()
+
+
+@on_one_gateway
+def test_a_flag_that_moved_with_its_model_can_still_be_left_out(site: Site) -> None:
+    site.serve()
+    site.serve(override_generation_config='{"temperature": 0}')
+    site.do(site.first.replace(site.model("a")))
+
+    site.serve(override_generation_config=None)
+
+    assert site.first.replica.serving.override_generation_config is None
+
+
+@on_one_gateway
+def test_a_lone_machine_keeps_a_commands_model_that_a_flag_has_added_to(site: Site) -> None:
+    site.serve()
+    site.do(site.first.replace(site.model("b")))
+    chosen = site.serve(kv_disk_gb=3.0)
+    site.sealed = replace(site.sealed, machines={site.first.name: ""})
+    site.first.folder.save_roster(site.sealed)
+
+    site.start(model=site.model("c"))
+
+    assert site.serve(model=site.model("a")) == chosen

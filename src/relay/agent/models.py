@@ -18,7 +18,7 @@ from relay.agent.gossip import Gossiper
 from relay.agent.new_spec import check_options, spec_for
 from relay.agent.steward import Steward, planning_of
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
-from relay.control.changes.precedence import OF_MODEL, commanded, overruling, removal
+from relay.control.changes.precedence import OF_MODEL, ONLY_FLAGS, commanded, overruling, removal
 from relay.control.changes.recipes import Recipe, note_recipe
 from relay.control.changes.staffing import Loss, Staffing, staff
 from relay.control.changes.steps import LIMITS_S
@@ -99,7 +99,9 @@ class Models:
             spec_for, asked, old.names, base, self.next_stamp(), held, is_added=False
         )
         sets_stages = asked.stages or replica.spec.layout.stages != base.layout.stages
-        change = _Change(replica, recipe_for(replica), (*OF_MODEL, "stages") if sets_stages else OF_MODEL, {})
+        kept = ONLY_FLAGS if held and held.spec.digests == replica.spec.digests else ()
+        flags = [name for name in OF_MODEL if name not in kept] + (["stages"] if sets_stages else [])
+        change = _Change(replica, recipe_for(replica), flags, {})
         async with self._commands.exclusively():
             id = await self._replace(asked.name, old, change, allow_downtime=asked.allow_downtime)
         return replace(await self.outcome(id, wait=asked.wait), notes=notes)

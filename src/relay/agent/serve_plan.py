@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from relay.agent.cluster_spec import recipe_at, recipe_for
 from relay.agent.lost_specs import at_hand
 from relay.agent.old_specs import with_notes
+from relay.agent.own_lineage import own_lineage, with_use
 from relay.agent.serve_command import Inheritance, ServeCommand, last_flags, spec_of
-from relay.agent.spellings import are_alike, with_spellings
+from relay.agent.spellings import are_alike, place_of, with_spellings
 from relay.agent.state_folder import StateFolder
 from relay.control.changes import precedence
 from relay.control.changes.config import OF_POOL, dashed, typed
@@ -65,7 +66,7 @@ class Planner:
         sighting = precedence.seen({name: self._flags[name] for name in new}, catalog.last_stamp + 1)
         catalog = with_spellings(catalog.merge(Catalog(settings=sighting)), self._flags)
         roster = replace(roster, catalog=catalog)
-        plan = self._plan_for(_own_lineage(catalog), roster)
+        plan = self._plan_for(own_lineage(self._command.model, catalog), roster)
         live, given = asdict(catalog.settings.options), self._command.serving
         differing = {name: value for name, value in live.items() if value != min(getattr(given, name), MOST)}
         return plan._replace(remarks=(*plan.remarks, *_remarks(differing)))
@@ -73,7 +74,9 @@ class Planner:
     def _is_way_out(self, roster: Roster) -> bool:
         """A gateway that can serve no model does not start, so there no command could choose another."""
         catalog = roster.catalog
-        if not precedence.overruled({"model": self._command.model}, [_own_lineage(catalog)], catalog):
+        if not precedence.overruled(
+            {"model": self._command.model}, [own_lineage(self._command.model, catalog)], catalog
+        ):
             return False
         if any(self._has_files(pool, roster) for pool in _that_may_serve(catalog)):
             return False
@@ -87,7 +90,7 @@ class Planner:
         return True
 
     def _plan_for(self, lineage: int, roster: Roster, *, may_move: bool = True) -> Plan:
-        catalog = roster.catalog
+        roster = replace(roster, catalog=(catalog := with_use(self._command.model, lineage, roster.catalog)))
         base = next((pool for pool in catalog.current.values() if pool.lineage == lineage), None)
         recipe = recipe_at(self._folder, base.spec, catalog) if base else None
         overruled = precedence.overruled(self._flags, [lineage], catalog)
@@ -110,19 +113,33 @@ class Planner:
             names = replica.names(replica.open())
         except (UserError, CheckpointError, OSError) as error:
             return plan._replace(remarks=(*plan.remarks, self._going_on_despite(error, base, roster)))
-        if held and recipe and len(roster.current_gateways) > 1 and _may_be_damaged(replica, held, recipe):
+        has_same_tokens = base and replica.spec.id[:TOKENS_DIGITS] == base.spec[:TOKENS_DIGITS]
+        has_other_copies = len(roster.current_gateways) > 1
+        if (
+            recipe
+            and has_other_copies
+            and not has_same_tokens
+            and self._may_be_damaged(replica, held, recipe)
+        ):
             return plan._replace(remarks=(*plan.remarks, OTHER_WEIGHTS.format(recipe.places["model"])))
         namesakes = [pool.lineage for pool in catalog.wanted.values() if set(names) & set(pool.names)]
         if may_move and namesakes and lineage not in namesakes:
-            note = Catalog(settings=precedence.seen({"lineage": namesakes[0]}, catalog.last_stamp + 1))
-            return self._plan_for(namesakes[0], replace(roster, catalog=catalog.merge(note)), may_move=False)
+            return self._plan_for(namesakes[0], roster, may_move=False)
         made = recipe_for(replica).with_flags({name: x for name, x in theirs.items() if isinstance(x, Path)})
-        has_same_tokens = base and replica.spec.id[:TOKENS_DIGITS] == base.spec[:TOKENS_DIGITS]
         if has_same_tokens and recipe and _lacks_only_a_sibling(made, recipe):
             return plan._replace(catalog=_withdrawing(catalog))
         catalog = catalog.merge(Catalog(settings=note_recipe(replica.spec.id, made, catalog)))
         catalog = self._asking_for(replica.spec.id, names, lineage, replace(roster, catalog=catalog))
         return plan._replace(catalog=catalog, replica=replica)
+
+    def _may_be_damaged(self, made: Replica, held: Replica | None, recipe: Recipe) -> bool:
+        """Nothing tells new weights in an old place from damage, which must not replace the sound copies."""
+        place = place_of(made.original(made.spec.model))
+        earlier = (
+            x for x in reversed(self._folder.replicas()) if place_of(x.original(x.spec.model)) == place
+        )
+        last = held or next(earlier, made)  # An old disk may lack the spec that is served.
+        return place == place_of(recipe.places["model"]) and made.spec.digests != last.spec.digests
 
     def _going_on_despite(self, error: Exception, base: Pool | None, roster: Roster) -> str:
         """A reboot serves whatever it still can, but a new command that is wrong stops the start."""
@@ -181,6 +198,7 @@ class Planner:
             return catalog
         lineage = lineage if serving or not catalog.wanted else stamp
         pool = Pool(Phase.STARTING, stamp, spec, names, lineage, may_interrupt=True, is_from_serve=True)
+        catalog = with_use(self._command.model, lineage, catalog)
         if pool.is_addition or any(self._is_worth_keeping(each, pool, roster) for each in serving):
             return catalog.merge(Catalog({pool.id: pool}))
         closing = catalog.advance(kin, Phase.CLOSED)
@@ -189,7 +207,8 @@ class Planner:
     def _is_worth_keeping(self, pool: Pool, successor: Pool, roster: Roster) -> bool:
         """Until its successor serves. A lone machine's has stopped, and its earlier flags bring it back."""
         is_alone = len(roster.machines.keys() - roster.removed) <= 1
-        may_go = is_alone and pool.is_from_serve and _has_machines(successor, roster, self._folder)
+        is_by_flags = pool.is_from_serve and not precedence.has_commands(pool.lineage, roster.catalog)
+        may_go = is_alone and is_by_flags and _has_machines(successor, roster, self._folder)
         return not may_go and _has_machines(pool, roster, self._folder) and self._has_files(pool, roster)
 
     def _has_files(self, pool: Pool, roster: Roster) -> bool:
@@ -205,13 +224,6 @@ def must_keep_its_spec(roster: Roster) -> bool:
 def _has_machines(pool: Pool, roster: Roster, folder: StateFolder) -> bool:
     recipe = recipe_at(folder, pool.spec, roster.catalog)
     return len(roster.workers) >= (recipe.layout.stages if recipe else 1)
-
-
-def _own_lineage(catalog: Catalog) -> int:
-    """That which `relay serve` has last asked for a pool of, or has last found its model in."""
-    last = precedence.last_of_serve(catalog) or next(iter(catalog.wanted.values()), None)
-    found = ((stamp, int(lineage)) for lineage, stamp in precedence.values_seen("lineage", catalog).items())
-    return max([(last.stamp, last.lineage) if last else (0, 0), *found])[1]
 
 
 def _that_may_serve(catalog: Catalog) -> list[Pool]:
@@ -231,13 +243,6 @@ def _lacks_only_a_sibling(made: Recipe, recipe: Recipe) -> bool:
     """One that Relay chose has gone, or would not be chosen now. That is no reason to restart workers."""
     without = recipe.with_flags({"draft_model": None, "draft_choice": None})
     return recipe.serving.draft_choice == "found" and made == without
-
-
-def _may_be_damaged(made: Replica, held: Replica, recipe: Recipe) -> bool:
-    """Nothing tells new weights in an old place from damage, which must not replace the sound copies."""
-    return (
-        recipe_for(made).places["model"] == recipe.places["model"] and made.spec.digests != held.spec.digests
-    )
 
 
 def _unused(recipe: Recipe) -> list[str]:

@@ -14,8 +14,8 @@ def with_spellings(catalog: Catalog, flags: Mapping[str, Any]) -> Catalog:
     """A known place is also noted as it is spelt now, and in full, as of when it was first seen."""
     for name, value in flags.items():
         if name == "model" or isinstance(value, Path):
-            place, known = _place_of(value), precedence.values_seen(name, catalog)
-            if stamps := [stamp for each, stamp in known.items() if _place_of(each) == place]:
+            place, known = place_of(value), precedence.values_seen(name, catalog)
+            if stamps := [stamp for each, stamp in known.items() if place_of(each) == place]:
                 for spelling in {
                     str(value),
                     *([str(place)] if os.path.lexists(place) else []),
@@ -28,11 +28,11 @@ def are_alike(one: Recipe, other: Recipe) -> bool:
     """In all that flags can say."""
     ours, theirs = ([each.flags[name] for name in precedence.FLAGS] for each in (one, other))
     return all(
-        a == b or (isinstance(a, Path) and isinstance(b, Path) and _place_of(a) == _place_of(b))
+        a == b or (isinstance(a, Path) and isinstance(b, Path) and place_of(a) == place_of(b))
         for a, b in zip(ours, theirs, strict=True)
     )
 
 
-def _place_of(spelling: str | Path) -> Path:
+def place_of(spelling: str | Path) -> Path:
     """Unlike pathlib, this raises nothing for a loop of links, or for an unknown user's `~`."""
     return Path(os.path.realpath(os.path.expanduser(spelling)))  # noqa: PTH111

@@ -21,6 +21,7 @@ OF_MODEL = (
     *("model", "served_model_name", "chat_template", "draft_model", "drafter"),
     *("quantize", "max_model_len", "override_generation_config"),
 )
+ONLY_FLAGS = ("drafter", "override_generation_config")  # No command takes these.
 FLAGS = (*OF_MODEL, *OF_POOL)
 
 
@@ -51,6 +52,10 @@ def values_seen(name: str, catalog: Catalog) -> dict[str, int]:
 
 def has_seen_any(catalog: Catalog) -> bool:
     return any(note.startswith("serve ") for note in catalog.settings.notes)
+
+
+def has_commands(lineage: int, catalog: Catalog) -> bool:
+    return any(catalog.settings.stamp_of(_command_note(name, lineage)) for name in FLAGS)
 
 
 def overruled(flags: Mapping[str, Any], lineages: Collection[int], catalog: Catalog) -> set[str]:
