@@ -198,6 +198,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W670](w670-stale-front-during-a-blip.md) | A front with stale orders used a replaced model while that ring was down | mended |  |
 | [W680](w680-flags-go-to-another-model.md) | The flags of `relay serve` went to another model than they named | mended |  |
 | [W682](w682-an-override-cannot-be-dropped.md) | An override that had moved with its model could not be dropped | mended |  |
+| [W684](w684-new-model-behind-an-old-link.md) | A new model was taken for a known one, if a link that had been served now led to it | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -357,6 +358,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H571](h571-setting-waits-for-a-long-stream.md) | On a lone ring, one long stream made a change of setting fail new requests | mended |  |
 | [H667](h667-removing-a-draining-gateway.md) | Removing a gateway that was draining failed, though its usage was copied | mended |  |
 | [H671](h671-large-hello-is-reset.md) | A TLS caller whose hello was over 2,048 bytes was often reset | mended |  |
+| [H685](h685-overwritten-copy-breaks-the-original.md) | Overwriting a served copy of a model took the weights from the original | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -20,4 +20,4 @@ The agent keeps each link on a copy that exists and is still served. A folder fo
 
 ## Cost
 
-Three system calls for each file of weights, four times a second, in a gateway's agent.
+Two system calls a second for each file of weights, in a gateway's agent.

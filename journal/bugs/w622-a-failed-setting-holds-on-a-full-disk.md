@@ -16,7 +16,7 @@ The gateway that takes it saves it first, as it does a change of model, or refus
 
 ## Test
 
-The last of `tests/agent/test_kept_files.py`.
+`tests/agent/test_kept_files.py`: “a setting that a gateway cannot save”.
 
 ## Cost
 

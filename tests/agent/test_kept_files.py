@@ -158,3 +158,12 @@ def test_a_setting_that_a_gateway_cannot_save_is_refused(site: Site) -> None:
         [answer] = site.begin(site.first.set(stall_s=50))
 
     assert "nothing has changed" in str(answer) and site.settle() == before
+
+
+def test_a_model_keeps_its_weights_when_a_copy_that_is_served_too_is_overwritten(site: Site) -> None:
+    before, copy = site.serve(), shutil.copytree(site.model("a"), site.path / "trial" / "a")
+    site.do(site.first.models.add(ServeModel(name="trial", model=str(copy), wait=False)))
+
+    (copy / "model.safetensors").write_bytes(b"half written")
+
+    assert site.settle() == before

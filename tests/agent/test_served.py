@@ -391,3 +391,14 @@ def test_a_lone_machine_keeps_a_commands_model_that_a_flag_has_added_to(site: Si
     site.start(model=site.model("c"))
 
     assert site.serve(model=site.model("a")) == chosen
+
+
+@on_one_gateway
+def test_a_model_is_new_though_a_link_that_was_served_now_leads_to_it(site: Site) -> None:
+    (link := site.path / "current").symlink_to(site.model("a"))
+    site.serve(model=link)
+    chosen = site.do(site.first.replace(site.model("b")))
+    link.unlink()
+    link.symlink_to(site.model("c"))
+
+    assert site.serve() == chosen and site.serve(model=site.model("c"))["model"] == "c"

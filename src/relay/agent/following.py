@@ -20,7 +20,7 @@ from relay.control.orders import Orders, PoolOrder
 from relay.errors import UserError
 from relay.terminal import Terminal
 
-EVERY_S = 0.25
+EVERY_S, LINKS_EVERY_S = 0.25, 1.0
 RETRY_S = 5.0  # After something could not be done.
 # A gateway that is behind may be answering for a moment. After this long, its older duties are the cluster's.
 PATIENCE_S = 10.0
@@ -83,6 +83,7 @@ class Follower:
         keepers: dict[str, asyncio.Task[None]] = {}
         with closing(Registrars(self._folder.worker)) as registrars:
             async with asyncio.TaskGroup() as group:
+                group.create_task(self._keep_links())
                 while True:
                     wanted = {each.spec for each in self._duties.pools}
                     for id in keepers.keys() - wanted:
@@ -93,9 +94,14 @@ class Follower:
                     with suppress(OSError):
                         self._give_orders()
                         self._delete_unwanted(wanted)
-                        self._files.look_after_links()
                         await self._files.look_for_new_drafters()
                     await asyncio.sleep(EVERY_S)
+
+    async def _keep_links(self) -> None:
+        while True:
+            with suppress(OSError):
+                await asyncio.to_thread(self._files.look_after_links)
+            await asyncio.sleep(LINKS_EVERY_S)
 
     async def _keep(self, id: str, registrars: Registrars) -> None:
         while True:

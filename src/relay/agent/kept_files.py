@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from relay.agent.state_folder import StateFolder
+from relay.control.joining.manifest import File
 from relay.control.joining.messages import ClusterSpec
 from relay.control.joining.replica import Replica
 from relay.disk import inside, is_in_a_fetched_model, write_whole
@@ -59,15 +60,16 @@ def keep(folder: StateFolder, replica: Replica) -> Replica:
 
 
 def mend_links(replicas: Iterable[Replica]) -> None:
-    """Copies of one model share their links, which must lead to a copy that is still served."""
-    sources = defaultdict[Path, list[Path]](list)
+    """Blocks. Copies of one model share their links, which must lead to a sound one that is still served."""
+    sources = defaultdict[tuple[Path, File], set[Path]](set)
     for replica in (each for each in replicas if each.is_original):
-        for name in replica.spec.lasting_files:
+        for name, file in replica.spec.lasting_files.items():
             if (path := replica.path(name)).is_symlink() and path != (original := replica.original(name)):
-                sources[path] += [original] if original.exists() else []
-    for path, originals in sources.items():
-        if originals and path.readlink() not in originals:
-            link(path, originals[0])
+                sources[path, file].add(original)
+    for (path, file), originals in sources.items():
+        has_a_choice = originals != {path.readlink()}
+        if has_a_choice and (sound := next(filter(file.is_still_at, sorted(originals)), None)):
+            link(path, sound)
 
 
 def _copy(replica: Replica, name: str, path: Path) -> None:

@@ -119,7 +119,7 @@ class ModelFiles:
         return any(path.exists() and not path.is_symlink() for path in paths)
 
     def look_after_links(self) -> None:
-        """Raises OSError."""
+        """Blocks. Raises OSError."""
         if not self._fetching:
             mend_links(self.replicas.values())
 

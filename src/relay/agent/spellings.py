@@ -14,14 +14,23 @@ def with_spellings(catalog: Catalog, flags: Mapping[str, Any]) -> Catalog:
     """A known place is also noted as it is spelt now, and in full, as of when it was first seen."""
     for name, value in flags.items():
         if name == "model" or isinstance(value, Path):
-            place, known = place_of(value), precedence.values_seen(name, catalog)
-            if stamps := [stamp for each, stamp in known.items() if place_of(each) == place]:
-                for spelling in {
-                    str(value),
-                    *([str(place)] if os.path.lexists(place) else []),
-                } - known.keys():
-                    catalog = catalog.merge(Catalog(settings=precedence.seen({name: spelling}, max(stamps))))
+            for spelling, stamp in _new_spellings(str(value), precedence.values_seen(name, catalog)).items():
+                catalog = catalog.merge(Catalog(settings=precedence.seen({name: spelling}, stamp)))
     return catalog
+
+
+def _new_spellings(given: str, known: Mapping[str, int]) -> dict[str, int]:
+    """A link may lead elsewhere by now, so an old spelling is followed only if it was never noted in full."""
+    place, in_full = place_of(given), {stamp for each, stamp in known.items() if Path(each) == place_of(each)}
+    stamps = [
+        stamp
+        for each, stamp in known.items()
+        if (Path(each).absolute() if stamp in in_full else place_of(each)) in (place, Path(given).absolute())
+    ]
+    if not stamps:
+        return {}
+    spellings = {given, str(place)} if max(stamps) not in in_full and os.path.lexists(place) else {given}
+    return dict.fromkeys(spellings - known.keys(), max(stamps))
 
 
 def are_alike(one: Recipe, other: Recipe) -> bool:
