@@ -410,7 +410,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F12](f12-good-sibling-rested.md) | A good sibling was rested when many streams came at once | mended |  |
 | [F13](f13-slow-after-a-rest.md) | A nearly full ring can stay slow after speculation has stopped | mended |  |
 | [F160](f160-wire-too-short.md) | The floor held back streams that ran at 1.7 times off | mended |  |
-| [F300](f300-under-the-floor.md) | Speculation falls under 0.95 of off | **open** |  |
+| [F300](f300-under-the-floor.md) | Speculation falls under 0.95 of off | **partly mended** |  |
 | [F301](f301-easy-streams-on-a-busy-ring.md) | On a busy ring, streams that accept well lose over half their speed beside those that do not | **open** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | mended | yes |
