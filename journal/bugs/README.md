@@ -47,7 +47,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L372](l372-flipped-bit-in-the-roster.md) | One flipped bit in a gateway's roster removed the only model, on every gateway | mended | yes |
 | [L377](l377-an-emptied-ledger-looked-new.md) | An emptied `accounts.sqlite` lost all usage in silence | mended |  |
 | [L462](l462-first-keys-printed-unconfirmed.md) | `serve` printed keys that only its own disk held | mended |  |
-| [L383](l383-removal-with-a-hung-agent.md) | Removing a gateway whose agent hangs can lose its last two seconds of usage | mended |  |
+| [L383](l383-removal-with-a-hung-agent.md) | Removing a gateway whose agent hangs can lose its last two seconds of usage | **partly mended** |  |
 | [L384](l384-a-second-sync-was-believed.md) | A sync of the accounts after one that had failed was taken for success | mended |  |
 | [L510](l510-random-key-refused-for-its-tenant.md) | After the upgrade, a random key got a 401 because of its tenant's name | mended |  |
 | [L513](l513-repaired-roster-overwritten.md) | A running gateway overwrote a roster that had been repaired and put back | mended |  |
@@ -157,7 +157,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W366](w366-settings-in-config-json.md) | Sampling settings in `config.json` were dropped | mended |  |
 | [W368](w368-llama-cpp-chunks-had-no-fingerprint.md) | Llama.cpp's streams had their fingerprint only at the end | mended |  |
 | [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | mended |  |
-| [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
+| [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | **partly mended** |  |
 | [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | **open** |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | **open** |  |
 | [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | **partly mended** |  |
@@ -166,7 +166,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
 | [W470](w470-second-resume-never-ended.md) | A chat that was resumed twice got an error in place of `length` | mended |  |
 | [W471](w471-waiting-chat-never-ended.md) | A chat that waited for a new ring got an error in place of `length` | mended |  |
-| [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | mended |  |
+| [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | **partly mended** |  |
 | [W381](w381-an-abandoned-twin-is-not-billed.md) | An abandoned answer is not billed if an identical one is resumed | **partly mended** |  |
 | [W382](w382-a-resumes-reading-is-not-billed.md) | A resume's prompt, and the replay that checks it, are not billed | **partly mended** |  |
 | [W480](w480-slip-goes-into-value.md) | A slip after a closing tag went into the value | mended |  |
@@ -174,7 +174,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W484](w484-valid-format-refused.md) | Strings that their RFCs allow were changed or refused | mended |  |
 | [W486](w486-harmony-marks-in-answer.md) | Harmony's marks reached the answer | mended |  |
 | [W487](w487-history-gains-a-call.md) | A past turn gained a call in the prompt | mended |  |
-| [W490](w490-gateways-disagree-after-an-upgrade.md) | A gateway that is upgraded later has other totals than the first | mended |  |
+| [W490](w490-gateways-disagree-after-an-upgrade.md) | A gateway that is upgraded later has other totals than the first | **partly mended** |  |
 | [W491](w491-an-empty-resume-counted-again.md) | A resume with no token counted again | mended |  |
 | [W492](w492-a-resume-behind-many-alike.md) | A resume counted again if 32 shorter requests of its prompt came between | mended |  |
 | [W493](w493-identical-streams-that-break-twice.md) | Identical streams that each break twice are billed too much | mended |  |

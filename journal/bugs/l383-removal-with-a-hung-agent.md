@@ -1,6 +1,6 @@
 # L383: Removing a gateway whose agent hangs could lose its last two seconds of usage
 
-State: mended
+State: partly mended
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W380: A resume counted again if its finished answer was older than the latest 200,000
 
-State: mended
+State: partly mended
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W391: a chat that is resumed by its tokens alone on a smaller cluster ends `length` early
 
-State: mended
+State: partly mended
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W490: A gateway that is upgraded later had other totals than the first
 
-State: mended
+State: partly mended
 
 ## How it showed
 
