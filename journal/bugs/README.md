@@ -199,6 +199,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W680](w680-flags-go-to-another-model.md) | The flags of `relay serve` went to another model than they named | mended |  |
 | [W682](w682-an-override-cannot-be-dropped.md) | An override that had moved with its model could not be dropped | mended |  |
 | [W684](w684-new-model-behind-an-old-link.md) | A new model was taken for a known one, if a link that had been served now led to it | mended |  |
+| [W686](w686-flag-dropped-with-damaged-weights.md) | While MODEL's weights were damaged, a changed flag was dropped and not named | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

@@ -367,6 +367,7 @@ def test_damaged_weights_do_not_spread_from_an_old_disk_either(site: Site) -> No
     site.serve(kv_disk_gb=5.0)
 
     assert site.sealed.catalog.pools == pools and site.first.replica.is_intact()
+    assert "--kv-disk-gb" in site.said
 
 
 @on_one_gateway

@@ -11,7 +11,7 @@ from relay.agent.lost_specs import at_hand
 from relay.agent.old_specs import with_notes
 from relay.agent.own_lineage import own_lineage, with_use
 from relay.agent.serve_command import Inheritance, ServeCommand, last_flags, spec_of
-from relay.agent.spellings import are_alike, place_of, with_spellings
+from relay.agent.spellings import changed_flags, place_of, with_spellings
 from relay.agent.state_folder import StateFolder
 from relay.control.changes import precedence
 from relay.control.changes.config import OF_POOL, dashed, typed
@@ -121,7 +121,7 @@ class Planner:
             and not has_same_tokens
             and self._may_be_damaged(replica, held, recipe)
         ):
-            return plan._replace(remarks=(*plan.remarks, OTHER_WEIGHTS.format(recipe.places["model"])))
+            return plan._replace(remarks=(*plan.remarks, _about_other_weights(recipe_for(replica), recipe)))
         namesakes = [pool.lineage for pool in catalog.wanted.values() if set(names) & set(pool.names)]
         if may_move and namesakes and lineage not in namesakes:
             return self._plan_for(namesakes[0], roster, may_move=False)
@@ -144,7 +144,7 @@ class Planner:
     def _going_on_despite(self, error: Exception, base: Pool | None, roster: Roster) -> str:
         """A reboot serves whatever it still can, but a new command that is wrong stops the start."""
         recipe = recipe_at(self._folder, base.spec, roster.catalog) if base else None
-        is_reboot = self._is_repeated or (recipe and are_alike(self._command.recipe, recipe))
+        is_reboot = self._is_repeated or (recipe and not changed_flags(self._command.recipe, recipe))
         if is_reboot and base and self._has_files(base, roster):
             return AS_IT_WAS.format(error)
         if is_reboot and any(self._has_files(x, roster) for x in _that_may_serve(roster.catalog)):
@@ -243,6 +243,11 @@ def _lacks_only_a_sibling(made: Recipe, recipe: Recipe) -> bool:
     """One that Relay chose has gone, or would not be chosen now. That is no reason to restart workers."""
     without = recipe.with_flags({"draft_model": None, "draft_choice": None})
     return recipe.serving.draft_choice == "found" and made == without
+
+
+def _about_other_weights(made: Recipe, served: Recipe) -> str:
+    unused = " and ".join(f"--{dashed(name)}" for name in changed_flags(made, served))
+    return OTHER_WEIGHTS.format(served.places["model"]) + f" It keeps its {unused} too." * bool(unused)
 
 
 def _unused(recipe: Recipe) -> list[str]:

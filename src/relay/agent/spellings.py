@@ -33,13 +33,12 @@ def _new_spellings(given: str, known: Mapping[str, int]) -> dict[str, int]:
     return dict.fromkeys(spellings - known.keys(), max(stamps))
 
 
-def are_alike(one: Recipe, other: Recipe) -> bool:
-    """In all that flags can say."""
-    ours, theirs = ([each.flags[name] for name in precedence.FLAGS] for each in (one, other))
-    return all(
-        a == b or (isinstance(a, Path) and isinstance(b, Path) and place_of(a) == place_of(b))
-        for a, b in zip(ours, theirs, strict=True)
+def changed_flags(one: Recipe, other: Recipe) -> list[str]:
+    ours, theirs = (
+        {name: place_of(x) if isinstance(x, Path) else x for name, x in each.flags.items()}
+        for each in (one, other)
     )
+    return [name for name in precedence.FLAGS if ours[name] != theirs[name]]
 
 
 def place_of(spelling: str | Path) -> Path:
