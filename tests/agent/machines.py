@@ -74,8 +74,11 @@ def power_off(machines: Machines, machine: Machine) -> None:
 
 
 def has_ended(process: psutil.Process) -> bool:
+    """It is a zombie once its first thread has ended, but keeps its files and locks until its last has."""
     try:
-        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+        return not process.is_running() or (
+            process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
+        )
     except psutil.NoSuchProcess:  # Between the two questions.
         return True
 

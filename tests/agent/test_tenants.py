@@ -300,6 +300,8 @@ def test_damage_to_a_page_that_no_core_reads_is_repaired_from_the_other_gateways
     assert billed.usage("torn") == expected
     power_off(machines, machine)
     with closing(sqlite3.connect(file := machine.folder.accounts / "accounts.sqlite")) as sql:
+        (is_busy, *_) = sql.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
+        assert not is_busy, "the log would put the page back"
         leaves = "SELECT pgoffset, pgsize FROM dbstat WHERE name = 'counts' AND pagetype = 'leaf'"
         offset, size = sql.execute(leaves).fetchall()[-3]
     with file.open("r+b") as opened:
