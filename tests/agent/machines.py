@@ -18,6 +18,7 @@ from relay.cli import build_app
 from relay.control.joining.keyring import digest_of, id_of
 from relay.processes import wait_until
 from relay.transport.tls import Credentials
+from tests.processes import has_ended
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
 
 
@@ -71,16 +72,6 @@ def power_off(machines: Machines, machine: Machine) -> None:
     children = psutil.Process(machine.process.pid).children(recursive=True)
     machine.power_off()
     machines.wait_until(lambda: all(map(has_ended, children)))
-
-
-def has_ended(process: psutil.Process) -> bool:
-    """It is a zombie once its first thread has ended, but keeps its files and locks until its last has."""
-    try:
-        return not process.is_running() or (
-            process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
-        )
-    except psutil.NoSuchProcess:  # Between the two questions.
-        return True
 
 
 def status_for(machine: Machine, key: str) -> int | None:

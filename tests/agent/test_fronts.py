@@ -23,9 +23,10 @@ from relay.transport.frames import FrameReader, header
 from relay.transport.tcp import split_address
 from relay.transport.tls import Credentials
 from tests.agent import links
-from tests.agent.machines import has_ended, import_keys, list_each_other, revoke_key, status_for
+from tests.agent.machines import import_keys, list_each_other, revoke_key, status_for
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, metric, reference, request
 from tests.gateway.stock_clients import KINDS, harmed, stock_load
+from tests.processes import has_ended
 from tools.machines import Machine, Machines
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("fronts")]

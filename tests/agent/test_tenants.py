@@ -17,7 +17,8 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from relay.control.joining.keyring import digest_of, id_of
-from tests.agent.machines import has_ended, is_whole, list_each_other, power_off, status_for
+from tests.agent.machines import is_whole, list_each_other, power_off, status_for
+from tests.processes import has_ended
 from tools.machines import Machine, Machines
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("tenants")]
