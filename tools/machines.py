@@ -36,6 +36,8 @@ class Machine:
 
     @property
     def name(self) -> str:
+        """Once it has been admitted, which may be after others serve."""
+        wait_until(lambda: self.folder.identity or self.process.poll() is not None, WAIT_TIMEOUT_S)
         identity = self.folder.identity
         assert identity, f"see {self.log}"
         return identity.name

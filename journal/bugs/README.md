@@ -494,3 +494,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D620](d620-reruns-hide-a-read-of-discarded-slots.md) | The simulator hardly noticed a stage that read discarded slots | mended |  |
 | [D303](d303-the-audit-saw-none-of-the-new-bugs.md) | The audit showed none of the bugs that were found in 0.5 | mended |  |
 | [D623](d623-a-killed-process-kept-its-locks.md) | A test of damaged accounts failed now and then | mended |  |
+| [D624](d624-a-name-was-asked-too-soon.md) | Tests asked for a machine's name before it had joined | mended |  |
