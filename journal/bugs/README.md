@@ -263,7 +263,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H69](h69-catching-up-in-one-piece.md) | A stage followed up to 4,096 costly tokens without a pause | mended |  |
 | [H56](h56-reset-ends-the-agent.md) | Interrupting one gateway ended its agent, and all of `relay up` | mended |  |
 | [H57](h57-more-logprobs-than-tokens.md) | A commit with more log-probabilities than tokens failed its request with a traceback | mended |  |
-| [H75](h75-resume-needs-a-fingerprint.md) | A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone | mended |  |
+| [H75](h75-resume-needs-a-fingerprint.md) | A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone | **open** |  |
 | [H90](h90-front-drops-its-own-links.md) | Large grammars made a front drop every link, and ended other tenants' streams | mended |  |
 | [H100](h100-drain-stopped-the-service.md) | `relay drain` could stop the service | mended |  |
 | [H101](h101-idle-pages-fill-a-container.md) | Workers that shared a container could fill it with idle pages | mended |  |

@@ -1,6 +1,6 @@
 # H75: A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone
 
-State: mended
+State: open
 
 ## How it showed
 
@@ -12,12 +12,14 @@ It is the cost of mending [W75](w75-resume-of-a-cut-prompt.md), which gave wrong
 
 ## Fix
 
-The accounts name each answer by its prompt as it was cut ([W391](w391-tokens-alone-on-a-smaller-cluster.md)). The prompt is cut to each size that the cluster has recorded. If just one of those answers is known, the `resume` is of that one.
+One was made, and undone. The accounts name each answer by its prompt as it was cut, so a `resume` could be given the cut of the one such answer that they knew.
+But they cannot tell it from an identical request that began on another cluster, or just before its gateway died. That resume got the wrong prompt, and a 200.
+It also broke P169, which promises this 400. P26 and P169 cannot both hold here, and we keep the one that never answers wrongly. Send the stream's `system_fingerprint` with the `resume`.
 
 ## Test
 
-The last two of `tests/gateway/test_truncation.py`, and the second of `tests/agent/test_shrunken_cache.py`.
+`tests/known_issues/test_resuming.py` is expected to fail. `tests/gateway/test_truncation.py` expects the 400 for the same two cases.
 
 ## Cost
 
-If none is known, or the same request was served under two sizes, it still gets the 400.
+None.

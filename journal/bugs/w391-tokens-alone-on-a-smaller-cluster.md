@@ -24,4 +24,9 @@ That also mends what [W42](w42-new-setting-cuts-an-answer.md) cost: an answer th
 ## Cost
 
 An index on the accounts, and one question to a core. An answer whose gateway died before its first line reached another gets `cache_too_small` where `length` was right.
-If one tenant sent the same prompt and seed to both clusters, the resume is taken for the one that began here.
+
+## What is left
+
+If one tenant sent the same request, seed included, to both clusters, the resume is taken for the one that began here, and ends `length` where that did.
+No fix is possible. The two resumes are the same bytes, sent to a cluster in the same state, and P26 demands `length` for the one that began here.
+`tests/known_issues/test_resuming.py` has the expected failure.

@@ -95,7 +95,7 @@ def test_a_cut_prompt_is_resumed_as_it_was_cut_under_a_larger_cache(machines: Ma
     (rest,) = ask(large, **resume).json()["choices"]
 
     assert (rest["prompt_token_ids"], rest["token_ids"]) == (body["prompt"][-50:], whole["token_ids"][2:])
-    assert ask(large, min_tokens=8, resume=tokens_alone).json()["choices"] == [rest]
+    assert ask(large, min_tokens=8, resume=tokens_alone).status_code == 400
 
 
 def test_the_last_of_two_gateways_cuts_a_prompt_as_the_other_did(machines: Machines, model: Path) -> None:

@@ -40,15 +40,15 @@ def test_a_stream_resumes_from_the_prompt_that_it_began_with(gateway, began_unde
     [
         ([128, 256], 200, 99),
         ([], 128, 99),
-        ([64], 64, 60),
-        ([64], 128, 60),
+        ([64], 64, None),
+        ([64], 128, None),
         ([64, 128], 128, None),
         ([64, 80], 80, None),
-        ([64], CHECKPOINT.config.context, 60),
+        ([64], CHECKPOINT.config.context, None),
         ([64, CHECKPOINT.config.context], 64, None),
     ],
 )
-def test_a_resume_by_its_tokens_alone_is_refused_only_if_its_prompt_was_cut_in_several_ways(
+def test_a_resume_by_its_tokens_alone_is_refused_if_a_past_size_would_cut_its_prompt(
     gateway, served_under, resumed_under, kept
 ):
     gateway.tokens = [7, 8, 9, 10]

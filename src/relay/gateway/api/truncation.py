@@ -2,9 +2,9 @@
 
 The cache's size changes with a failover. What must always hold: a stream is resumed with the prompt and the
 room that it began with. So a reply whose prompt `truncate_prompt_tokens: -1` cut to the cache has that size
-after its `system_fingerprint`, as has one that may fill the cache. For a `resume` with no fingerprint, the
-cluster's accounts are asked. If they do not know its answer, that has the whole of the model's context, and
-it is refused if the cluster may have cut its prompt.
+after its `system_fingerprint`, as has one that may fill the cache. A `resume` with no fingerprint is refused
+if the cluster may have cut its prompt. For its room, the cluster's accounts are asked. If they do not know
+its answer, that has the whole of the model's context.
 """
 
 import asyncio
@@ -83,27 +83,18 @@ async def fitted(
 async def _as_it_began(
     request: ParsedRequest, model: str, admissions: AdmissionControl, history: ContextHistory
 ) -> ParsedRequest:
-    cuts: list[ParsedRequest] = []
     if asked := request.truncation:
-        sizes = range(asked.output_tokens + 1, _uncut_slots(request))
-        cuts = [_cut_to(each, request) for each in await history.past_contexts() if each in sizes]
-    if not cuts and (request.must_fit or not admissions.may_fill_cache(request)):
+        cutting = range(asked.output_tokens + 1, _uncut_slots(request))
+        if any(each in cutting for each in await history.past_contexts()):
+            raise bad_field(
+                "resume", "needs its stream's system_fingerprint, which says where its prompt was cut"
+            )
+    if request.must_fit or not admissions.may_fill_cache(request):
         return request
     until_s = time.monotonic() + history.lag_s
-    while True:
-        ways = [(each, await _began_under(each, model, history)) for each in (request, *cuts)]
-        known = [(each, size) for each, size in ways if size is not None]
-        if known or time.monotonic() >= until_s:
-            break
+    while (size := await _began_under(request, model, history)) is None and time.monotonic() < until_s:
         await asyncio.sleep(ASK_EVERY_S)
-    if len(known) == 1:
-        begun, size = known[0]
-        return replace(begun, began_under=begun.cut_to or size or None)
-    if cuts:
-        raise bad_field(
-            "resume", "needs its stream's system_fingerprint, which says where its prompt was cut"
-        )
-    return request
+    return replace(request, began_under=size or None) if size is not None else request
 
 
 async def _began_under(request: ParsedRequest, model: str, history: ContextHistory) -> int | None:
