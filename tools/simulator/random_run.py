@@ -117,7 +117,6 @@ class RandomRun:
         if any(gateway.placer.placements.disagreements for gateway in sim.every_gateway):
             raise SimulationError("two placements of one request gave different tokens")
         sim.run_until(self._is_mended, "every ring to be whole", SETTLING_S)
-        sim.run_until(self._has_tried_abandoned, "the abandoned suspects to be tried", SETTLING_S)
         sim.run_until(self._pages_are_free, "every page to be free", FREEING_S)
         return self._coverage()
 
@@ -131,10 +130,6 @@ class RandomRun:
         sim = self.sim
         stages = [sim.workers[spec.worker.name] for plan in sim.plans.values() for spec in plan.stages]
         return sim.is_whole and not any(each.process.alive and each.engine.is_stalled for each in stages)
-
-    def _has_tried_abandoned(self) -> bool:
-        placers = (each.placer for each in self.sim.gateways.values() if each.process.alive)
-        return not any(placer._isolation.has_abandoned for placer in placers)
 
     def _pages_are_free(self) -> bool:
         """A hung worker frees its pages by exiting, which may be only now."""

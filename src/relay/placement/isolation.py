@@ -106,11 +106,6 @@ class Isolation:
         """Those whose unread trial has failed again. Their new requests could spoil the evidence."""
         return {record.job.tenant for record in self.unread if self.is_suspect(record)}
 
-    @property
-    def has_abandoned(self) -> bool:
-        """Whether any job that its client has left is being run further, or is still to be."""
-        return bool(self.unread or self._abandoned)
-
     def resume_abandoned(self, now_s: float) -> list[Record]:
         """New records, with no reader. There is none for a job that its client has sent again."""
         resumed, held = [], self.held_tenants
