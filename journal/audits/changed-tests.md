@@ -7,7 +7,7 @@ Someone who wrote none of them read each change to an existing test, oracle or w
 | test | verdict |
 |---|---|
 | `"delete"` under an `enum` with `"delete_all"` | It passed for a while, and is now an expected failure of W422. The fix of H593 brought that wrong value back, as in 0.5. |
-| Random runs, "every page to be free" | After seed 640023 failed, the run first waits up to 30 s for abandoned suspects. `docs/safety.md` lets those run on. A leak still fails, and a run with no such suspect has the same 10 s. Accepted. |
+| Random runs, "every page to be free" | After seed 640023 failed, the run first waits up to 30 s for abandoned suspects. `docs/safety.md` lets those run on. A leak still fails, and a run with no such suspect has the same 10 s. That wait was later taken out, and the cause mended: [H750](../bugs/h750-abandoned-jobs-held-pages.md). |
 | The audit's P35 | The check is strict for what `docs/api.md` says. P35's own words want a 503 at SIGTERM, and are frozen. So a pass means only "kept after `--shutdown-delay-s`". |
 | `test_store`, hybrid at 770 tokens; the 0.7 s and niceness of `tools/scale` | As loose as at `df50ad1e`. The 800 tokens are the expected failure T450. |
 

@@ -360,6 +360,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H667](h667-removing-a-draining-gateway.md) | Removing a gateway that was draining failed, though its usage was copied | mended |  |
 | [H671](h671-large-hello-is-reset.md) | A TLS caller whose hello was over 2,048 bytes was often reset | mended |  |
 | [H685](h685-overwritten-copy-breaks-the-original.md) | Overwriting a served copy of a model took the weights from the original | mended |  |
+| [H750](h750-abandoned-jobs-held-pages.md) | Jobs that were abandoned at a failure held pages for minutes | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

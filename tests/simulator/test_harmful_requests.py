@@ -207,6 +207,22 @@ def test_a_tenant_whose_clients_give_up_at_failure_after_failure_is_never_refuse
     sim.run_until(lambda: not any(w.used_pages for w in sim.workers.values() if w.process.running))
 
 
+def test_many_jobs_that_are_abandoned_at_a_failure_free_their_pages_as_soon_as_one_would():
+    sim = Simulation(stages=4, spares=2)
+    for turn, count in enumerate((1, 60)):
+        sent = [sim.submit_job(Job("alice", (turn, n), 150, Sampling(n))) for n in range(count)]
+        sim.run_for(0.5)
+        crash_and_restart(sim, sim.stage(turn))
+        sim.run_until(lambda: not sim.is_whole)
+        for each in sent:
+            each.cancel()
+        sim.run_until(lambda: sim.is_whole)
+
+    sim.run_for(10)
+
+    assert not any(each.used_pages for each in sim.workers.values() if each.process.running)
+
+
 def test_a_client_that_gives_up_at_every_failure_is_never_blamed_while_its_other_requests_end():
     sim = Simulation(stages=2, spares=2)
     for turn in range(8):

@@ -39,7 +39,7 @@ FAILING_S = 1.5  # A ring has failed this soon after its last answer. The outage
 MAX_CLOSED_CASES, MAX_ANSWERED = 4096, 256
 BARRED_S, BARRED_GROWTH = 20.0, 10  # The first time, and how many times longer for each time after.
 UNREAD_TOKENS = 32  # A trial with no reader runs this far. Drafts reach the fatal token before the output.
-MAX_UNREAD, MAX_ABANDONED = 8, 256  # Such trials that run, and that wait to.
+MAX_UNREAD = 256  # Such trials run together, as their requests did, so that all soon free their pages.
 
 
 @dataclass(slots=True)
@@ -213,7 +213,7 @@ class Isolation:
                 self._abandoned[_digest(record)] = record
         if len(self._closed) > MAX_CLOSED_CASES:
             del self._closed[next(iter(self._closed))]
-        if len(self._abandoned) > MAX_ABANDONED:
+        if len(self._abandoned) > MAX_UNREAD:
             del self._abandoned[next(iter(self._abandoned))]
         self._cases.pop(record, None)
         self.unread.pop(record, None)
