@@ -92,9 +92,11 @@ async def _as_it_began(
     if request.must_fit or not admissions.may_fill_cache(request):
         return request
     until_s = time.monotonic() + history.lag_s
-    while (size := await _began_under(request, model, history)) is None and time.monotonic() < until_s:
+    while (size := await _began_under(request, model, history)) is None:
+        if time.monotonic() >= until_s:
+            return request
         await asyncio.sleep(ASK_EVERY_S)
-    return replace(request, began_under=size or None) if size is not None else request
+    return replace(request, began_under=size or None)
 
 
 async def _began_under(request: ParsedRequest, model: str, history: ContextHistory) -> int | None:
