@@ -26,7 +26,6 @@ ENVIRONMENT = NODE_ENVIRONMENT | {"PYTHONPATH": str(Path(__file__).parents[2])}
 STAGES = 4
 MACHINES_A_PROCESS = 48
 RINGS_A_SPARE = 6
-GATEWAYS_NICENESS = 5
 FORMING_SUSPECT_S = 5  # Machines that start together in one process hold up each other's heartbeats.
 
 
@@ -107,11 +106,6 @@ class HollowCluster:
         told = self.gateways[0].operate("config", "set", f"suspect-after-s={LiveOptions.suspect_after_s}")
         if told.returncode:
             raise UserError(told.stderr.strip())
-        if len(self.hosts) > 1:  # Real workers have their own cores, so a full host must not silence ours.
-            for agent in (psutil.Process(each.process.pid) for each in self.gateways):
-                for process in (agent, *agent.children(recursive=True)):
-                    with suppress(psutil.Error):
-                        process.nice(process.nice() + GATEWAYS_NICENESS)
 
     def progress(self) -> tuple[int, int]:
         """The rings that serve, and the workers that are registered."""

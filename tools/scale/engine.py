@@ -26,7 +26,7 @@ from tools.scale.tokens import answer, first_token
 TRIP_S = 0.2  # Until a stream's first token.
 STEP_S = 0.025  # Between one sending of tokens and the next.
 BATCHES_APART_S = 0.25  # A real ring that is idle sends one at every heartbeat.
-BROKEN_AFTER_S = 0.7  # With no batch back.
+BROKEN_AFTER_S = 0.5  # With no batch back.
 
 
 @dataclass(slots=True)
