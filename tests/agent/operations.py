@@ -16,8 +16,9 @@ from typing import Any
 
 import pytest
 
-from relay.agent import config, model_files
+from relay.agent import config, model_files, served
 from relay.agent.config import Config
+from relay.agent.handing_back import to_hand_back
 from relay.agent.lost_specs import at_hand
 from relay.agent.model_files import ModelFiles
 from relay.agent.models import Models
@@ -29,7 +30,7 @@ from relay.control.changes.config import SetConfig
 from relay.control.changes.sight import Sight
 from relay.control.joining.catalog import Catalog, Phase
 from relay.control.joining.client import NotFoundError
-from relay.control.joining.messages import Layout
+from relay.control.joining.messages import HandedBack, Layout
 from relay.control.joining.replica import SPEC_HEADER, Replica
 from relay.control.joining.roster import Gateway, Roster
 from relay.control.plan import Member, Peer, Plan, StageSpec, View
@@ -157,6 +158,7 @@ class Site:
         self.first, self.last = self.boxes[0], self.boxes[-1]
         self.flags: dict[str, Any] = {"model": self.model("a"), "served_model_name": NAME}
         self.said = ""
+        self.on_workers: dict[str, HandedBack] = {}  # By spec.
 
     def model(self, name: str) -> Path:
         path = self.path / f"model-{name}" / name
@@ -195,13 +197,23 @@ class Site:
             self.sealed = first.roster
         if not is_cut_off:
             self.gossip()
+            asyncio.run(self._hand_back())
         is_done = asyncio.run(self._until_asked(served))
         self.said = "\n".join(terminal.lines)
         self.gossip()
         return is_done
 
+    async def _hand_back(self) -> None:
+        folder, catalog = self.first.folder, self.sealed.catalog
+        for id, handed in self.on_workers.items():
+            is_lost = not (any(box.folder.replica_of(id) for box in self.up) or at_hand(folder, id, catalog))
+            if is_lost and (made := at_hand(folder, id, catalog, handed)):
+                await self.first.files.announce(made)
+
     async def _until_asked(self, served: Served) -> bool:
-        running, asked = map(asyncio.create_task, (served.run(self.first), served.has_asked.wait()))
+        running, asked = map(
+            asyncio.create_task, (served.run(self.first, lambda: False), served.has_asked.wait())
+        )
         await asyncio.wait([running, asked], return_when=asyncio.FIRST_COMPLETED)
         return running.done() and running.result() is None
 
@@ -241,6 +253,8 @@ class Site:
             box.files.unannounced.clear()
             box.files.keep_only({pool.spec for pool in self.sealed.catalog.live.values()})
             box.files.look_after_links()
+        with suppress(OSError):
+            self.on_workers = {id: to_hand_back(each) for id, each in self.up[0].files.replicas.items()}
         return self.state
 
     async def _fetch(self) -> None:
@@ -268,6 +282,7 @@ def open_site(path: Path, gateways: int, monkeypatch: pytest.MonkeyPatch) -> Sit
         model_files, "Registrars", lambda _: SimpleNamespace(send=site.send, close=lambda: None)
     )
     monkeypatch.setattr(config, "TAKING_UP_S", 0)  # There are no nodes to wait for.
+    monkeypatch.setattr(served, "HANDING_BACK_S", 0)
     return site
 
 

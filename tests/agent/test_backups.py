@@ -8,10 +8,14 @@ from pathlib import Path
 
 import pytest
 
-from relay.model.checkpoint import TOY
+from relay.agent.witness import sealed_parts
+from relay.control.joining.sealing import unseal
+from relay.model.checkpoint import TOY, open_checkpoint
+from relay.transport.certificates import Authority
 from tests.agent.changing import NO_WORKER, SIBLING, change, serves
 from tests.agent.machines import is_whole, power_off
 from tests.agent.machines import machines as machines
+from tests.agent.operations import write_template
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
 
 pytestmark = pytest.mark.long
@@ -68,3 +72,40 @@ def test_gateways_that_are_all_restored_serve_what_was_confirmed_after_the_backu
     # The worker may have missed the last step of the last change, which is then taken again.
     chosen = {"max-queue-s": 10, "kv-disk-gb": 5}.items()
     machines.wait_until(lambda: all(settings_of(each).items() >= chosen for each in gateways))
+
+
+def test_a_restored_gateway_takes_files_that_have_since_been_edited_from_its_worker(
+    machines: Machines, tmp_path: Path
+) -> None:
+    first = machines.serve("toy", *NO_WORKER)
+    worker = machines.join("worker", first.token())
+    machines.wait_until(first.is_serving)
+    first.process.terminate()
+    first.process.wait(WAIT_TIMEOUT_S)
+    follow("Back up", first)
+    machines.reboot(first)
+    machines.wait_until(lambda: is_whole([first]))
+    model, template = shutil.copytree(SIBLING, tmp_path / "new"), tmp_path / "t.jinja"
+    template.write_text(open_checkpoint(SIBLING).chat_templates["default"])
+    change(first, "replace", "toy", model, f"--chat-template={template}", "--yes")
+    machines.wait_until(lambda: not first.folder.roster.catalog.needs_tending)
+    chosen = first.folder.roster.catalog.current
+    secret = Authority.load(first.folder.node_authority).secret
+    machines.wait_until(lambda: unseal(sealed_parts(worker.folder), secret).roster.catalog.live == chosen)
+    write_template(template, "two")
+    (model / "tokenizer.json").unlink()
+
+    for machine in worker, first:
+        power_off(machines, machine)
+    follow("Restore", first)
+    for machine in worker, first:
+        machines.reboot(machine)
+
+    machines.wait_until(lambda: first.folder.roster.catalog.current == chosen)
+    machines.wait_until(
+        lambda: (
+            first.process.poll() is not None
+            or ([each.id for each in first.folder.orders().pools] == list(chosen) and first.is_serving())
+        )
+    )
+    assert serves(first.url, SIBLING)

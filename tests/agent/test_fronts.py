@@ -212,6 +212,7 @@ def test_its_certificate_opens_nothing_of_workers_etcd_or_the_roster_even_once_r
         "v3/kv/range",
         "v3/lease/grant",
         "witness",
+        "hand-back",
         "gossip",
         "access",
         "readmit",

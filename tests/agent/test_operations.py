@@ -107,22 +107,15 @@ class History:
         """Any of the gateways, and sometimes the flags too."""
         copies, flags = self.rng.choice(self.backups)
         for box, copy in zip(self.site.boxes, copies, strict=True):
-            if self.rng.random() < 0.7 and self._can_do_without(box):
+            if self.rng.random() < 0.7:
                 box.restore(copy)
         if self.rng.random() < 0.3:
             self.site.flags = dict(flags)
         self.reboot()
 
-    def _can_do_without(self, box: Any) -> bool:
-        """Once a template has been edited, the gateways' copies are the only ones."""
-        [pool] = self.site.sealed.catalog.current.values()
-        texts = [None, *(each.read_text().partition("{")[0] for each in self.templates)]
-        others = (each for each in self.site.boxes if each is not box)
-        return self.expected["chat_template"] in texts or any(x.folder.replica_of(pool.spec) for x in others)
-
     def empty_a_disk(self) -> None:
         (box := self.rng.choice(self.site.boxes)).folder.roster_file.write_bytes(b"")
-        if self.rng.random() < 0.5 and self._can_do_without(box):
+        if self.rng.random() < 0.5:
             shutil.rmtree(box.folder.specs)
             shutil.rmtree(box.folder.files)
         box.power_on()

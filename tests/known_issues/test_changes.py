@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.lost_specs import make_again
 from relay.agent.state_folder import StateFolder
 from relay.errors import UserError
 from relay.terminal import Notes
@@ -14,27 +13,13 @@ from tests.agent.fickle_gateway import FickleGateway
 from tests.agent.fickle_gateway import gateway as gateway
 from tests.agent.model_files import folder as folder
 from tests.agent.model_files import join
-from tests.agent.operations import Site, full_disks, write_template
+from tests.agent.operations import full_disks
 from tests.agent.operations import site as site
 from tests.control.pool_world import TICK_S, World, needs
 from tests.gateway.paper_front import cut_off as cut_off
 from tests.known_issues.marks import known_issue
 
 pytestmark = pytest.mark.untimed
-
-
-@known_issue("H300")
-@pytest.mark.parametrize("site", [1], indirect=True)
-def test_a_restored_gateway_serves_a_model_whose_template_has_since_been_edited(site: Site) -> None:
-    site.serve()
-    backup, template = site.first.back_up(), write_template(site.path / "t.jinja", "one")
-    site.do(site.first.replace(site.model("b"), chat_template=template))
-    chosen = site.first.replica.spec.id
-    write_template(template, "two")
-
-    site.first.restore(backup)
-
-    assert make_again(site.first.folder, chosen, site.sealed.catalog)
 
 
 @known_issue("H307")

@@ -129,7 +129,8 @@ class Agent:
                 self.services.accountant.pause = pause.ask
                 self._follower.own_core = self.machine.listeners.from_here(self.services.ports.core)
                 if self._served:
-                    chores.append(partial(self._served.run, self.services.gossiper))
+                    gossiper, lost = self.services.gossiper, self.services.lost_specs
+                    chores.append(partial(self._served.run, gossiper, lost.is_taking_back))
             else:
                 chores = [self._witness.run] if self._witness else []
             self._invite()

@@ -19,7 +19,7 @@ from relay.agent.etcd_member import EtcdMember
 from relay.agent.etcd_tunnel import tunnel
 from relay.agent.first_keys import is_stray
 from relay.agent.gossip import Gossiper
-from relay.agent.lost_specs import keep_specs
+from relay.agent.lost_specs import LostSpecs
 from relay.agent.machine import GatewayPorts, HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.pool_status import PoolStatus
@@ -82,6 +82,7 @@ class GatewayServices:
             self._folder, self.gossiper, machine.identity.pin, outside_etcd, self.etcd_url
         )
         self.steward = Steward(self.gossiper, self._etcd_in_use, model_files, terminal.say)
+        self.lost_specs = LostSpecs(self._folder, self.gossiper, model_files)
         self._cell_keeper = CellKeeper(self.gossiper, self.steward, terminal.say)
         self._readiness = Readiness(
             api.url(LOOPBACK), self.gossiper, self.etcd, self._etcd_in_use, terminal.say
@@ -160,7 +161,7 @@ class GatewayServices:
             self._readiness.watch,
             self.steward.run,
             self._cell_keeper.run,
-            partial(keep_specs, folder, self.gossiper, self._model_files),
+            self.lost_specs.run,
             registrar.news_desk.watch,
             folder.registrar.keep_fresh,
             partial(self._etcd_in_use.run, partial(self._own_member, peer_port), persist),

@@ -25,6 +25,7 @@ from relay.agent.etcd_connection import EtcdConnection, with_edition
 from relay.agent.etcd_in_use import MEMBER_PATH, EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
+from relay.agent.lost_specs import LostSpecs
 from relay.agent.news_desk import NewsDesk
 from relay.agent.pool_status import PoolStatus
 from relay.agent.state_folder import StateFolder
@@ -36,6 +37,7 @@ from relay.control.joining.messages import (
     Access,
     EtcdRejoin,
     Gossip,
+    HandedBack,
     JoinRequest,
     News,
     Testimony,
@@ -53,6 +55,7 @@ from relay.transport.tls import Holder, Role, holder_of
 MAX_BODY_BYTES = 4 * 2**20
 MAX_GOSSIP_BYTES = 2**30  # Gateways are trusted, and no roster may be too large for a revocation to spread.
 MAX_OLD_COPY_BYTES, LARGE_COPY_S = 32 * 2**20, 60.0
+MAX_HANDED_BACK_BYTES = 128 * 2**20  # The largest tokenizers take a third of this.
 MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
 CONNECTIONS_PER_NODE = 64
 IDLE_CONNECTION_S = 75.0
@@ -70,6 +73,8 @@ class RegistrarOwner(Protocol):
 
     @property
     def replicas(self) -> Mapping[str, Replica]: ...
+    @property
+    def lost_specs(self) -> LostSpecs: ...
     def news(self, machine: str) -> News: ...
     def access(self) -> Access: ...
     def on_refusal(self, caller: str, reason: str) -> None: ...
@@ -114,6 +119,7 @@ class Registrar:
         )
         app.router.add_post("/gossip", self._gossip)
         app.router.add_post("/witness", self._witness)
+        app.router.add_post("/hand-back", self._hand_back)
         app.router.add_post("/access", self._access)
         app.router.add_post("/readmit", self._readmit)
         app.add_routes(self._admin.routes(partial(self._identify, roles=GATEWAYS)))
@@ -182,7 +188,7 @@ class Registrar:
     def _news_for(self, machine: str) -> News:
         gossiper, gateways = self._gossiper, self._gossiper.roster.gateways
         wants_witness = machine not in gossiper.roster.machines or gossiper.awaited_workers
-        sealed = b"" if wants_witness else self._seal().digest
+        sealed = b"" if wants_witness or self._host.lost_specs.asked_for else self._seal().digest
         silent = [gateways[name].address for name in gossiper.silent]
         return replace(self._host.news(machine), sealed=sealed, silent=silent)
 
@@ -214,9 +220,17 @@ class Registrar:
         await self._gossiper.hear_say(known, name, is_all=is_all)
         self._identify(request)  # It may have brought word of its own removal.
         ours = self._seal()
-        return _json(
-            Testimony(ours.digest, None if shown.parts is None else ours.answer(shown.parts, is_old=is_old))
-        )
+        parts = None if shown.parts is None else ours.answer(shown.parts, is_old=is_old)
+        return _json(Testimony(ours.digest, parts, self._host.lost_specs.asked_for))
+
+    async def _hand_back(self, request: web.Request) -> web.Response:
+        self._caller(request)
+        lost, id = self._host.lost_specs, request.query.get("id", "")
+        async with self._reading_a_large_copy, asyncio.timeout(LARGE_COPY_S):
+            if id in lost.asked_for:
+                body = await request.clone(client_max_size=MAX_HANDED_BACK_BYTES).read()
+                lost.take(id, msgspec.json.decode(body, type=HandedBack))
+        return web.Response()
 
     async def _testimony(self, request: web.Request) -> Testimony:
         """A roster of Relay 0.4 has all the keys in one part, so one worker at a time may send more."""

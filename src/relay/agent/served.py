@@ -4,7 +4,9 @@ Until then its disk may be an old copy. A plan by that disk is never recorded, a
 """
 
 import asyncio
+import math
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from relay.agent.cluster_spec import recipe_at
@@ -21,6 +23,7 @@ from relay.terminal import Terminal
 
 DECIDING_S = 120.0  # After this long, the API opens with the last model.
 PLAN_AGAIN_S = 1.0
+HANDING_BACK_S = 30.0  # For workers to return a spec that this disk lacks. See `lost_specs`.
 
 
 class Served:
@@ -57,18 +60,34 @@ class Served:
         self._finish(self._first)
         self.expects_change = False
 
-    async def run(self, gossiper: Gossiper) -> None:
+    async def run(self, gossiper: Gossiper, is_taking_back: Callable[[], bool]) -> None:
         """Raises UserError."""
         while not self._is_done:
             if not gossiper.is_level:
                 await asyncio.sleep(LOOK_EVERY_S)
                 continue
-            plan = await asyncio.to_thread(self._planner.plan, roster := gossiper.roster)
+            plan, roster = await self._plan(gossiper, is_taking_back)
             if gossiper.roster.catalog.last_stamp == roster.catalog.last_stamp:
                 await self._record(plan, gossiper, is_change=plan.catalog.pools != roster.catalog.pools)
                 self._finish(plan)
             if not self._is_done:
                 await asyncio.sleep(PLAN_AGAIN_S)
+
+    async def _plan(self, gossiper: Gossiper, is_taking_back: Callable[[], bool]) -> tuple[Plan, Roster]:
+        """With the roster that it is for. The start does not fail for want of what a worker may yet bring."""
+        deadline_s = math.inf
+        while True:
+            roster = gossiper.roster
+            unknown = {pool.spec for pool in roster.catalog.wanted.values()} - self._folder.recorded_specs()
+            may_come = unknown and roster.workers - roster.gateways.keys()
+            is_last_try = not may_come or (time.monotonic() >= deadline_s and not is_taking_back())
+            try:
+                return await asyncio.to_thread(self._planner.plan, roster), roster
+            except UserError:
+                if is_last_try:
+                    raise
+            deadline_s = min(deadline_s, time.monotonic() + HANDING_BACK_S)
+            await asyncio.sleep(PLAN_AGAIN_S)
 
     async def _record(self, plan: Plan, gossiper: Gossiper, *, is_change: bool) -> None:
         """Only a change of pools needs room on the disk. The rest holds, and is saved later."""

@@ -20,6 +20,7 @@ from pathlib import Path
 import msgspec
 
 from relay.agent import gossip
+from relay.agent.handing_back import to_hand_back
 from relay.agent.state_folder import SHARD_GLOB, StateFolder
 from relay.control.joining.catching_up import PATIENCE_ROUNDS
 from relay.control.joining.client import NoAnswerError, Registrars
@@ -89,6 +90,10 @@ class Witness:
                 with self._replacing:
                     self._held = after_answer(self._held, shown, theirs.parts or {})
                     self._whole = self._digest()
+            for replica in filter(None, map(self._folder.replica_of, theirs.lost)):
+                with suppress(OSError):  # Another worker may have the files.
+                    body = msgspec.json.encode(to_hand_back(replica))
+                    registrars.send(address, f"hand-back?id={replica.spec.id}", body)
         self._save()
 
     def _digest(self) -> bytes:

@@ -192,6 +192,14 @@ class Testimony(Struct, frozen=True):
 
     whole: bytes  # The digest of all the sender's parts.
     parts: dict[PartName, Sealed] | None = None  # Left out until the wholes are seen to differ.
+    lost: tuple[SpecId, ...] = ()  # The gateway asks for these to be handed back.
+
+
+class HandedBack(Struct, frozen=True):
+    """A worker's copy of a spec, and of those of its files that decide tokens and are no weights."""
+
+    spec: ClusterSpec
+    contents: dict[FileName, bytes]
 
 
 class Access(Struct, frozen=True):

@@ -13,13 +13,16 @@ from typing import NamedTuple
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from msgspec import Struct
 from msgspec.structs import replace
 
+from relay.control.joining.catalog import Catalog
 from relay.control.joining.keyring import HASH_BYTES, SHARDS_A_MESSAGE, Keyring, Shard
 from relay.control.joining.merging import canonical
 from relay.control.joining.messages import ROSTER, Sealed
 from relay.control.joining.migration import OldFile
 from relay.control.joining.roster import Roster
+from relay.control.joining.settings import DEFAULTS, Settings
 
 NONCE_BYTES = 12
 # Any holder of a token can add machines, and must not make this too large to hand back.
@@ -33,6 +36,10 @@ class Opened(NamedTuple):
     is_old: bool  # Its roster is of Relay 0.4, which kept the keys in it.
 
 
+class _Apart(Struct, frozen=True):
+    whole_catalog: Catalog | None = None
+
+
 class SealedCopy:
     """Of one roster and one keyring. A shard is sealed only once a worker needs it."""
 
@@ -44,7 +51,7 @@ class SealedCopy:
         self._parts: dict[str, Sealed] = dict(last._parts) if last else {}
         if not last or last.roster is not roster:
             kept = roster if len(roster.machines) <= MAX_MACHINES else replace(roster, machines={})
-            plain = canonical(kept)
+            plain = _encode_roster(kept)
             self._parts[ROSTER] = Sealed(self._keyed(plain), encrypt(ROSTER, plain, secret))
         self.digests[ROSTER] = self._parts[ROSTER].digest
         self.digest = digest_of_parts(self.digests)
@@ -104,12 +111,29 @@ def digest_of_parts(digests: Mapping[str, bytes]) -> bytes:
 
 def unseal(parts: Mapping[str, Sealed], secret: bytes) -> Opened:
     """A part that is damaged or forged tells nothing."""
-    plain = {name: text for name, part in parts.items() if (text := _decrypt(name, part.content, secret))}
+    plain = {name: text for name, part in parts.items() if (text := decrypt(name, part.content, secret))}
     roster = plain.pop(ROSTER, b"{}")
     old = msgspec.json.decode(roster, type=OldFile).keys
     shards = {name: msgspec.json.decode(text, type=Shard) for name, text in plain.items()}
     keys = old.converted().merge(shards) if old else Keyring(shards)
-    return Opened(msgspec.json.decode(roster, type=Roster), keys, old is not None)
+    return Opened(_decode_roster(roster), keys, old is not None)
+
+
+def _encode_roster(roster: Roster) -> bytes:
+    """Of the catalog, Relay 0.5 finds only the live settings. It cannot make a pool's spec again.
+
+    So gateways that go back to it serve the pools on their own disks, and not none.
+    """
+    tables = roster.catalog.settings.chosen, roster.catalog.settings.notes
+    live = Settings(*({name: each[name] for name in each if name in DEFAULTS} for each in tables))
+    common = canonical(replace(roster, catalog=Catalog(settings=live)))
+    fields = msgspec.json.decode(common, type=dict[str, msgspec.Raw])
+    return msgspec.json.encode(fields | {"whole_catalog": msgspec.Raw(canonical(roster.catalog))})
+
+
+def _decode_roster(plain: bytes) -> Roster:
+    roster, apart = msgspec.json.decode(plain, type=Roster), msgspec.json.decode(plain, type=_Apart)
+    return replace(roster, catalog=apart.whole_catalog or roster.catalog)
 
 
 def encrypt(name: str, plain: bytes, secret: bytes) -> bytes:
@@ -117,7 +141,7 @@ def encrypt(name: str, plain: bytes, secret: bytes) -> bytes:
     return nonce + _cipher(secret).encrypt(nonce, zlib.compress(plain, 1), _label(name))
 
 
-def _decrypt(name: str, content: bytes, secret: bytes) -> bytes:
+def decrypt(name: str, content: bytes, secret: bytes) -> bytes:
     try:
         return zlib.decompress(
             _cipher(secret).decrypt(content[:NONCE_BYTES], content[NONCE_BYTES:], _label(name))
