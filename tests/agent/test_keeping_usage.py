@@ -79,16 +79,17 @@ def test_a_gateway_that_is_removed_while_it_serves_first_gives_up_its_usage(mach
     assert billed(first) == cut.result() > 0
 
 
-def test_a_gateway_that_serves_while_its_agent_hangs_is_removed_only_once_it_has_stopped(machines):
-    first, _, third = gateways_of(machines, 3)
-    third.process.send_signal(signal.SIGSTOP)
-    refused = first.operate("remove", third.name)
+@pytest.mark.parametrize("count", [3, 2])  # Of two, etcd loses its quorum with either's agent.
+def test_a_gateway_that_serves_while_its_agent_hangs_is_removed_only_once_it_has_stopped(machines, count):
+    first, *_, hung = gateways_of(machines, count)
+    hung.process.send_signal(signal.SIGSTOP)
+    refused = first.operate("remove", hung.name)
     assert refused.returncode == 1 and "still serves" in refused.stderr
 
-    assert tokens_from(third, 5) == 5
+    assert tokens_from(hung, 5) == 5
     machines.wait_until(lambda: billed(first) == 5)
-    power_off(machines, third)
-    machines.wait_until(lambda: first.operate("remove", third.name).returncode == 0)
+    power_off(machines, hung)
+    machines.wait_until(lambda: first.operate("remove", hung.name).returncode == 0)
 
 
 def test_usage_outlives_a_gateway_whose_disk_is_full_and_whose_agent_hangs(machines):

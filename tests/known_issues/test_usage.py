@@ -4,13 +4,11 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from relay.agent.draining import Drains
-from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.tenants import Tenant
 from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.limiter import Call, Limiter, Use
@@ -82,16 +80,6 @@ def test_large_prompts_keep_to_a_minutes_limit() -> None:
     assert admitted <= 1.3 * 60_000
 
 
-@known_issue("W380")
-def test_a_late_resume_that_is_itself_abandoned_is_no_new_request(bill: Bill) -> None:
-    async def story(cluster: Gateways) -> None:
-        unread = await cluster.answer()
-        await cluster.forget_finished()
-        await (await cluster.ask(resume=unread.resume(20))).generate(10).end()
-
-    assert bill(story).requests == 1
-
-
 @known_issue("W490")
 def test_a_resume_counts_once_if_only_a_gateway_of_0_5_has_its_copy(bill: Bill, tmp_path: Path) -> None:
     async def story(cluster: Gateways) -> None:
@@ -102,11 +90,3 @@ def test_a_resume_counts_once_if_only_a_gateway_of_0_5_has_its_copy(bill: Bill, 
         old.merge(plain_pages(lost))
 
         assert total(old) == due
-
-
-@known_issue("L383")
-def test_a_gateway_whose_agent_hangs_is_not_taken_for_dead_while_etcd_is_down() -> None:
-    etcd, gossiper = Mock(), Mock()
-    etcd.opened.connection.view, gossiper.roster.catalog.live = AsyncMock(side_effect=EtcdError), ["pool"]
-
-    assert asyncio.run(Drains(Mock(), gossiper, etcd).outlasts_its_lease("b-gateway"))

@@ -66,7 +66,7 @@ class AdminApi:
         accountant: Accountant,
     ) -> None:
         self._accountant, self._commands = accountant, Commands(folder, gossiper, etcd)
-        self._drains = Drains(self._commands, gossiper, etcd)
+        self._drains = Drains(self._commands, gossiper, etcd, folder.gateway)
         self._models = Models(gossiper, steward, self._commands)
         self._config = Config(gossiper, self._models, steward.files, self._commands)
         self._gossiper, self._own_file = gossiper, own_file

@@ -14,10 +14,11 @@ from relay.agent.etcd_rules import ELECTION_S
 from relay.agent.gossip import Gossiper
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Json, Snapshot, put
-from relay.control.joining.roster import FRONT_SUFFIX, machine_of
+from relay.control.joining.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, machine_of
 from relay.control.membership import LEASE_S
 from relay.control.plan import Member, View
 from relay.gateway.errors import ApiError
+from relay.transport.tls import Credentials
 
 LIMIT_S = 600.0
 LOOK_EVERY_S = 0.25
@@ -28,8 +29,8 @@ REQUEST_LEASE_S = 30  # A node goes on draining once it has seen the request, so
 class Drains:
     """Every method raises ApiError."""
 
-    def __init__(self, commands: Commands, gossiper: Gossiper, etcd: EtcdInUse) -> None:
-        self._commands, self._gossiper, self._etcd = commands, gossiper, etcd
+    def __init__(self, commands: Commands, gossiper: Gossiper, etcd: EtcdInUse, own: Credentials) -> None:
+        self._commands, self._gossiper, self._etcd, self._own = commands, gossiper, etcd, own
 
     async def begin(self, name: str) -> dict[str, Member]:
         """Asks the node to drain, if the cluster can do without it. Returns it, by its pools."""
@@ -60,7 +61,13 @@ class Drains:
                     await etcd.ask("kv/txn", success=await _requests(etcd, members))
                 await asyncio.sleep(LOOK_EVERY_S)
 
-    async def outlasts_its_lease(self, name: str) -> bool:
+    async def has_a_core(self, machine: str) -> bool:
+        """One that runs. etcd may have no quorum, or may hear of a core that we cannot reach."""
+        name, address = machine + GATEWAY_SUFFIX, self._gossiper.roster.gateways[machine].core
+        found, is_member = await asyncio.gather(self._own.name_at(address), self._outlasts_its_lease(name))
+        return found == name or is_member
+
+    async def _outlasts_its_lease(self, name: str) -> bool:
         """Whether that node runs. One that has just stopped takes seconds. False if etcd cannot say."""
         deadline_s = time.monotonic() + LAPSE_S
         with suppress(EtcdError):

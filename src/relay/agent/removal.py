@@ -11,7 +11,7 @@ from relay.agent.admin import removal_of
 from relay.agent.commands import Commands
 from relay.agent.draining import Drains
 from relay.agent.gossip import Gossiper
-from relay.control.joining.roster import GATEWAY_SUFFIX, machine_of
+from relay.control.joining.roster import machine_of
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 
@@ -35,7 +35,7 @@ async def remove(
     change = removal_of(node, gossiper.roster)
     takes_turn = accountant is not None and await gossiper.answers(name)
     is_silent = name in gossiper.roster.current_gateways and not takes_turn
-    if drains and is_silent and await drains.outlasts_its_lease(name + GATEWAY_SUFFIX):
+    if drains and is_silent and await drains.has_a_core(name):
         why = f"{name} still serves, but its agent does not answer, so its latest usage would be lost"
         raise ApiError(503, "not_confirmed", f"nothing has changed: {why}; stop it first. {_FORCE}")
     async with commands.exclusively() if takes_turn else nullcontext():
