@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from relay.gateway.accounts.database import MAX_SUMMED_LINES, Database, new_book
 from relay.gateway.accounts.spare import Spare
-from relay.gateway.accounts.stubs import STUB_BYTES, STUBS, STUBS_A_ROW
+from relay.gateway.accounts.stubs import Stubs
 from relay.gateway.accounts.totals import Counts, Heading, Row
 from relay.gateway.protocol.details import Detail, Ending, marks_of
 
@@ -52,11 +52,9 @@ def main(
     for ending, count in ((Ending.BROKEN, broken), (Ending.COMPLETE, finished)):
         for start in range(0, count, 1000):
             write(book, (line(headings[n % tenants], ending) for n in range(start, min(start + 1000, count))))
-    for number in range(stubs // STUBS_A_ROW):
-        detail = Detail(
-            Ending.COMPLETE, 0, 0, 0, secrets.token_bytes(STUBS_A_ROW * STUB_BYTES), False, b"", 0, 0
-        )
-        write(book, [Row(Heading(day, "", ""), Counts(), f"{STUBS}{number}", detail=detail, is_summed=True)])
+    maker, some = Stubs(), [line(headings[0], Ending.COMPLETE) for _ in range(1000)]
+    for _ in range(stubs // len(some)):
+        write(book, {row.line: row for row in map(maker.add, some)}.values())
     resume = line(headings[0], Ending.COMPLETE)  # Without one, no stub is read.
     write(book, [resume._replace(detail=replace(resume.detail, is_resume=True), is_summed=False)])
     with timed("1,000 requests' writes, one by one"):

@@ -1,7 +1,7 @@
 """Each answer is billed once, however it is broken and resumed, and all other work is billed (P113, P206)."""
 
 from collections.abc import AsyncIterator
-from itertools import product
+from itertools import count, product
 from random import Random
 
 import pytest
@@ -112,6 +112,30 @@ def test_a_forgotten_answer_pays_for_only_one_resume_and_only_with_its_own_token
             await cluster.answer(resume=resume)
 
     assert bill(story) == Counts(3, 30, 0, 300)
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize(("most", "more", "due"), [(100, 10, 100), (50, 30, 100), (150, 130, 150)])
+def test_a_late_resume_that_is_abandoned_or_asks_for_another_length_is_no_new_request(
+    bill, is_named, most, more, due
+):
+    async def story(cluster):
+        unread = await cluster.answer()
+        await cluster.forget_finished()
+        late = await cluster.ask(1, max_tokens=most, resume=(unread.named if is_named else unread.resume)(20))
+        await (late.finish() if 20 + more == most else late.generate(more).end())
+
+    assert bill(story) == Counts(1, 10, 0, due)
+
+
+def test_a_late_resume_that_names_its_answer_is_not_taken_for_an_abandoned_twins(bill):
+    async def story(cluster):
+        await (await cluster.ask()).generate(30).end()
+        unread = await cluster.answer()
+        await cluster.forget_finished()
+        await cluster.answer(resume=unread.named(20))
+
+    assert bill(story) == Counts(2, 20, 0, 130)
 
 
 def test_a_stream_that_is_broken_again_and_again_is_forgiven_only_its_own_length(bill):
@@ -385,9 +409,11 @@ class History:
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(20))
-@pytest.mark.parametrize("share_named", [0, 0.5, 1])
-def test_any_history_is_billed_what_its_clients_were_told(bill, seed, share_named):
-    rng, histories = Random(seed), []
+@pytest.mark.parametrize(
+    ("share_named", "forgets"), [(0, False), (0.5, False), (1, False), (0, True), (1, True)]
+)
+def test_any_history_is_billed_what_its_clients_were_told(bill, seed, share_named, forgets):
+    rng, histories, steps = Random(seed), [], count(1)
 
     async def story(cluster):
         histories.append(history := History(cluster, rng, share_named))
@@ -399,5 +425,7 @@ def test_any_history_is_billed_what_its_clients_were_told(bill, seed, share_name
                 clients.remove(client)
             if rng.random() < 0.04:
                 await cluster.crash(rng.randrange(3))
+            if forgets and next(steps) % 40 == 0:
+                await cluster.forget_finished()
 
     assert bill(story) == histories[0].due

@@ -13,7 +13,9 @@ from relay.agent.accounts import UsageQuery
 from relay.gateway.accounts.database import FILE, Database
 from relay.gateway.accounts.pages import Books
 from relay.gateway.accounts.spare import Spare
+from relay.gateway.accounts.stubs import Stubs
 from relay.gateway.accounts.totals import OLD_LINES, Counts, Heading, Row, Usage, day_of
+from relay.gateway.protocol.details import Detail, Ending
 from tests.agent.book_agents import Agents
 from tests.gateway.billed import bill as bill
 from tests.gateway.billing import copy_some, total, write
@@ -46,6 +48,22 @@ def later(first, opened):
     (database := opened("l")).merge(plain_pages(first))
     assert total(database) == TWICE
     return database
+
+
+@pytest.mark.parametrize(("has_its_line", "resumes", "due"), [(False, 1, ONCE), (True, 3, TWICE)])
+def test_a_stub_of_the_first_format_stands_for_its_answer_once(bill, monkeypatch, has_its_line, resumes, due):
+    def as_stored(_stubs, finished: Row) -> Row:
+        detail = Detail(Ending.COMPLETE, 0, 0, 0, bytes.fromhex("bf7d95290979b7e4"), False, b"", 0, 0)
+        return Row(Heading(finished.heading.day, "", ""), Counts(), "#0", detail=detail, is_summed=True)
+
+    async def story(cluster):
+        unread = await cluster.answer()
+        await (cluster.bill() if has_its_line else cluster.forget_finished())
+        for _ in range(resumes):
+            await cluster.answer(resume=unread.resume(90))
+
+    monkeypatch.setattr(Stubs, "add", as_stored)
+    assert bill(story) == due
 
 
 def closing_of_0_5(database) -> Row:

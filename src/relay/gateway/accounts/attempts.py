@@ -12,8 +12,8 @@ from functools import cached_property, reduce
 from heapq import merge
 from operator import attrgetter
 
-from relay.gateway.accounts.totals import Counts, Row
-from relay.gateway.protocol.details import Detail, Ending, by_place
+from relay.gateway.accounts.totals import STUBS, Counts, Row
+from relay.gateway.protocol.details import MARK_BYTES, Detail, Ending, by_place, shortened
 
 MAX_TRIED = 32  # On each side of a resume, of those with its prompt and seed, in all but the last search.
 TRIES, TRIES_AN_ATTEMPT = 50_000, 10  # For all searches among those. Only forged resumes use them up.
@@ -54,7 +54,12 @@ class Attempt:
 
     @cached_property
     def marks(self) -> dict[int, bytes]:
-        return by_place(self.detail.marks, self.row.resumed_tokens, self.row.counts.output_tokens)
+        size = 1 if self.row.line.startswith(STUBS) else MARK_BYTES
+        return by_place(self.detail.marks, self.row.resumed_tokens, self.row.counts.output_tokens, size)
+
+    def agrees(self, place: int, mark: bytes) -> bool:
+        own = self.marks.get(place, mark)
+        return own == mark or (len(own) == 1 and own == shortened(mark, secret=self.detail.body))
 
     def follows(self, earlier: "Attempt") -> bool:
         ours, theirs = self.detail, earlier.detail
@@ -68,7 +73,7 @@ class Attempt:
         may_have_had = brought <= had or theirs.ending == Ending.OPEN
         if not (earlier.order < self.order and is_later and may_have_had):
             return False
-        return all(earlier.marks.get(place, mark) == mark for place, mark in self.marks.items())
+        return all(earlier.agrees(place, mark) for place, mark in self.marks.items())
 
 
 def _plain_detail(copies: list[Row]) -> Detail:

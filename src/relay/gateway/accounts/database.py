@@ -25,8 +25,8 @@ from relay.gateway.accounts.closings import with_closings
 from relay.gateway.accounts.pages import PAGE_ROWS, Books, Held, Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import IS_LINE, MAX_RECORDS, DamageError
-from relay.gateway.accounts.stubs import STUBS, forgotten
-from relay.gateway.accounts.totals import OLD_LINES, SUM, Counts, Entry, Heading, Row, Usage, add_up
+from relay.gateway.accounts.stubs import forgotten
+from relay.gateway.accounts.totals import OLD_LINES, STUBS, SUM, Counts, Entry, Heading, Row, Usage, add_up
 
 FILE = "accounts.sqlite"
 LOCK_TIMEOUT_S, LOCK_POLL_S = 10.0, 0.01

@@ -18,6 +18,7 @@ from relay.gateway.protocol.details import Detail
 OPEN_DAYS = 3  # An answer that is resumed later than this counts again.
 SUM = ""  # In place of a line's name: the book's own sum.
 OLD_LINES = "*"  # Likewise: what all books' lines of a past day came to, before they were deleted.
+STUBS = "#"  # Begins the name of a row of `stubs`, and of a line that is made again from one.
 
 
 class Counts(NamedTuple):

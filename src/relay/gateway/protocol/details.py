@@ -6,7 +6,7 @@ prefixes of an output. They show whether two are the same, and tell nothing to a
 
 import hashlib
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from itertools import pairwise
 from typing import Annotated
@@ -75,9 +75,17 @@ def marks_of(tokens: Sequence[int], resumed: int, length: int, salt: bytes) -> b
     return b"".join(marks.values())
 
 
-def by_place(marks: bytes, resumed: int, length: int) -> dict[int, bytes]:
-    each = (marks[start : start + MARK_BYTES] for start in range(0, len(marks), MARK_BYTES))
-    return dict(zip(_places(resumed, length), each, strict=False))
+def by_place(marks: bytes, resumed: int, length: int, size: int = MARK_BYTES) -> dict[int, bytes]:
+    return dict(zip(_places(resumed, length), _each_of(marks, size), strict=False))
+
+
+def shortened(marks: bytes, secret: bytes) -> bytes:
+    """One byte for each."""
+    return bytes(hashlib.blake2b(secret + mark).digest()[0] for mark in _each_of(marks, MARK_BYTES))
+
+
+def _each_of(marks: bytes, size: int) -> Iterator[bytes]:
+    return (marks[start : start + size] for start in range(0, len(marks), size))
 
 
 def _places(resumed: int, length: int) -> list[int]:
