@@ -17,9 +17,10 @@ It could also gain by it, and ask new questions of a long prompt that it had pai
 A resume also marks round places after the tokens that it brought. Once it gets as far as its answer had, one of those proves them all. And marks are salted with the fields that can dictate tokens.
 So such a resume is a new request, and pays for its prompt.
 
-What is left is reading that gives the caller no new token. It cannot be billed without breaking a promise:
+The rule is that a resume is forgiven only what its own answer was billed for, and that each attempt pays for one resume. Every other token that a caller is sent is billed, with its prompt.
+What is left is reading that gives the caller no new token. Usage is what clients were told (P113), so that cannot be billed:
 
-- An answer that is broken and resumed counts its prompt once (P113, P206). A client that hangs up on purpose sends the same bytes as one behind a bad link.
+- The prompt and the tokens that are read again are those that the answer was billed for, and nothing counts twice (P113, P206). A client that hangs up on purpose sends the same bytes as one behind a bad link.
 - A replay that refuses its resume is a refusal, and a request with no token counts nothing (P205). Any caller can cause as much work by hanging up before its first token.
 
 That work is bounded as any other is. `--tokens-per-minute` counts every resume's prompt and tokens, and the fair queue gives it only its tenant's turns.

@@ -18,7 +18,12 @@ Plain pages are still taken, since a gateway of 0.5 may have the only copy.
 
 A closing by 0.5 is set aside if it is just what the lines come to without their details. The closing that replaces it says so.
 
-Keeping new books from 0.5 was weighed, but would leave them on one disk.
+What is left needs every upgraded gateway that has some details to lose its disk. 0.5 stores seven fields of a row, and nothing can work out marks from those. Two ways round that were weighed, and neither was built:
+
+- Keeping new books from 0.5 would lose all of that usage with the disk, and not only its details.
+- Hiding the details in extra rows would give 0.5 a row for every finished choice. It cannot forget the oldest, so its disk would fill, or each of its totals would read them all.
+
+No request is then missing from the totals. Resumes are joined as P206 promised for 0.5, whose gateways have the only copy.
 
 ## Test
 

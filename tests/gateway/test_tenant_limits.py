@@ -15,7 +15,7 @@ from relay.control.joining.key_commands import set_tenants
 from relay.control.joining.keyring import Keyring
 from relay.control.joining.tenants import SetTenant, Tenant
 from relay.errors import UserError
-from relay.gateway.accounts.limiter import FORGET_S, KEPT_S, Call, Limiter, Ruling, Use
+from relay.gateway.accounts.limiter import FORGET_S, KEPT_S, TICK_S, Call, Limiter, Ruling, Use
 from relay.gateway.accounts.limits import Hold, Limits, over_limit
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label
@@ -45,6 +45,8 @@ def test_a_bad_setting_is_refused(fields):
 
 class Arbiter:
     """A limiter, and the one tenant's settings."""
+
+    name = "first"
 
     def __init__(self, **limits: int) -> None:
         self.tenant, self._serials = Tenant("acme", **limits), count()
@@ -86,6 +88,31 @@ def test_a_greedy_tenant_gets_its_tokens_a_minute_through_three_cores_and_little
 
     minutes = [sum(by_second[start + second] for second in range(60)) for start in range(240)]
     assert min(minutes) > 0.95 * 60_000 and max(minutes) < 1.2 * 60_000
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_prompts_of_up_to_a_quarter_of_the_limit_keep_to_it(seed):
+    arbiter, rng, by_second = Arbiter(tokens_per_minute=60_000), Random(seed), Counter()
+    for tick in range(12_000):
+        claim, is_resting = arbiter.new(rng.choice([1000, 15_000])), tick % 300 > 200
+        if not is_resting and arbiter.allows(claim, tick / 2):
+            by_second[tick // 2] += claim.prompt_tokens
+            arbiter.tell("asking", tick / 2, ended(claim, 0))
+
+    minutes = [sum(by_second[start + second] for second in range(60)) for start in range(6000)]
+    assert max(minutes) <= 1.3 * 60_000 and by_second.total() >= 4000 * 1000
+
+
+def test_a_tenant_that_has_had_its_minutes_tokens_is_told_when_it_has_more():
+    arbiter = Arbiter(tokens_per_minute=600)
+    for at_s, claim in ((0, arbiter.new(500)), (50, arbiter.new(140))):
+        assert arbiter.allows(claim, at_s)
+        arbiter.tell("asking", at_s, ended(claim, 0))
+
+    (denial,) = arbiter.limiter.hear(Call("asking", [], True, [arbiter.new()]), 55).denials
+
+    assert (denial.tokens_left, over_limit(denial).retry_after_s) == (0, 5)
+    assert arbiter.allows(arbiter.new(), 60)
 
 
 def test_a_request_larger_than_the_limit_starts_and_its_retry_after_is_long_enough():
@@ -202,7 +229,7 @@ async def starts(limits: Limits, held: ExitStack, prompt: int = 1) -> bool:
 
 def with_a_core(arbiter: Arbiter, story):
     async def run():
-        limits = Limits(arbiter, arbiter.look_up)
+        limits = Limits(arbiter, arbiter.look_up, lambda: arbiter.name)
         calling = asyncio.create_task(limits.run())
         with ExitStack() as held:
             result = await story(limits, held)
@@ -219,6 +246,64 @@ def test_a_core_that_cannot_reach_the_arbiter_holds_the_limit_alone():
 
     arbiter = Arbiter(max_streams=2)
     assert with_a_core(arbiter, story) == [True, True, False]
+
+
+def test_a_slow_arbiter_is_waited_for():
+    class Slow(Arbiter):
+        async def __call__(self, call: Call) -> Ruling:
+            await asyncio.sleep(1.5)
+            self.slack_s = call.slack_s
+            return await super().__call__(call)
+
+    arbiter = Slow(max_streams=1)
+    assert arbiter.allows(arbiter.new(), 0, "other")
+    assert not with_a_core(arbiter, starts) and arbiter.slack_s > 1.5
+
+
+def test_a_core_whose_calls_are_slow_is_not_forgotten_between_them():
+    arbiter = Arbiter(max_streams=1)
+    arbiter.limiter.hear(Call("slow", [running(arbiter.new(), 1)], True, slack_s=3), 0)
+
+    assert not arbiter.allows(arbiter.new(), FORGET_S + 2.9) and arbiter.allows(arbiter.new(), FORGET_S + 3)
+
+
+@pytest.mark.parametrize("ticks_first", [False, True])
+def test_an_arbiter_that_has_stalled_does_not_take_that_for_the_cores_silence(ticks_first):
+    arbiter = Arbiter(max_streams=1)
+    arbiter.limiter.tick(-TICK_S)
+    arbiter.tell("core", 0, running(arbiter.new(), 1))
+    if ticks_first:
+        arbiter.limiter.tick(5)
+    assert not arbiter.allows(arbiter.new(), 5)
+
+    for tick in range(round(FORGET_S / TICK_S)):
+        arbiter.limiter.tick(5 + tick * TICK_S)
+    assert arbiter.allows(arbiter.new(), 5 + FORGET_S)
+
+
+def test_a_new_arbiter_rules_only_once_other_cores_have_had_time_to_tell_it_their_streams():
+    async def story(limits: Limits, held: ExitStack) -> bool:
+        await asyncio.sleep(0)
+        arbiter.name = "second"
+        asyncio.get_running_loop().call_later(1, arbiter.tell, "other", 0, running(arbiter.new(), 1))
+        return await starts(limits, held)
+
+    arbiter = Arbiter(max_streams=1)
+    assert not with_a_core(arbiter, story)
+
+
+def test_a_request_that_waited_for_a_lost_arbiter_goes_to_its_successor():
+    class Lost(Arbiter):
+        async def __call__(self, call: Call) -> Ruling:
+            self.is_reachable, self.name = self.name == "second", "second"
+            return await super().__call__(call)
+
+    async def story(limits: Limits, held: ExitStack) -> list[bool]:
+        return [await starts(limits, held), await starts(limits, held)]
+
+    arbiter = Lost(max_streams=2)
+    assert arbiter.allows(arbiter.new(), 0, "other")
+    assert with_a_core(arbiter, story) == [True, False]
 
 
 def test_the_arbiter_hears_of_a_hang_up_without_waiting_for_a_timer():

@@ -21,7 +21,7 @@ from relay.agent.accounts_folder import AccountsFolder
 from relay.agent.gossip import Gossiper
 from relay.control.joining.client import NoAnswerError, NotFoundError, RefusedError, Registrars
 from relay.gateway.accounts.database import Database, damage_notice, sync, those_set_aside
-from relay.gateway.accounts.limiter import Limiter
+from relay.gateway.accounts.limiter import TICK_S, Limiter
 from relay.gateway.accounts.pages import COPY_EVERY_S, PARTNERS, Books, Page
 from relay.gateway.accounts.records import UNFINISHED, Part, RequestRecord, combined
 from relay.gateway.accounts.totals import OPEN_DAYS, Gap, UsageReport, day_of
@@ -80,6 +80,7 @@ class Accountant:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.folder.run())
             group.create_task(self._keep_closing_days())
+            group.create_task(self._keep_ticking())
             while True:
                 await asyncio.sleep(COPY_EVERY_S)
                 answering = self._gossiper.answering
@@ -89,6 +90,11 @@ class Accountant:
                     passed_on_s = time.monotonic()
                     if address not in calls or calls[address].done():
                         calls[address] = group.create_task(self._pass_on(address))
+
+    async def _keep_ticking(self) -> None:
+        while True:
+            self.limiter.tick(time.monotonic())
+            await asyncio.sleep(TICK_S)
 
     async def _to_tell(self, partners: list[str], since_s: float) -> list[str]:
         pause_s = 0.0

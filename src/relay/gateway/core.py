@@ -49,7 +49,9 @@ async def run_core(
     switchboard, registry, form_checker = Switchboard(host), CollectorRegistry(), open_form_checker()
     registry.register(PoolMetrics(pools))
     ProcessCollector(registry=registry)
-    tenants_limits = Limits(word.ask_arbiter, lambda name: keys.of_cluster.tenant(name))
+    tenants_limits = Limits(
+        word.ask_arbiter, lambda name: keys.of_cluster.tenant(name), lambda: word.access.arbiter
+    )
     courier = Courier(accounts.book, host.credentials.gateways, word.tell_books)
     key_notices = KeyNotices(keys, registry)
     registry.register(accounts.book.gauge)

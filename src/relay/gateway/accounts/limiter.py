@@ -6,7 +6,7 @@ twice a second, and remember tenants' debts, so a limiter that starts empty is s
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
@@ -15,10 +15,12 @@ from msgspec import Struct
 
 from relay.control.joining.tenants import Tenant
 
-BURST_S = 10.0  # A tenant saves up this long's tokens at most, so no minute has over 7/6 of its limit.
+BURST_S = 10.0  # A tenant saves up this long's tokens at most.
+MINUTES_SHARE = 1.05  # It has none left while the last minute has had so many times its limit.
 FORGET_S = 2.0  # A core that is silent so long has lost its streams, or its fronts have moved them.
 KEPT_S = 20.0  # A request with no stream is remembered this long, since one may be on its way to a core.
 SWEEP_EVERY_S = 1.0
+TICK_S = 0.25
 _AWAITED = ""  # In a core's place, for a choice that has yet to reach one.
 
 
@@ -42,6 +44,7 @@ class Call(Struct, frozen=True):
     is_whole: bool  # ...and with this, all that are open.
     claims: list[Use] = []  # Each gets a `Denial`, or None.
     balances: dict[str, float] | None = {}  # As an earlier limiter had them. None if they are left out.
+    slack_s: float = 0  # Its calls have been slow, so its next may be this much later.
 
 
 class Denial(Struct, frozen=True):
@@ -62,6 +65,35 @@ class _Balance(NamedTuple):
     tokens: float
     at_s: float
     per_s: float
+
+
+class _Minute:
+    """What a tenant has been charged in the last."""
+
+    def __init__(self) -> None:
+        self.tokens = 0
+        self._charges = deque[tuple[float, int]]()  # Those of one second are joined, at the time of the last.
+
+    def add(self, tokens: int, now_s: float) -> None:
+        self.tokens += tokens
+        if self._charges and int(self._charges[-1][0]) == int(now_s):
+            tokens += self._charges.pop()[1]
+        self._charges.append((now_s, tokens))
+
+    def expire(self, now_s: float) -> bool:
+        """Returns whether any charge is left."""
+        while self._charges and self._charges[0][0] <= now_s - 60:
+            self.tokens -= self._charges.popleft()[1]
+        return bool(self._charges)
+
+    def wait_s(self, most: float, now_s: float) -> float:
+        """Until it has fewer than so many."""
+        tokens, until_s = self.tokens, now_s
+        for at_s, charge in self._charges:
+            if tokens < most:
+                break
+            tokens, until_s = tokens - charge, at_s + 60
+        return until_s - now_s
 
 
 @dataclass(slots=True, eq=False)
@@ -104,16 +136,27 @@ class Limiter:
     def __init__(self, look_up: Callable[[str], Tenant]) -> None:
         self._look_up = look_up
         self._requests: dict[tuple[str, str], _Request] = {}  # By tenant and serial.
-        self._called_s: dict[str, float] = {}  # By core.
+        self._lost_s: dict[str, float] = {}  # When each core will have been silent for too long.
         self._held: dict[str, set[tuple[_Request, int]]] = defaultdict(set)  # Each core's open choices.
         self._recent: set[_Request] = set()  # Those that await a choice, or may be over.
         self._streams, self._refundable = Counter[str](), Counter[str]()
         self._balances: dict[str, _Balance] = {}  # Of the tenants that have less than they may save up.
-        self._swept_s = -math.inf
+        self._minutes = defaultdict[str, _Minute](_Minute)
+        self._swept_s, self._tick_due_s = -math.inf, math.inf
+
+    def tick(self, now_s: float) -> None:
+        """Every `TICK_S`. While that is late this process has not been listening, so no core is silent."""
+        self._excuse_silence(now_s)
+        self._tick_due_s = now_s + TICK_S
+
+    def _excuse_silence(self, now_s: float) -> None:
+        if (late_s := now_s - self._tick_due_s) > 0:
+            self._lost_s = {core: at_s + late_s for core, at_s in self._lost_s.items()}
+            self._tick_due_s = now_s
 
     def hear(self, call: Call, now_s: float) -> Ruling:
         self._sweep(now_s)
-        is_first, self._called_s[call.core] = call.core not in self._called_s, now_s
+        is_first, self._lost_s[call.core] = call.core not in self._lost_s, now_s + FORGET_S + call.slack_s
         self.adopt(call.balances or {}, now_s)
         before = self._held.pop(call.core, set()) if call.is_whole else set()
         for request in {self._note(call.core, use, now_s) for use in call.uses}:
@@ -174,6 +217,8 @@ class Limiter:
         name, cost, streams = request.tenant, request.cost, len(request.reserved)
         if cost != request.charged:
             self._spend(name, cost - request.charged, now_s)
+            if self._look_up(name).tokens_per_minute:
+                self._minutes[name].add(cost - request.charged, now_s)
         self._streams[name] += streams - request.streams
         self._refundable[name] += (refundable := cost - request.used) - request.refundable
         request.streams, request.charged, request.refundable = streams, cost, refundable
@@ -199,12 +244,17 @@ class Limiter:
         tenant, wanted = self._look_up(claim.tenant), 1 if known else claim.choices
         streams_left = (tenant.max_streams or 0) - self._streams[tenant.name]
         tokens, _, per_s = self._balance(tenant.name, now_s)
-        has_passed = known is not None and known.passes > 0
+        minute, most = self._minutes[tenant.name], MINUTES_SHARE * 60 * per_s
+        minute.expire(now_s)
+        tokens_left, has_passed = min(tokens, most - minute.tokens), known is not None and known.passes > 0
+        left = max(streams_left, 0), max(int(tokens_left), 0)
         debt_s = -tokens / per_s if per_s and not has_passed else -BURST_S
-        if debt_s < 0 and not (tenant.max_streams and wanted > streams_left):
-            return None
-        left = max(streams_left, 0), max(int(tokens), 0)
-        return Denial(tenant, "requests" if debt_s < 0 else "tokens", *left, max(debt_s, 0), debt_s + BURST_S)
+        if per_s and tokens_left <= 0 and not has_passed:
+            wait_s = max(debt_s, minute.wait_s(most, now_s))
+            return Denial(tenant, "tokens", *left, wait_s, wait_s + BURST_S)
+        if tenant.max_streams and wanted > streams_left:
+            return Denial(tenant, "requests", *left, 0, debt_s + BURST_S)
+        return None
 
     def _balance(self, name: str, now_s: float) -> _Balance:
         per_s = (self._look_up(name).tokens_per_minute or 0) / 60
@@ -225,8 +275,9 @@ class Limiter:
             self._balances.pop(name, None)
 
     def _sweep(self, now_s: float) -> None:
-        for core in [core for core, at_s in self._called_s.items() if at_s <= now_s - FORGET_S]:
-            del self._called_s[core]
+        self._excuse_silence(now_s)
+        for core in [core for core, at_s in self._lost_s.items() if at_s <= now_s]:
+            del self._lost_s[core]
             self._release(core, self._held.pop(core), now_s)
         if now_s < self._swept_s + SWEEP_EVERY_S:
             return
@@ -241,4 +292,6 @@ class Limiter:
                 self._recent.remove(self._requests.pop((request.tenant, request.serial)))
         for tenant in list(self._balances):
             self._spend(tenant, 0, now_s)
+        for tenant in [name for name, each in self._minutes.items() if not each.expire(now_s)]:
+            del self._minutes[tenant]
         self._streams, self._refundable = +self._streams, +self._refundable

@@ -1,7 +1,8 @@
 """A core's side of tenants' limits. All cores ask one gateway's agent, the *arbiter*, so bursts are held too.
 
-What must always hold: only a new request is ever refused, and a tenant with no limit waits for nothing. While
-the arbiter does not answer, this core holds its own requests to the whole of each limit.
+What must always hold: only a new request is ever refused, and a tenant with no limit waits for nothing. A new
+request waits for an arbiter that is slow, or new. Only while that is lost does this core hold its own
+requests to the whole of each limit.
 """
 
 import asyncio
@@ -22,10 +23,15 @@ from relay.placement.record import Record
 # Of each choice's output, the next so many always count against a limit. What it does not use is refunded.
 RESERVED_TOKENS = 512
 CALL_EVERY_S = 0.5
-TIMEOUT_S = 1.0
+TIMEOUT_S = 3.5  # The agents take a gateway that is silent so long for lost, and have chosen another arbiter.
+SETTLE_S = 1.5  # For every core to hear of a new arbiter, and to tell it its streams.
+# On slow machines those two have some *slack*: so many times what a recent call took beyond `SLOW_S`.
+SLACK, SLOW_S, MAX_SLACK_S, SLACK_KEPT_S = 6, 0.3, 8.0, 60.0
+MAX_HELD_S = 10.0  # While arbiters keep changing, a request waits this long at most for one to settle.
+RELEASE_S = 1.0  # The end of a reply waits this long at most for the arbiter to hear of it.
 HANG_UP_S = 0.3  # For the news of one to reach the arbiter, by way of another front and core.
 ALONE_S = 2.0  # After a call has failed. By then the agents have chosen another arbiter.
-assert CALL_EVERY_S + TIMEOUT_S < FORGET_S
+assert 2 * CALL_EVERY_S < SETTLE_S < FORGET_S
 
 Arbiter = Callable[[Call], Awaitable[Ruling]]  # It raises OSError.
 
@@ -38,7 +44,7 @@ class Hold:
         self.record: Record | None = None  # Once a ring has accepted it.
         self.verdict: asyncio.Future[Denial | None] | None = None
         self.is_open, self.is_told, self.was_denied = True, False, False
-        self._max_tokens = job.max_tokens
+        self._max_tokens, self.since_s = job.max_tokens, time.monotonic()
         self._carried = committed if start.is_carried else None
         reserved = min(job.max_tokens, (0 if start.is_carried else committed) + RESERVED_TOKENS)
         names = job.tenant, label.serial or secrets.token_hex(12), start.choice
@@ -72,7 +78,12 @@ class Hold:
 
 
 class Limits:
-    def __init__(self, arbiter: Arbiter, look_up: Callable[[str], Tenant]) -> None:
+    def __init__(
+        self, arbiter: Arbiter, look_up: Callable[[str], Tenant], chosen: Callable[[], str] = str
+    ) -> None:
+        """`chosen` says which gateway is the arbiter."""
+        self._chosen, self._last_chosen, self._changed_s = chosen, "", -math.inf
+        self._slack_s, self._answered_s = 0.0, 0.0
         self._arbiter, self._look_up, self._name = arbiter, look_up, secrets.token_hex(8)
         self._own, self._alone_until_s = Limiter(look_up), 0.0
         self._open: set[Hold] = set()  # Those that may run.
@@ -113,10 +124,13 @@ class Limits:
     async def released(self, serial: str) -> None:
         """Returns once the arbiter knows which of this request's streams have ended."""
         if call := self._last_calls.get(serial):
-            await call.wait()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(RELEASE_S):
+                    await call.wait()
 
     async def run(self) -> None:
         """For ever. One call is made at a time, so each counts all that the last one granted."""
+        self._last_chosen = self._chosen()
         while True:
             with suppress(TimeoutError):
                 async with asyncio.timeout(CALL_EVERY_S):
@@ -129,9 +143,21 @@ class Limits:
                 serial: call for serial, call in self._last_calls.items() if not call.is_set()
             }
 
+    def _has_new_arbiter(self, now_s: float) -> bool:
+        """One that may have yet to hear of other cores' streams."""
+        if (chosen := self._chosen()) != self._last_chosen:
+            self._last_chosen, self._changed_s, self._alone_until_s, self._is_unknown = chosen, now_s, 0, True
+        return now_s < self._changed_s + SETTLE_S + self._slack_s
+
+    def _take_claims(self, now_s: float) -> list[Hold]:
+        before_s = now_s - MAX_HELD_S if self._has_new_arbiter(now_s) else math.inf
+        waiting = [hold for hold in self._claims if hold.is_open]
+        self._claims = [hold for hold in waiting if hold.since_s > before_s]
+        return [hold for hold in waiting if hold.since_s <= before_s]
+
     async def _call(self, now_s: float) -> None:
-        claims, told = [hold for hold in self._claims if hold.is_open], set(self._news)
-        self._claims, self._news, balances = [], [], {}
+        claims, told = self._take_claims(now_s), set(self._news)
+        self._news, balances = [], {}
         if is_whole := self._is_unknown or now_s >= self._whole_s:
             balances = self._own.balances(now_s)
             limited = {
@@ -164,14 +190,23 @@ class Limits:
                 (self._open.add if hold.is_open else self._tell)(hold)
 
     async def _ask(self, call: Call) -> Ruling:
-        if time.monotonic() >= self._alone_until_s:
+        if (asked_s := time.monotonic()) >= self._alone_until_s:
             with suppress(OSError):
-                async with asyncio.timeout(TIMEOUT_S):
-                    ruling = await self._arbiter(call)
-                self._own.adopt(ruling.balances, time.monotonic())
+                async with asyncio.timeout(TIMEOUT_S + self._slack_s):
+                    ruling = await self._arbiter(replace(call, slack_s=self._slack_s))
+                self._on_answered(asked_s, now_s := time.monotonic())
+                self._own.adopt(ruling.balances, now_s)
                 return ruling
-            self._alone_until_s = time.monotonic() + ALONE_S
+            if self._has_new_arbiter(now_s := time.monotonic()) and self._changed_s > asked_s:
+                self._own.hear(replace(call, claims=[]), now_s)
+                return Ruling(None, {})
+            self._alone_until_s = now_s + ALONE_S
         return self._own.hear(call, time.monotonic())
+
+    def _on_answered(self, asked_s: float, now_s: float) -> None:
+        kept_s = self._slack_s - (now_s - self._answered_s) * MAX_SLACK_S / SLACK_KEPT_S
+        wanted_s = SLACK * (now_s - asked_s - SLOW_S)
+        self._slack_s, self._answered_s = min(max(kept_s, wanted_s, 0), MAX_SLACK_S), now_s
 
 
 def over_limit(denial: Denial, choices: int = 1) -> ApiError:
