@@ -22,4 +22,4 @@ A worker whose earlier life is still in a plan preloads that stage, before any o
 
 ## Cost
 
-None. A true spare whose disk is full still exits when it cannot fetch, and says so.
+None.

@@ -12,6 +12,8 @@ from relay.control.joining.catalog import Phase
 from relay.errors import UserError
 from tests.agent.operations import NAME, Site, write_template
 from tests.agent.operations import site as site
+from tests.model.checkpoints import random_model
+from tests.model.gguf_writer import PLAIN_TOKENIZER, write_gguf
 
 pytestmark = pytest.mark.untimed
 on_one_gateway = pytest.mark.parametrize("site", [1], indirect=True)
@@ -368,6 +370,19 @@ def test_damaged_weights_do_not_spread_from_an_old_disk_either(site: Site) -> No
 
     assert site.sealed.catalog.pools == pools and site.first.replica.is_intact()
     assert "--kv-disk-gb" in site.said
+
+
+@pytest.mark.parametrize("site", [3], indirect=True)
+def test_a_damaged_header_of_a_gguf_file_does_not_spread(site: Site) -> None:
+    write_gguf(file := site.path / "small.gguf", random_model("llama"), fields=PLAIN_TOKENIZER)
+    site.serve(model=file)
+    pools, content, field = site.sealed.catalog.pools, bytearray(file.read_bytes()), b"rope.freq_base"
+    content[content.index(field) + len(field) + 7] ^= 4
+    file.write_bytes(content)
+
+    site.serve()
+
+    assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
 
 
 @on_one_gateway

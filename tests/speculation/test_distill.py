@@ -1,5 +1,6 @@
 """Distilling: its hand-written gradient is the loss's, and the command makes a drafter that serves."""
 
+import json
 import os
 import signal
 import subprocess
@@ -15,6 +16,7 @@ from typer.testing import CliRunner
 
 from relay.backend.layers import LayerRange
 from relay.cli import build_app
+from relay.cli import distill as command
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
 from relay.processes import RELAY, ProcessGroup, wait_until
@@ -28,6 +30,7 @@ from relay.speculation.drafters.distilled.training.agreement import (
 from relay.speculation.drafters.distilled.training.corpus import REQUEST, Prompts, read_corpus
 from relay.speculation.drafters.distilled.training.muon import Muon
 from relay.speculation.drafters.distilled.training.recipe import choose_shape
+from relay.speculation.drafters.distilled.training.samples import studied_and_held_out
 from tools.random_model import write_random_checkpoint
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100
@@ -185,3 +188,27 @@ def has_loaded(process: psutil.Process) -> bool:
     with suppress(psutil.Error):
         return any("numpy" in each.path for each in process.memory_maps())
     return False
+
+
+def test_a_cluster_teaches_through_whichever_of_its_models_has_those_weights(monkeypatch) -> None:
+    def status(name: str, weights: str, edge: int) -> dict:
+        nodes = [{"ring": 0, "layers": layers} for layers in ([0, edge], [edge, 8])]
+        pools = [{"id": each, "model": each, "is_named": True} for each in "ab"]
+        return {"model": name, "fingerprint": f"weights={weights}", "nodes": nodes, "pools": pools}
+
+    toy = open_checkpoint()
+    statuses = {"a": status("older", "other", 2), "b": status("newer", toy.digest(), 5)}
+    monkeypatch.setattr(command, "fetch_status", lambda _url, _key, pool="a": json.dumps(statuses[pool]))
+
+    assert command._served_at("http://relay", None, toy) == ("newer", [range(5), range(5, 8)])
+
+
+@pytest.mark.parametrize(("count", "judged"), [(8, 4), (30, 3), (400, 20)])
+def test_drafters_are_compared_on_several_samples_and_not_on_the_first(tmp_path, count, judged) -> None:
+    paths = [tmp_path / f"{number:08}" for number in range(count)]
+    for path in paths:
+        path.touch()
+
+    studied, held_out = studied_and_held_out(tmp_path)
+
+    assert len(held_out) == judged and paths[0] in studied and sorted(studied + held_out) == paths

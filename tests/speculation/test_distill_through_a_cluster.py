@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import httpx
@@ -11,6 +12,7 @@ import pytest
 
 from relay.backend.interface import Rows, Sampling
 from relay.backend.reference import decode, whole_model
+from relay.errors import UserError
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.processes import RELAY
 from relay.speculation.drafters.distilled.file import FILE_NAME
@@ -50,7 +52,12 @@ def complete(cluster: LocalCluster, **fields: object) -> httpx.Response:
 
 def test_a_cluster_teaches_the_states_that_the_model_had(undistilled: LocalCluster) -> None:
     model, sampling = whole_model(open_checkpoint()), Sampling(seed=3)
-    (sample,) = ClusterTeacher(model.checkpoint, 4, undistilled.url, {}).write([PROMPT], [sampling])
+    teacher = partial(ClusterTeacher, model.checkpoint, 4, undistilled.url, headers={})
+    name = httpx.get(f"{undistilled.url}/status", trust_env=False).json()["model"]
+    with pytest.raises(UserError, match="404"):
+        teacher("another").write([PROMPT], [sampling])
+
+    (sample,) = teacher(name).write([PROMPT], [sampling])
 
     assert sample.tokens.tolist() == PROMPT + decode(model, PROMPT, sampling, ROWS - 1)
     slots = np.arange(len(sample.tokens), dtype=np.int32)

@@ -139,7 +139,7 @@ class Planner:
             x for x in reversed(self._folder.replicas()) if place_of(x.original(x.spec.model)) == place
         )
         last = held or next(earlier, made)  # An old disk may lack the spec that is served.
-        return place == place_of(recipe.places["model"]) and made.spec.digests != last.spec.digests
+        return place == place_of(recipe.places["model"]) and not _has_the_weights_of(last, made)
 
     def _going_on_despite(self, error: Exception, base: Pool | None, roster: Roster) -> str:
         """A reboot serves whatever it still can, but a new command that is wrong stops the start."""
@@ -219,6 +219,14 @@ def must_keep_its_spec(roster: Roster) -> bool:
     """Whether a change that nobody asked for would disturb other gateways, or an operator's command."""
     is_commanded = not all(pool.is_from_serve for pool in roster.catalog.current.values())
     return is_commanded or len(roster.current_gateways) > 1
+
+
+def _has_the_weights_of(last: Replica, made: Replica) -> bool:
+    """With their files' headers, since a GGUF file's has its config and tokenizer."""
+    shared = (name for name, file in last.spec.files.items() if file.has_tensors and name in made.paths)
+    return made.spec.digests == last.spec.digests and all(
+        last.spec.files[name].is_at(made.path(name), but_for_weights=True) for name in shared
+    )
 
 
 def _has_machines(pool: Pool, roster: Roster, folder: StateFolder) -> bool:

@@ -55,7 +55,7 @@ class StatusPrinter:
                 self._take_place(f"stage {stage} of ring {ring}")
             case {"event": str(news)} if news.startswith("passing over the draft"):
                 self._terminal.say(_sentence(news))
-            case {"event": "ended", "reason": reason}:
+            case {"event": "ended" | "cannot preload", "reason": reason}:
                 self._own_wait = f"About to try again: {reason}", 0, 0
                 self._terminal.say(_sentence(reason))
         self._show()

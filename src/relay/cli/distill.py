@@ -72,7 +72,7 @@ def distill(
     checkpoint, cores = open_checkpoint(model), cores or all_cores()
     config, out, url = checkpoint.config, out or default_path(checkpoint), url and tidied(url)
     _check_writable(out)
-    split = _split_at(url, api_key, checkpoint) if url else _default_split(checkpoint, stages)
+    name, split = _served_at(url, api_key, checkpoint) if url else ("", _default_split(checkpoint, stages))
     shape = recipe.choose_shape(config, first_layers=len(split[0]))
     chat = _chat_turn(checkpoint) if model else None  # The toy was never trained on conversations.
     prompts = Prompts(read_corpus(corpus or []), checkpoint.tokenizer(), chat)
@@ -82,7 +82,7 @@ def distill(
     with temporary_folder("-relay-distill") as folder, _progress(end_s) as report:
         job = recipe.Distillation(checkpoint, shape, folder, 60 * minutes, end_s, cores)
         teachers = (
-            [ClusterTeacher(checkpoint, len(split[0]), url, headers)] * streams
+            [ClusterTeacher(checkpoint, len(split[0]), url, name, headers)] * streams
             if url
             else recipe.local_teachers(job, split)
         )
@@ -141,18 +141,20 @@ def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:
     )
 
 
-def _split_at(url: str, api_key: str | None, checkpoint: "Checkpoint") -> list[range]:
-    """Of the cluster's first ring."""
-    status = json.loads(fetch_status(url, api_key))
-    if f"weights={checkpoint.digest()}" not in status["fingerprint"]:
-        raise UserError(
-            f"the cluster at {url} serves {status['model']}, which has other weights than --model"
-        )
+def _served_at(url: str, api_key: str | None, checkpoint: "Checkpoint") -> tuple[str, list[range]]:
+    """The name under which the cluster serves those weights, and the split of its first ring."""
+    whole = json.loads(fetch_status(url, api_key))
+    named = {pool["id"]: pool["model"] for pool in whole["pools"] if pool["is_named"]}
+    models = (json.loads(fetch_status(url, api_key, id)) for id in named) if len(named) > 1 else [whole]
+    status = next((each for each in models if f"weights={checkpoint.digest()}" in each["fingerprint"]), None)
+    if status is None:
+        names = " and ".join(sorted({whole["model"], *named.values()}))
+        raise UserError(f"the cluster at {url} serves {names}, with other weights than --model")
     stages = [node for node in status["nodes"] if node["layers"]]
     split = [range(*node["layers"]) for node in stages if node["ring"] == stages[0]["ring"]]
     if len(split) < 2:
         raise UserError(f"the cluster at {url} has no ring of two stages or more, which alone use a drafter")
-    return split
+    return status["model"], split
 
 
 def _check_writable(out: Path) -> None:

@@ -9,7 +9,10 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future
 
+import structlog
+
 from relay.control.wire import ToStage
+from relay.errors import UserError
 from relay.ring.interface import Effect, GatewayId, Respond
 from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
 from relay.ring.sizes import message_bytes
@@ -23,11 +26,14 @@ from relay.worker.watchdog import Activity
 
 # Past this, messages are dropped. The ring recovers from a lost batch, and a gateway from the answer `full`.
 MAX_WAITING_BYTES = 256 * 2**20
+PRELOAD_AGAIN_S = 30.0
 _LONGEST_WAIT_S = 1.0
 _MAX_BETWEEN_STEPS = 512
 # Messages keep a step waiting this long, or as long as the last one took. Otherwise the first of a twin's
 # hedges, whose gap is the longest, would wait until the last had been read.
 _READING_S = 0.02
+
+log = structlog.get_logger()
 
 
 class Engine:
@@ -47,6 +53,7 @@ class Engine:
         self._delivered_bytes = self._taken_bytes = 0  # Each is written by one thread.
         self._numbers = itertools.count()
         self._began_s = self._now_s()  # Of what the runner did after the inbox was last read.
+        self._latest_start: Callable[[], None] | None = None
         self.task: Activity | None = None
 
     async def run(self) -> None:
@@ -58,9 +65,20 @@ class Engine:
     def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
         def start_stage() -> None:
             self.task = Activity(next(self._numbers), is_loading=True)
-            self._runner.prepare(shard)
+            try:
+                self._runner.prepare(shard)
+            except UserError as error:
+                if assignment:
+                    raise
+                log.error("cannot preload", reason=str(error))  # It may yet take a stage that it has.
+                self._loop.call_soon_threadsafe(self._loop.call_later, PRELOAD_AGAIN_S, try_again)
             self._runner.assign(assignment, self._now_s())
 
+        def try_again() -> None:
+            if self._latest_start is start_stage:
+                self._inbox.put(start_stage)
+
+        self._latest_start = start_stage
         self._inbox.put(start_stage)
 
     async def change_drafter(self, file: DrafterFile) -> None:

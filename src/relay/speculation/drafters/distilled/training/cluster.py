@@ -33,9 +33,9 @@ class ClusterTeacher:
     capacity_slots, most_samples, first_samples = LONGEST_SAMPLE + PAGE_SLOTS, 1, 1
 
     def __init__(
-        self, checkpoint: Checkpoint, first_layers: int, url: str, headers: Mapping[str, str]
+        self, checkpoint: Checkpoint, first_layers: int, url: str, model: str, headers: Mapping[str, str]
     ) -> None:
-        self._width, self._url = checkpoint.config.width, url
+        self._width, self._url, self._model = checkpoint.config.width, url, model
         self._first_stage: StageRun | None = StageRun(
             checkpoint.path, range(first_layers), self.capacity_slots
         )
@@ -64,7 +64,7 @@ class ClusterTeacher:
         body = {name: getattr(sampling, name) for name in ("seed", "temperature", "top_p", "min_p")}
         body |= {"top_k": sampling.top_k or 0, "repetition_penalty": 1, "presence_penalty": 0}
         body |= {"prompt": prompt, "max_tokens": ROWS, "ignore_eos": True, "user": TENANT, "logprobs": 0}
-        body |= {"return_token_ids": True, "return_hidden_states": True}
+        body |= {"model": self._model, "return_token_ids": True, "return_hidden_states": True}
         for _ in range(ATTEMPTS):
             try:
                 response = self._client.post(f"{self._url}/v1/completions", json=body)

@@ -13,7 +13,7 @@ from relay.backend.layers import LayerRange
 from relay.model.checkpoint import Checkpoint
 from relay.speculation.drafters.distilled.drafter import DistilledDrafter
 from relay.speculation.drafters.distilled.file import DrafterFile
-from relay.speculation.drafters.distilled.training.samples import KEPT_ROWS, ROWS, Sample
+from relay.speculation.drafters.distilled.training.samples import FEWEST_JUDGED, KEPT_ROWS, ROWS, Sample
 from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Drafter, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
@@ -33,7 +33,7 @@ def hit_rates(
     end_s, hits = time.monotonic() + seconds, []
     for seed, sample in enumerate(map(Sample.load, samples)):
         hits.append([trial.hit_rate(sample, seed) for trial in trials])
-        if time.monotonic() > end_s:
+        if time.monotonic() > end_s and len(hits) >= FEWEST_JUDGED:
             break
     return list(np.mean(hits, axis=0).tolist())
 

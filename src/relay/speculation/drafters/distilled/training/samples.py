@@ -12,6 +12,7 @@ from relay.backend.interface import Floats, Ints, Sampling
 ROWS = 512  # An example drafts after this many rows, and the model writes this many tokens of a sample.
 KEPT_ROWS = 1024  # The states of a longer sample's first rows are dropped.
 HELD_OUT_EVERY = 20
+FEWEST_JUDGED = 3  # One sample may be so repetitive that any drafter is right on it.
 LEVELS = 255
 # (share, lowest, highest)
 TEMPERATURES = ((0.74, 0.7, 1.1), (0.07, 0.0, 0.0), (0.10, 0.2, 0.7), (0.09, 1.1, 2.0))
@@ -58,9 +59,10 @@ class Sample(NamedTuple):
 
 
 def studied_and_held_out(folder: Path) -> tuple[list[Path], list[Path]]:
+    """From the last, since the first to be written are those whose drafts were the easiest."""
     paths = sorted(folder.iterdir())
-    studied = [path for index, path in enumerate(paths) if index % HELD_OUT_EVERY]
-    return studied or paths, paths[::HELD_OUT_EVERY]
+    held_out = paths[:: -min(max(len(paths) // FEWEST_JUDGED, 2), HELD_OUT_EVERY)]
+    return sorted(set(paths) - set(held_out)) or paths, held_out
 
 
 def random_temperature(rng: np.random.Generator) -> float:
