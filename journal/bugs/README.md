@@ -47,7 +47,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L372](l372-flipped-bit-in-the-roster.md) | One flipped bit in a gateway's roster removed the only model, on every gateway | mended | yes |
 | [L377](l377-an-emptied-ledger-looked-new.md) | An emptied `accounts.sqlite` lost all usage in silence | mended |  |
 | [L462](l462-first-keys-printed-unconfirmed.md) | `serve` printed keys that only its own disk held | mended |  |
-| [L383](l383-removal-with-a-hung-agent.md) | Removing a gateway whose agent hangs can lose its last two seconds of usage | **partly mended** |  |
+| [L383](l383-removal-with-a-hung-agent.md) | Removing a gateway whose agent hangs can lose its last two seconds of usage | mended |  |
 | [L384](l384-a-second-sync-was-believed.md) | A sync of the accounts after one that had failed was taken for success | mended |  |
 | [L510](l510-random-key-refused-for-its-tenant.md) | After the upgrade, a random key got a 401 because of its tenant's name | mended |  |
 | [L513](l513-repaired-roster-overwritten.md) | A running gateway overwrote a roster that had been repaired and put back | mended |  |
@@ -60,6 +60,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L610](l610-lone-machine-cannot-withdraw.md) | A lone machine dropped its model for one that it could not serve | mended |  |
 | [L681](l681-damage-spreads-from-an-old-disk.md) | Damaged weights still spread from a restored gateway | mended |  |
 | [L683](l683-lone-machine-loses-a-commands-model.md) | A lone machine still lost a command's model to one that did not fit | mended |  |
+| [L783](l783-damaged-gguf-header-spread.md) | A damaged header of a GGUF file replaced every sound copy | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -166,7 +167,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
 | [W470](w470-second-resume-never-ended.md) | A chat that was resumed twice got an error in place of `length` | mended |  |
 | [W471](w471-waiting-chat-never-ended.md) | A chat that waited for a new ring got an error in place of `length` | mended |  |
-| [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | **partly mended** |  |
+| [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | mended |  |
 | [W381](w381-an-abandoned-twin-is-not-billed.md) | An abandoned answer is not billed if an identical one is resumed | **partly mended** |  |
 | [W382](w382-a-resumes-reading-is-not-billed.md) | A resume's prompt, and the replay that checks it, are not billed | **partly mended** |  |
 | [W480](w480-slip-goes-into-value.md) | A slip after a closing tag went into the value | mended |  |
@@ -200,6 +201,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W682](w682-an-override-cannot-be-dropped.md) | An override that had moved with its model could not be dropped | mended |  |
 | [W684](w684-new-model-behind-an-old-link.md) | A new model was taken for a known one, if a link that had been served now led to it | mended |  |
 | [W686](w686-flag-dropped-with-damaged-weights.md) | While MODEL's weights were damaged, a changed flag was dropped and not named | mended |  |
+| [W700](w700-a-slow-arbiter-was-taken-for-lost.md) | On busy machines a tenant had three times its streams, with no gateway lost | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -283,7 +285,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H326](h326-haproxy-keeps-abandoned-requests.md) | Behind `deploy/haproxy.cfg`, a hang-up freed nothing | mended | yes |
 | [H327](h327-no-alert-for-one-model.md) | One of two models was down, and no alert fired | mended |  |
 | [H328](h328-etcd-was-not-named.md) | An `ETCD_*` variable stopped the cluster, and etcd's troubles were blamed on others | mended |  |
-| [H300](h300-gateway-without-the-spec.md) | A gateway that had missed a change served nothing if no other was left | **partly mended** |  |
+| [H300](h300-gateway-without-the-spec.md) | A gateway that had missed a change served nothing if no other was left | mended |  |
 | [H301](h301-deleted-model-stops-reboot.md) | Deleting a replaced model stopped the next reboot, and every join | mended |  |
 | [H302](h302-edited-template-stops-service.md) | After an edit of the template, a core's restart stopped the service | mended |  |
 | [H303](h303-api-closed-after-scaling-in.md) | After scaling in, the API stayed closed at the next reboot | mended |  |
@@ -361,6 +363,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H671](h671-large-hello-is-reset.md) | A TLS caller whose hello was over 2,048 bytes was often reset | mended |  |
 | [H685](h685-overwritten-copy-breaks-the-original.md) | Overwriting a served copy of a model took the weights from the original | mended |  |
 | [H750](h750-abandoned-jobs-held-pages.md) | Jobs that were abandoned at a failure held pages for minutes | mended |  |
+| [H710](h710-going-back-serves-nothing.md) | Going back to 0.5 after a change of settings served nothing | mended |  |
+| [H781](h781-distill-knew-only-the-oldest-model.md) | `relay distill --url` refused every model but the oldest | mended |  |
+| [H802](h802-spare-on-a-full-disk-crashed.md) | A spare on a full disk crashed over and over | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -474,6 +479,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T303](t303-silent-during-a-trial.md) | Under a schema, a stream has no token for as long as a trial lasts | **open** |  |
 | [T306](t306-exceptions-in-the-documents.md) | The documents gained exceptions to their promises | **partly mended** |  |
 | [T569](t569-times-on-too-few-cores.md) | Where nodes wait for cores, promises of time are missed | **open** |  |
+| [T711](t711-search-for-a-lost-model.md) | A gateway that had lost one model read all the others every few seconds | mended |  |
+| [T782](t782-drafters-compared-on-one-sample.md) | A short run of `relay distill --url` took the name of a far better drafter | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
