@@ -5,11 +5,16 @@ import gc
 import json
 import weakref
 from collections.abc import Iterator
+from unittest.mock import Mock
 
 import pytest
+import uvicorn
+from starlette.responses import Response
+from uvicorn.server import ServerState
 
 from relay.gateway import event_loop
 from relay.gateway.api.receipts import Receipt
+from relay.gateway.connections import BoundedConnection
 from tests.gateway.billing import PATH, model
 from tests.gateway.scripted import ScriptedGateway
 
@@ -35,6 +40,25 @@ def test_a_request_is_freed_as_it_ends(stream):
     assert gateway.http.post(PATH, content=json.dumps({"prompt": "x", "stream": stream})).is_success
 
     assert receipts() <= before
+
+
+def test_a_connection_that_is_reset_after_its_reply_is_held_by_no_timer():
+    async def is_freed() -> bool:
+        config = uvicorn.Config(Response(), log_config=None, timeout_keep_alive=600)
+        connection = BoundedConnection(config, state := ServerState(), {})
+        connection.connection_made(Mock(is_closing=lambda: False, get_extra_info=lambda *_: None))
+        connection.data_received(b"GET / HTTP/1.1\r\n\r\n")
+        await asyncio.gather(*state.tasks)
+
+        connection.connection_lost(ConnectionResetError())
+
+        held = weakref.ref(connection)
+        del connection
+        await asyncio.sleep(0)
+        gc.collect()
+        return held() is None
+
+    assert asyncio.run(is_freed())
 
 
 def test_cycles_are_collected_however_few_objects_they_have(monkeypatch):

@@ -9,6 +9,7 @@ from relay.control.joining.keyring import Keyring, digest_of
 from relay.control.joining.migration import StoredKey, StoredKeys
 from relay.control.joining.roster import Gateway, Roster
 from relay.gateway.keys_file import KeysFile
+from tests.gateway import gate
 from tests.known_issues.marks import known_issue
 
 KEY = "sk-5d1c7e90ab34f268"
@@ -54,3 +55,12 @@ def test_a_short_key_cannot_be_found_from_what_is_stored() -> None:
     stored, _ = key_commands.import_keys(Keyring(), [ImportedKey(digest_of("sk-1234"), "acme")], 1)
 
     assert not any(digest_of(f"sk-{guess}") in repr(stored) for guess in range(2000))
+
+
+@known_issue("S730")
+def test_the_first_request_with_a_key_does_not_wait_for_a_flood_from_the_same_proxy() -> None:
+    front = gate.Gate()
+
+    front.ask_at_once([*((f"sk-{guess}",) for guess in range(gate.FLOOD)), (gate.KEY,)])
+
+    assert front.judged.index((gate.KEY,)) < gate.FLOOD / 2

@@ -46,6 +46,7 @@ class BoundedConnection(HttpToolsProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._stop_waiting()
+        self._unset_keepalive_if_required()  # After a reset uvicorn leaves its timer, which holds us.
         if self.cycle:  # It refers to us, and a cycle would wait for the collector.
             self.cycle.scope.pop("write_at_once", None)  # type: ignore[typeddict-item]
         super().connection_lost(exc)

@@ -104,7 +104,7 @@ class _Refusal(Response):
 
     def __init__(self, error: ApiError) -> None:
         super().__init__(msgspec.json.encode(error.body()), error.status, error.headers, "application/json")
-        self._error = error
+        self._error = error.with_traceback(None)  # Its frames refer to us, and hold the whole request.
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if receipt := scope.get("receipt"):

@@ -9,7 +9,8 @@ from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
 from relay.gateway.live_page import live_page
 from relay.gateway.own_key import CHALLENGE_HEADER, PROOF_HEADER, proof_of
-from relay.gateway.protocol.messages import Keys
+from relay.gateway.protocol.messages import NOBODY, Keys
+from relay.gateway.unproven import UnprovenCallers
 
 
 def keys_in(headers: Headers) -> Keys:
@@ -24,7 +25,7 @@ class KeyGate:
 
     def __init__(self, app: ASGIApp, cores: Cores, without_keys: BrowserRules) -> None:
         self._app, self._cores, self._without_keys = app, cores, without_keys
-        self._own_key = cores.front.home.key
+        self._own_key, self._unproven = cores.front.home.key, UnprovenCallers()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         keys = keys_in(headers := Headers(scope=scope))
@@ -32,7 +33,7 @@ class KeyGate:
             proof = proof_of(self._own_key, headers[CHALLENGE_HEADER], scope["server"][0])
             return await Response(status_code=204, headers={PROOF_HEADER: proof})(scope, receive, send)
         try:
-            if (tenant := await self._cores.tenant_of(keys, scope["path"])) is None:
+            if (tenant := await self._tenant_of(keys, scope)) is None:
                 self._without_keys.check(scope["method"], headers)
         except ApiError as error:
             # A browser cannot send a key until it has the page that asks for one. The page holds no data.
@@ -42,3 +43,15 @@ class KeyGate:
         else:
             known = {} if tenant is None else {"tenant": tenant}
             await self._app({**scope, "keys": keys, **known}, receive, send)
+
+    async def _tenant_of(self, keys: Keys, scope: Scope) -> str | None:
+        host, _ = scope.get("client") or ("", 0)
+        await self._unproven.wait_turn(keys, host)
+        try:
+            tenant = await self._cores.tenant_of(keys, scope["path"])
+        except ApiError as error:
+            if error.status == 401:
+                self._unproven.note(keys, were_taken=False)
+            raise
+        self._unproven.note(keys, were_taken=tenant != NOBODY)
+        return tenant

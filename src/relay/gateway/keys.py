@@ -16,11 +16,11 @@ from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX
 from relay.gateway.keys_file import KeysFile, read_lines
 from relay.gateway.own_key import own_key
+from relay.gateway.protocol.messages import NOBODY
 from relay.options import ApiOptions
 from relay.transport.tcp import is_loopback
 
 OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
-NOBODY = ""  # The tenant of whoever asks for /health with no valid key.
 GUESSABLE = (
     "A client was refused the key {0}, which is a word that anyone could guess. "
     "If it is yours, give it one from `relay keys create TENANT`. Then: relay keys revoke {0}"

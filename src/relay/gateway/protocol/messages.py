@@ -21,6 +21,7 @@ from relay.placement.record import Reason
 from relay.ring.messages import Job, TraceEvent
 
 PART_BYTES = 256 * 2**10  # A longer body goes in several messages, so that tokens can pass between them.
+NOBODY = ""  # The tenant of whoever asks for /health with no valid key.
 
 FromHead = Annotated[str, Meta(max_length=2**16)]  # A front takes no request with so long a head.
 Keys = Annotated[tuple[FromHead, ...], Meta(max_length=2)]  # A request has two headers that may hold one.
