@@ -12,7 +12,16 @@ From a review of this journal. On a real gateway, a key that was deleted at the 
 
 ## Fix
 
-None yet. We tried making each deletion a revocation once the gateways have synced. That lost a key which was rightly in use in 3 of 2,500 random histories, and P115 keeps keys as well as deletions. Nothing tells a backup's deleted key from a new one. `relay keys revoke` ends either for good.
+None is possible while P115 keeps every key, as well as every deletion. In each case two histories leave the same bytes, and want opposite answers.
+
+| what the gateway has | it must take the key, if | it must refuse it, if |
+|---|---|---|
+| A deletion from 0.4, and then a copy with the key at a later generation | The operator put the key back before the upgrade, and the first disk was an old one | An image that still ran 0.4 took it from a stale file afterwards |
+| 0.3's last text, and a file with a key that it lacks | The key is new | The key was deleted under 0.3 |
+
+0.4's records have no time, and 0.3 kept only its last text. We tried making each deletion a revocation once the gateways have synced: that lost a key which was rightly in use in 3 of 2,500 random histories.
+
+No key that `relay keys revoke` has ended comes back in either way.
 
 ## Test
 

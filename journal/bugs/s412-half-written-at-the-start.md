@@ -12,7 +12,9 @@ It has the same bytes as a whole file from a tool that ends no line, as many sto
 
 ## Fix
 
-None. It lasts only until the file is whole. Write the file under another name, and rename it.
+None is possible while a file with no last line break is a file of keys (P187). `KEY ac` is the whole file of a tenant `ac`, and also what a writer of `KEY acme` leaves if it dies. Waiting does not tell them apart, and refusing both would stop every gateway whose file comes from such a store or editor.
+
+A writer that lives is done long before the gateway opens, and the whole line holds within a second of its end. Write the file under another name, and rename it. That such a start also spoiled later edits is mended: [S732](s732-half-written-once-and-for-ever.md).
 
 ## Test
 

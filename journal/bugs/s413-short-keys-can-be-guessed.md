@@ -12,7 +12,9 @@ Digests have no salt and are quick, since every request is looked up by one, and
 
 ## Fix
 
-None: a stored digest cannot be made again without its key. It takes a gateway's disk, or a list of ids. `relay keys import` names short keys, and those of `relay keys create` have 128 random bits.
+None is possible while such a key works (P115). A gateway must tell its keys from other words with nothing but its disk, so whoever has that disk can too, whatever the digest. A slow, salted one would only turn milliseconds into minutes for 10,000 guesses. Nor is the disk needed: a real gateway answered 2,400 guesses a second.
+
+Only the key's length protects it. `relay keys import` names short keys, and those of `relay keys create` have 128 random bits.
 
 ## Test
 

@@ -280,6 +280,15 @@ def test_a_key_is_not_taken_under_half_of_its_tenants_name(tmp_path: Path) -> No
     assert gateway.tenants("sk-third") == ["carol"]
 
 
+def test_nor_is_one_after_the_file_was_half_written_at_the_start(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, BOTH[:-2])
+    gateway.save(BOTH)
+
+    gateway.save(BOTH + "sk-th")
+
+    assert gateway.tenants("sk-th") == [None]
+
+
 def test_a_secret_that_never_had_a_line_break_can_be_rotated(tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, "sk-first alice")
 

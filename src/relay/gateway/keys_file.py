@@ -147,7 +147,7 @@ class KeysFile:
         self.warning, self.digest = "", b""
         self._text: str | None = ""
         self._parsed: dict[str, Line] = {}  # By their texts, so that an edit parses only what it changed.
-        self._ends_its_lines = False  # Some tools never end the last, so only the first text can tell.
+        self._ends_its_lines = False  # Some tools never end the last.
         self.look()
         self._ends_its_lines = (self._text or "\n").endswith("\n")
 
@@ -166,6 +166,7 @@ class KeysFile:
     def look(self) -> None:
         if (text := self._read()) == self._text:
             return
+        self._ends_its_lines |= _finishes_a_line(text or "", of=self._text or "")
         texts = (text or "").split("\n")
         lines = [self._parsed.get(each) or parse_line(each) for each in texts]
         listing, last = _listing_of(lines, self.tenants), lines[-1]
@@ -195,6 +196,12 @@ class KeysFile:
             return None
         except OSError:  # Out of descriptors, say, which tells nothing of the file.
             return self._text
+
+
+def _finishes_a_line(text: str, *, of: str) -> bool:
+    """Whether it shows that the earlier text was cut in the middle of a line."""
+    rest, line_break, _ = text[len(of) :].partition("\n")
+    return bool(of and text.startswith(of) and rest and line_break)
 
 
 def _text_of(path: Path) -> str:
