@@ -171,7 +171,7 @@ go to another ring. The first stream now waits 16 s, where it waited 11 and 14, 
 
 - Twice, a sound first stage was replaced as its ring started. Once it fell silent for a second, about when its layers had
   loaded. Once it reported a neighbour that had just returned, and seems to have been taken for deaf.
-  The first is mended: `test_a_first_stage_that_its_first_load_silences_keeps_its_place`. The second did not show in 12 simulated returns of the last stage, after 0.3 to 9 s.
+  The first is mended: `test_a_first_stage_that_its_first_load_silences_keeps_its_place`. The second is [H733](bugs/h733-true-report-counted-as-deafness.md).
 - A text whose sequence never ended, because its worker died, is still deleted head first.
 - Loading is bound by the first touch of fresh memory: 1.3 ms a page and more, against 0.5 in memory that the machine had used before.
 - One bad page ends a hit, though those beyond it may be sound.

@@ -185,6 +185,19 @@ def test_a_stage_that_also_accuses_a_live_replacement_is_itself_blamed():
     assert cluster.workers() == ["syd0", "mel1", "per1", "bri0"]
 
 
+def test_a_stage_whose_last_report_was_of_a_real_death_is_not_taken_for_deaf():
+    cluster = Cluster(2)
+    cluster.see(unheard=["bri0"])
+    cluster.accuse(3)
+    cluster.decide()
+    cluster.say("bri1", version_seen=cluster.plans[0].version)
+
+    cluster.accuse(3)
+    cluster.decide(after_s=1)
+
+    assert cluster.workers()[0] == "syd0"
+
+
 def test_with_nobody_else_left_an_earlier_suspect_is_tried_again():
     cluster = Cluster(1)
     cluster.join("mel1")

@@ -79,7 +79,7 @@ class Liveness:
         self._draining = Stopwatch[Peer]()
         self._generations = Stopwatch[int]()
         self._standing = Stopwatch[_Accusation]()
-        self._believed_s: dict[_Accusation, float] = {}  # When each accusation was last acted on.
+        self._believed_s: dict[_Accusation, float] = {}  # When each of a live worker was last acted on.
         self._blamed: set[Peer] = set()
         self._silent_culprits: set[Peer] = set()  # Unheard ever since they were blamed.
         self._stragglers: set[Peer] = set()
@@ -224,7 +224,8 @@ class Liveness:
         is_loading &= not self.seen.policy(plan).is_up
         grace_s = self._timing.lease_s if is_loading else self._grace_s(plan, is_surrounded)
         if self._has_stood(accusation := _Accusation(after, suspicion), grace_s):
-            self._believed_s[accusation] = self._now_s
+            if member and suspect not in self.seen.unheard_s:  # Missing the dead shows no deafness.
+                self._believed_s[accusation] = self._now_s
             return after if self._is_deaf(accusation) else suspect
         # One gateway's suspicion may be its own fault, so all must agree, but those that fell with it.
         has_fallen = self.fell_with_its_site(suspect) and bool(self._live_sites)
