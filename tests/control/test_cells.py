@@ -112,6 +112,18 @@ def test_each_cell_has_the_sites_that_its_rings_pass_through(arrange):
     assert [shape.by_place(own) for own in cells(roster).values()] == [Counter(a=50, b=25, c=25)] * 3
 
 
+@pytest.mark.parametrize("arrange", [list, sorted, lambda machines: sorted(machines, reverse=True)])
+@pytest.mark.parametrize("sites", ["x", "ax", "abxy"])
+def test_machines_at_sites_that_are_not_named_make_cells_of_the_same_size(sites, arrange):
+    shape, roster = Shape(4, sites=("a", "b")), FOUNDED
+
+    for machine in arrange(names(250, tuple(sites))):
+        roster = regrouped(admitted(roster, machine, shape), shape)
+
+    assert len(sizes(roster)) == 3 and max(sizes(roster)) <= 100
+    assert regrouped(roster, shape) == roster
+
+
 @pytest.mark.parametrize(("rings", "count"), [(1, 1), (34, 1), (36, 2), (168, 7), (340, 15)])
 def test_the_cells_have_as_many_rings_between_them_as_were_asked_for(rings, count):
     shape = Shape(4, rings)

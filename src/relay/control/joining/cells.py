@@ -62,9 +62,12 @@ class Shape(NamedTuple):
         """The most that its planner forms."""
         return self.rings and len(range(self.share_of(cell), self.rings, self.most_cells or 1))
 
-    def quota(self, cell: str) -> Counter[str]:
-        """With a ring's worth of spares."""
-        return self.machines_for((self.rings_in(cell) or CELL_RINGS) + 1)
+    def quota(self, cell: str, machines: Iterable[str]) -> Counter[str]:
+        """With a ring's worth of spares. Other sites have the places that named ones leave empty."""
+        wanted = self.machines_for((self.rings_in(cell) or CELL_RINGS) + 1)
+        if self.sites:
+            wanted[ANYWHERE] = (wanted - self.by_place(machines)).total()
+        return wanted
 
 
 def members_of(roster: Roster, pool: str) -> Members:
@@ -107,20 +110,25 @@ def regroup(
 def share_surplus(
     shape: Shape, members: Members, up: Members, used_ids: Collection[str], most_moves: int | None = None
 ) -> dict[str, list[str]]:
-    surplus = [machine for id in members for machine in _beyond(shape, shape.quota(id), up[id])]
-    surplus = [
-        machine for machine in reversed(surplus) if shape.place_of(machine) in (shape.sites or [ANYWHERE])
-    ]
-    moves, seed = dict[str, list[str]](), shape.machines_for(SEED_RINGS)
+    surplus = [machine for id in members for machine in _beyond(shape, shape.quota(id, up[id]), up[id])]
+    surplus.reverse()
+    moves = dict[str, list[str]]()
     for id in itertools.chain(
         sorted(members, key=lambda id: len(members[id])), _new_ids(shape, members, used_ids)
     ):
-        if len(moves) == most_moves or (id not in members and seed - shape.by_place(surplus)):
+        if len(moves) == most_moves or (id not in members and not _can_found(shape, surplus)):
             break
-        left = _beyond(shape, shape.quota(id) - shape.by_place(members.get(id, ())), surplus)
+        own = members.get(id, ())
+        left = _beyond(shape, shape.quota(id, [*own, *surplus]) - shape.by_place(own), surplus)
         if taken := sorted(set(surplus).difference(left)):
             moves[id], surplus = taken, left
     return moves
+
+
+def _can_found(shape: Shape, machines: Iterable[str]) -> bool:
+    seed, places = shape.machines_for(SEED_RINGS), shape.by_place(machines)
+    stand_ins = places[ANYWHERE] if shape.sites else 0
+    return (seed - places).total() <= stand_ins
 
 
 def _rescue(shape: Shape, members: Members, up: Members) -> dict[str, list[str]]:
@@ -136,7 +144,7 @@ def _rescue(shape: Shape, members: Members, up: Members) -> dict[str, list[str]]
 
 
 def within_quota(shape: Shape, cell: str, machines: Sequence[str], but_for: Collection[str]) -> list[str]:
-    beyond = set(_beyond(shape, shape.quota(cell), machines)).difference(but_for)
+    beyond = set(_beyond(shape, shape.quota(cell, machines), machines)).difference(but_for)
     return [each for each in machines if each not in beyond]
 
 
