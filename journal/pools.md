@@ -43,7 +43,7 @@ Their seeds were not kept. At 0.5, 3 of 600 such histories did, each after a gat
 | seeds | the late step | now |
 |---|---|---|
 | 32, 341 | It posted machines to a pool that had since been given up. It tied with a later posting, won by the pool's id, and so took the only ring apart. | A posting is stamped with how far the pools have come, so the later one wins. |
-| 365 | It switched to a pool that had since been given up. That gateway alone refused five requests, until it heard from another. | The model still shows it. A real front waits for new orders after a pause ([W320](bugs/w320-paused-front-serves-replaced-model.md)). |
+| 365 | It switched to a pool that had since been given up. That gateway alone refused five requests, until it heard from another. | The model still shows it ([H734](bugs/h734-late-step-of-a-change.md)). A real front waits for new orders after a pause ([W320](bugs/w320-paused-front-serves-replaced-model.md)). |
 
 ## Real processes
 

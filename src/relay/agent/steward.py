@@ -106,6 +106,8 @@ class Steward:
             if step.change and id in self._due.past(self.rank * TURN_S):
                 self._gossiper.record(Roster(catalog=step.change))
                 await self._gossiper.spread()
+                if time.monotonic() - seen_s > STALE_S:
+                    return
 
     async def _sweep(self) -> None:
         """Plans have no lease, so they would stay for ever."""

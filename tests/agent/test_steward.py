@@ -1,0 +1,26 @@
+"""A gateway records no step of a change on what it saw before a pause."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from relay.agent import steward
+from relay.control.joining.catalog import Catalog, Phase, Pool
+
+
+@pytest.mark.parametrize(("pause_s", "recorded"), [(0, 2), (60, 1)])
+def test_a_pause_after_one_step_ends_the_round(monkeypatch, pause_s: float, recorded: int) -> None:
+    async def spread() -> None:
+        clock.monotonic.return_value += pause_s
+
+    monkeypatch.setattr(steward, "time", clock := Mock(monotonic=Mock(return_value=0.0)))
+    pools = (Pool(Phase.STARTING, stamp, "spec", ("name",)) for stamp in (1, 2))
+    catalog = Catalog({each.id: each for each in pools})
+    steps = {id: Mock(change=catalog.advance([id], Phase.SWITCHING)) for id in catalog.pools}
+    monkeypatch.setattr(steward, "Steps", lambda: Mock(decide=lambda *_: steps))
+    gossiper = Mock(roster=Mock(catalog=catalog), answering={}, spread=spread)
+
+    asyncio.run(steward.Steward(gossiper, Mock(), Mock(), Mock())._step(Mock(catalog=catalog), 0.0))
+
+    assert gossiper.record.call_count == recorded
