@@ -1,6 +1,6 @@
 # H546: Many unlike machines that only just hold the model may form no ring
 
-State: open
+State: partly mended
 
 ## How it showed
 
@@ -12,11 +12,18 @@ The search for an order stops after 4,096 tries, since it runs on a core's event
 
 ## Fix
 
-None was tried. The orders grow exponentially, so any bound misses some.
+The search drops an order as soon as the machines that are left could not hold the layers that are left. These are the rings formed, of 32 drawn sets with 0 to 6% of memory to spare.
+
+| machines | 10 | 12 | 16 | 24 |
+|---|---|---|---|---|
+| before | 32 | 10 | 2 | 0 |
+| now | 32 | 32 | 25 | 12 |
+
+The orders still grow exponentially, so any bound misses some.
 
 ## Test
 
-`tests/known_issues/test_outages.py` has an expected failure.
+The last of `tests/control/test_unequal_machines.py`. Two dozen machines are expected to fail in `tests/known_issues/test_outages.py`.
 
 ## Cost
 

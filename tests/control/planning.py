@@ -2,10 +2,12 @@
 
 import dataclasses
 from itertools import count
+from random import Random
 
 from msgspec.structs import replace
 
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.planner.footprint import Footprint
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation
@@ -19,6 +21,19 @@ FIRST = ["syd0", "mel0", "per0", "bri0"]
 
 def round_trips_ms(site: str) -> dict[str, float]:
     return {pair.replace(site, "").strip(): 2.0 * ms for pair, ms in ONE_WAY_MS.items() if site in pair}
+
+
+def tight_fit(stages: int, spare_share: float, seed: int) -> tuple[list[Member], Settings]:
+    """Machines of which each was made for three of the unequal layers, in another order."""
+    rng, starts = Random(seed), range(0, 3 * stages, 3)
+    layers = [rng.randint(100, 200) * 10**7 for _ in range(3 * stages)]
+    memories = sorted(int(sum(layers[start : start + 3]) * (1 + spare_share)) for start in starts)
+    workers = [
+        Member(Peer(f"w{n}", 0, "w", ""), "worker", 0, "", memory_bytes=x) for n, x in enumerate(memories)
+    ]
+    return workers, Settings(
+        layers=len(layers), fingerprint="", stages=stages, footprint=Footprint(tuple(layers))
+    )
 
 
 class Cluster:

@@ -8,11 +8,11 @@ from hypothesis import strategies as st
 
 from relay.control.plan import View
 from relay.control.planner.footprint import End, Footprint
-from relay.control.planner.sizing import can_hold
+from relay.control.planner.sizing import can_hold, fitting_order
 from relay.gateway.diagnosis import diagnose
 from relay.placement.timing import Timing
 from relay.worker.assignment import Assignments
-from tests.control.planning import FIRST, SITES, Cluster
+from tests.control.planning import FIRST, SITES, Cluster, tight_fit
 
 GB = 10**9
 EVEN = Footprint((GB,) * 8, layer_slot_bytes=(1000,) * 8)
@@ -286,3 +286,8 @@ def test_a_straggler_is_not_replaced_by_a_machine_with_no_memory_for_grammars():
     settle(cluster)
 
     assert cluster.workers() == FIRST
+
+
+@pytest.mark.parametrize("spare_share", [0, 0.01, 0.03, 0.06])
+def test_twelve_unlike_machines_that_only_just_hold_the_model_form_a_ring(spare_share: float) -> None:
+    assert all(fitting_order(*tight_fit(12, spare_share, seed)) for seed in range(8))

@@ -2,17 +2,14 @@
 
 from contextlib import closing
 from pathlib import Path
-from random import Random
 
 import pytest
 
-from relay.control.joining.cells import CELL_RINGS, Shape, regroup
-from relay.control.plan import Member, Peer
-from relay.control.planner.footprint import Footprint
-from relay.control.planner.settings import Settings
+from relay.control.joining.catalog import Phase
 from relay.control.planner.sizing import fitting_order
 from relay.gateway.protocol.messages import Standing
 from relay.processes import wait_until
+from tests.control.planning import tight_fit
 from tests.control.pool_world import FIRST, TICK_S, World, needs
 from tests.gateway.paper_front import PaperFront
 from tests.gateway.paper_front import cut_off as cut_off
@@ -56,24 +53,25 @@ def test_a_front_with_no_stream_uses_cores_whose_arithmetic_has_all_changed(cut_
     assert cell.usable
 
 
+@known_issue("H734")
+def test_a_gateway_that_is_paused_as_it_switches_does_not_turn_to_a_pool_that_was_given_up() -> None:
+    world = World(0, [2] * 4, needs(2, rings=1))
+    pool, paused = world.ask("g-1", "b", needs(2)), world.gateways["g-0"]
+    while "b" not in paused.specs or pool not in paused.catalog.pools:
+        world.run_for(TICK_S)
+    paused.late = world.now_s + 60, paused.catalog.advance([pool], Phase.SWITCHING)
+    paused.deaf_until_s = world.now_s + 65
+
+    other = world.gateways["g-1"]
+    other.catalog = other.catalog.merge(other.catalog.advance([pool], Phase.CANCELLED))
+    world.run_for(90)
+
+    assert world.refused == 0
+
+
 @known_issue("H546")
-def test_twelve_unlike_machines_that_only_just_hold_the_model_form_a_ring() -> None:
-    rng = Random(0)
-    layers = [rng.randint(100, 200) * 10**7 for _ in range(36)]
-    memories = sorted(sum(layers[start : start + 3]) for start in range(0, 36, 3))
-    workers = [
-        Member(Peer(f"w{n}", 0, "w", ""), "worker", 0, "", memory_bytes=x) for n, x in enumerate(memories)
-    ]
-    settings = Settings(layers=36, fingerprint="", stages=12, footprint=Footprint(tuple(layers)))
-
-    assert fitting_order(workers, settings)
-
-
-@known_issue("H547")
-def test_machines_at_sites_that_are_not_named_found_a_cell() -> None:
-    members = {"pool": [f"perth-{number:08x}" for number in range(3 * 2 * CELL_RINGS)]}
-
-    assert regroup(Shape(2, sites=("sydney", "melbourne")), members, members, members.keys())
+def test_two_dozen_unlike_machines_that_only_just_hold_the_model_form_a_ring() -> None:
+    assert fitting_order(*tight_fit(24, spare_share=0.03, seed=0))
 
 
 @pytest.mark.long

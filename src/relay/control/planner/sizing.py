@@ -157,6 +157,9 @@ def _fitting_places(memories: tuple[int, ...], settings: Settings) -> tuple[int,
     footprint, pages = settings.footprint, min(settings.least_pages, settings.capacity_pages)
     tried: dict[tuple[int, ...], set[int]] = defaultdict(set)  # Starts, by the memories that were left.
     layers, tries = settings.layers, count()
+    # The least that the layers from each one on can take, however they are split.
+    rests = (footprint.needed_bytes(range(start, layers), pages) for start in range(layers))
+    rest_bytes = [*(each - footprint.process_bytes for each in rests), 0]
 
     @cache
     def stops(memory_bytes: int, start: int) -> tuple[int, ...]:
@@ -169,19 +172,20 @@ def _fitting_places(memories: tuple[int, ...], settings: Settings) -> tuple[int,
         """`starts` are all the layers at which the machines that are `left` might have to begin."""
         if not left:
             return () if layers in starts else None
-        known = tried[tuple(sorted(memories[place] for place in left))]
+        known = tried[offered := tuple(sorted(memories[place] for place in left))]
         if not (starts := starts - known) or next(tries) > MAX_TRIED_PLACES:
             return None
         known |= starts
+        room_bytes = sum(offered) - (len(left) - 1) * footprint.process_bytes if all(offered) else math.inf
         for place in left:
             reached = {stop for start in starts for stop in stops(memories[place], start)}
+            if not (reached := {at for at in reached if rest_bytes[at] <= room_bytes - memories[place]}):
+                continue
             if (rest := search(tuple(other for other in left if other != place), reached)) is not None:
                 return (place, *rest)
         return None
 
-    weights_bytes = sum(footprint.layer_bytes) + len(memories) * footprint.process_bytes
-    is_hopeless = all(memories) and sum(memories) < weights_bytes
-    return None if is_hopeless else search(tuple(range(len(memories))), {0})
+    return search(tuple(range(len(memories))), {0})
 
 
 def _machines(workers: Sequence[Member]) -> tuple[_Machine, ...]:
