@@ -4,6 +4,7 @@ from starlette.datastructures import Headers
 from starlette.responses import HTMLResponse, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from relay.gateway.api.key_headers import keys_in
 from relay.gateway.browsers import BrowserRules
 from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
@@ -11,13 +12,6 @@ from relay.gateway.live_page import live_page
 from relay.gateway.own_key import CHALLENGE_HEADER, PROOF_HEADER, proof_of
 from relay.gateway.protocol.messages import NOBODY, Keys
 from relay.gateway.unproven import UnprovenCallers
-
-
-def keys_in(headers: Headers) -> Keys:
-    """OpenAI's clients send a bearer token, and Anthropic's a header of their own."""
-    scheme, _, bearer = headers.get("authorization", "").partition(" ")
-    given = (bearer if scheme.lower() == "bearer" else "", headers.get("x-api-key", ""))
-    return tuple(key for each in given if (key := each.strip()))
 
 
 class KeyGate:

@@ -18,10 +18,10 @@ from starlette.datastructures import Headers, MutableHeaders
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from relay.gateway.api.choice import Choice
+from relay.gateway.api.key_headers import keys_in
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Reply
 from relay.gateway.errors import ApiError
-from relay.gateway.key_gate import keys_in
 from relay.gateway.protocol.bills import MAX_REQUEST_ID_CHARS, Label, Line, Summary
 from relay.gateway.protocol.details import Detail, Ending, choices_digest, hash_of_prompt, marks_of
 from relay.gateway.protocol.errands import Bill, Item
