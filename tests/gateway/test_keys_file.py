@@ -14,7 +14,7 @@ from relay.control.joining.keyring import Issue, Keyring, digest_of, id_of
 from relay.control.joining.messages import Access
 from relay.errors import UserError
 from relay.gateway.access import AgentsWord
-from relay.gateway.key_gate import keys_in
+from relay.gateway.api.key_headers import keys_in
 from relay.gateway.key_notices import KeyNotices
 from relay.gateway.keys import ApiKeys
 from relay.gateway.keys_file import read_keys
