@@ -23,7 +23,7 @@ One gateway on one core served four dialects, streamed and whole, with a hang-up
 | core | 257.4 | 266.1 | 269.5 | 271.2 | 272.0 |
 | agent | 196.2 | 198.0 | 208.0 | 230.7 | 230.9 |
 
-The agent rose by about 10 MB at each of its three passes over the ledger, ten minutes apart. The ledger keeps the lines of 200,000 finished choices, which this run did not reach.
+The agent rose by about 10 MB at each of its three passes over the ledger, ten minutes apart. The ledger keeps the lines of 200,000 finished choices, which this run did not reach. See [H735](h735-agent-holds-every-hang-up.md).
 
 ## Test
 

@@ -11,6 +11,7 @@ import os
 import secrets
 import sqlite3
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import partial
@@ -19,26 +20,18 @@ from pathlib import Path
 import msgspec
 
 from relay.gateway.accounts import schema
-from relay.gateway.accounts.answers import answers_in
 from relay.gateway.accounts.attempts import serial_of
 from relay.gateway.accounts.closings import with_closings
+from relay.gateway.accounts.lines import HAS_STUBS, Lines
 from relay.gateway.accounts.pages import PAGE_ROWS, Books, Held, Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import IS_LINE, MAX_RECORDS, DamageError
-from relay.gateway.accounts.stubs import forgotten
-from relay.gateway.accounts.totals import OLD_LINES, STUBS, SUM, Counts, Entry, Heading, Row, Usage, add_up
+from relay.gateway.accounts.totals import OLD_LINES, SUM, Counts, Entry, Heading, Row, Usage, add_up
 
 FILE = "accounts.sqlite"
 LOCK_TIMEOUT_S, LOCK_POLL_S = 10.0, 0.01
 CHECKPOINT_TIMEOUT_S = 0.5  # Writers wait while it waits for readers.
 MAX_SUMMED_LINES = 200_000  # Of finished choices, the latest keep a line. The rest have only a stub.
-
-_HAS_STUBS = f"line > '{STUBS}' AND line < '{OLD_LINES}'"
-_UNSUMMED = f"FROM counts WHERE {IS_LINE} AND NOT is_summed"
-_MATTERS = f"""(
-    NOT is_summed OR body IN (SELECT body {_UNSUMMED})
-    OR digest IN (SELECT digest {_UNSUMMED} AND (resumed_tokens OR body IS NOT NULL))
-)"""  # A line that is in a sum does only if it may be a retry, or may have been resumed.
 
 Records = dict[str, dict[str, Part]]  # By table, and then by any name.
 
@@ -171,10 +164,6 @@ class Database:
     def _rows(self, condition: str, *values: object) -> Iterator[Entry]:
         return map(schema.entry_of, schema.read(self._sql, "counts", condition, *values))
 
-    def _lines(self) -> list[Row]:
-        lines = [row for _, row in self._rows(f"{IS_LINE} AND {_MATTERS}")]
-        return [*lines, *forgotten(lines, (row for _, row in self._rows(_HAS_STUBS)))]
-
     def _sums(self, since: str, until: str) -> Iterator[tuple[Heading, Counts]]:
         rows = schema.read(self._sql, "counts", "line = ? AND day BETWEEN ? AND ?", SUM, since, until)
         return ((Heading(*row[2:5]), Counts(*row[5:9])) for row in rows)
@@ -185,9 +174,9 @@ class Database:
     def usage(self, since: str = "", until: str = "9", *, by_day: bool = False) -> list[Usage]:
         """From one day to another, with both."""
         with self._transaction("DEFERRED"):
-            lines = self._lines()
-            answers = add_up(answer[:2] for answer in answers_in(lines))
-            of_lines = (row[:2] for row in with_closings(answers, lines, self._closings(since, until)))
+            lines = Lines(self._sql)
+            answers = add_up(answer[:2] for answer in lines.answers())
+            of_lines = (row[:2] for row in with_closings(answers, lines.linked, self._closings(since, until)))
             totals = add_up(
                 (heading if by_day else Heading("", heading.tenant, heading.model), counts)
                 for rows in (self._sums(since, until), of_lines)
@@ -203,21 +192,23 @@ class Database:
         Call it only with every gateway's lines: any that came later would not be added.
         """
         with self._transaction("DEFERRED"):
-            lines, known = self._lines(), set(self._closings("", until))
-        old = [answer for answer in answers_in(lines) if answer.heading.day <= until]
-        if news := set(with_closings(add_up(answer[:2] for answer in old), lines, known)) - known:
+            lines, known = Lines(self._sql), set(self._closings("", until))
+            totals, old = defaultdict[Heading, Counts](Counts), list[list[str]]()
+            for heading, counts, names in (each for each in lines.answers() if each.heading.day <= until):
+                totals[heading] = totals[heading].plus(counts)
+                old.append(names)
+        if news := set(with_closings(totals, lines.linked, known)) - known:
             with self._transaction():
                 self._put(new_book(), 1, [(1, row) for row in news])
         for start in range(0, len(old), PAGE_ROWS):
-            self._delete([line for answer in old[start : start + PAGE_ROWS] for line in answer.lines])
-        self._sql.execute(f"DELETE FROM counts WHERE {_HAS_STUBS} AND day <= ?", [until])
+            self._delete([line for names in old[start : start + PAGE_ROWS] for line in names])
+        self._sql.execute(f"DELETE FROM counts WHERE {HAS_STUBS} AND day <= ?", [until])
 
     def forget_summed(self, until: str, most: int = MAX_SUMMED_LINES) -> None:
         """Those that nothing has followed, if they began on or before that day, or are too many."""
-        answers = (
-            each.lines for each in answers_in(self._lines()) if len(set(map(serial_of, each.lines))) > 1
-        )
-        followed = {line for lines in answers for line in lines}
+        with self._transaction("DEFERRED"):
+            answers = (each.lines for each in Lines(self._sql).answers(only_linked=True))
+            followed = {line for names in answers if len(set(map(serial_of, names))) > 1 for line in names}
         rows = (row for _, row in self._rows(f"{IS_LINE} AND is_summed") if row.line not in followed)
         lines = sorted((row.heading.day, row.detail.began_ms, row.line) for row in rows if row.detail)
         surplus = len(lines) - most
