@@ -91,6 +91,6 @@ tenant. So an attacker whose output is perfectly predictable, such as all a's, s
 
 - Without keys a tenant is whatever `user` says, so an attacker can be many tenants. Shares shrink as holders multiply,
   which bounds memory only loosely. Use keys for callers who may mean harm.
-- A flood of new connections costs the loop before any key is read. That is for a proxy or a firewall.
+- A flood of new connections costs the loop before any key is read. That is for a proxy or a firewall. This and the next have since been [tried](admitted-trials.md).
 - A request with log-probabilities is cut into turns, but 64 choices of it still make a long pass of the loop.
 - Shares are for each gateway, not for the cluster.

@@ -4,7 +4,9 @@ State: open
 
 ## How it showed
 
-From a review of this journal. Among three simulated cells, one job killed seven stages, where five is the most in one cell. No request is known that kills a real stage, so it was not shown on real machines.
+From a review of this journal. Among three simulated cells, one job killed seven stages, where five is the most in one cell. Each of those cells had one ring.
+
+No request is known that kills a real stage. So among 22 real workers, in cells of 19 rings and three, each worker that ran one job was killed from outside. Three jobs ended `harmful` after 4, 5 and 4 kills, and none left its cell.
 
 ## Cause
 
@@ -12,7 +14,7 @@ A front carries the stream to another cell while the first is down, and each cel
 
 ## Fix
 
-None yet.
+None yet. It takes a cell whose every ring is down. Keeping the stream there would break P308, by which it leaves such a cell after 2 s, since a front cannot tell it from the innocent streams that fell with it. Carrying its count of failures to the next cell was not tried.
 
 ## Test
 

@@ -18,6 +18,7 @@ from experiments.fronts.proxies import command_for
 from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster.probes import is_healthy
 from tests.gateway.readings import Reading, connect, metric, reference, request
+from tests.known_issues.marks import known_issue
 from tools.machines import Machine, Machines
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("proxies")]
@@ -103,6 +104,12 @@ def all_are_answered(url: str, timeout_s: float = 5) -> bool:
 def test_but_haproxy_does_not_then_turn_to_a_front_that_hangs(tmp_path):
     with socket.create_server((LOOPBACK, 0)) as hung, proxy_before("haproxy.cfg", hung, tmp_path) as url:
         assert wait_until(lambda: all_are_answered(url), 120)
+
+
+@known_issue("H736")
+def test_nor_does_nginx(tmp_path):
+    with socket.create_server((LOOPBACK, 0)) as hung, proxy_before("nginx.conf", hung, tmp_path) as url:
+        assert wait_until(lambda: all_are_answered(url), 15)
 
 
 def test_nginx_passes_over_a_dead_machine_for_a_command_too(tmp_path):

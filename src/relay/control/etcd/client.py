@@ -146,9 +146,12 @@ class Etcd:
                 known = revision
                 with suppress(EtcdError):
                     self._check_up()
-                    snapshot = snapshot_of(await endpoint.call("kv/range", under(prefix), Range))
-                    if snapshot.revision < known:
-                        revision = 0  # Reads are linearizable, so etcd has lost its history.
+                    for _ in range(2):  # After a pause, a member of etcd 3.5.1 may give one stale read.
+                        snapshot = snapshot_of(await endpoint.call("kv/range", under(prefix), Range))
+                        if snapshot.revision >= known:
+                            break
+                    else:
+                        revision = 0  # It has lost its history.
                     offer(snapshot)
                     await endpoint.watch(prefix, snapshot, offer)
                     backoff.reset()
