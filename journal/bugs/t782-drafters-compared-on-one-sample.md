@@ -21,3 +21,5 @@ Held-out samples are counted from the last, and there are three if there are fiv
 ## Cost
 
 A run with under 60 samples studies up to three fewer.
+
+It is still a measurement. On that split the two drafters are only 0.02 to 0.06 apart, and in one of two reruns, of up to three tries each, the new one scored higher on its samples.
