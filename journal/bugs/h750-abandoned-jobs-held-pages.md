@@ -12,7 +12,7 @@ A job that its tenant abandons at a second failure runs 32 tokens further, to se
 
 ## Fix
 
-They all run together, as their requests did. Random runs have their ten seconds again.
+They all run together, as their requests did. One whose prompt was not yet being read runs only eight tokens: on seed 30000343, 67 such took 13 s. Random runs have their ten seconds again.
 
 ## Test
 

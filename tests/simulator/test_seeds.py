@@ -81,8 +81,9 @@ def test_a_stream_whose_trial_outgrows_the_smaller_of_two_rings_goes_on():
     assert not isinstance(outcome := try_seed(41962, "windowed"), str), outcome
 
 
-def test_a_flood_that_hung_up_after_its_rings_were_lost_leaves_no_page_in_use():
-    assert not isinstance(outcome := try_seed(640023), str), outcome
+@pytest.mark.parametrize("seed", [640023, 30000343])
+def test_a_flood_that_hung_up_after_its_rings_were_lost_leaves_no_page_in_use(seed):
+    assert not isinstance(outcome := try_seed(seed), str), outcome
 
 
 def test_streams_that_wait_while_others_resume_are_not_taken_for_stalled():

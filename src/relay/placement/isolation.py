@@ -263,7 +263,9 @@ def _exposed_since_s(record: Record) -> float:
 
 
 def _continued(record: Record, now_s: float) -> Record:
-    job = replace(record.job, max_tokens=min(record.job.max_tokens, len(record.tokens) + UNREAD_TOKENS))
+    """One whose prompt was not yet being read cannot have come far."""
+    further = UNREAD_TOKENS if record.is_accepted else CLEARING_TOKENS
+    job = replace(record.job, max_tokens=min(record.job.max_tokens, len(record.tokens) + further))
     return Record(
         job, list(record.tokens), now_s, now_s, record.room_slots, is_accepted=True, last=record.last
     )
