@@ -12,12 +12,12 @@ The guide drove the model to `"technical`, and the model ended the string there.
 
 ## Fix
 
-A listed string is completed wherever the model stops in it, as in 0.5.
+A listed string that the guide began is completed wherever the model stops in it.
 
 ## Test
 
-`test_a_label_is_completed_wherever_the_model_stops_in_it`, in `tests/gateway/test_whole_values.py`.
+`test_a_label_that_the_model_was_driven_to_is_completed_wherever_it_stops`, in `tests/gateway/test_whole_values.py`.
 
 ## Cost
 
-A model's own `"delete"` becomes the listed `"delete_all"` again, just as any other unlisted word does. That is [W422](w422-guidance-replaces-a-value.md).
+One of those six requests still fails with the 135M, which by itself writes `"bug"` for `"bug report"`. To complete that would break P124: see [W720](w720-own-value-was-lengthened.md).

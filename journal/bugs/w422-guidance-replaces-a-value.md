@@ -1,10 +1,12 @@
 # W422: Guidance replaces a value that the schema does not allow, and does not say so
 
-State: partly mended. A number is no longer replaced. For strings and arrays, attempts failed.
+State: partly mended. A number, free text, and any value that the model finished by itself arrive whole or fail. For the rest, attempts failed.
 
 ## How it showed
 
-Found while fixing [W335](w335-finished-value-was-lengthened.md). 450 becomes 45 under `maximum: 100`, and a string is cut at its `maxLength`. `"warn"` becomes the listed `"warning"`. A character that breaks a pattern or a format is replaced, and an array is filled to its `minItems`.
+Found while fixing [W335](w335-finished-value-was-lengthened.md). 450 became 45 under `maximum: 100`, and a file was cut at its `maxLength`.
+
+These are still steered: an unlisted word becomes a listed one, a character that breaks a pattern or a format is replaced, a string with one of those or a `maxLength` under 100 stops at that, and an array stops at its `maxItems`.
 
 ## Cause
 
@@ -15,9 +17,11 @@ That is how a model that has not followed the schema is brought back to it, in a
 A number that the schema does not allow was on trial already. That trial now goes on past the number's end. If the model goes on with its document, to the next key or the end of its object, it meant that number, and the request ends with `invalid_output`.
 If it strays from JSON first, or ends an array short of its `minItems`, it is guided as before (`grammar/schema/scalars.py`).
 
+Free text that would pass its `maxLength` is a dead end. So is a listed string or an array that the model ends too soon by itself ([W720](w720-own-value-was-lengthened.md)).
+
 ## What was tried
 
-The same rule was counted for strings, by letting the toy go on freely wherever the guide closed one. These many of 200 answers would fail:
+The numbers' rule was counted for short strings, by letting the toy go on freely wherever the guide closed one. These many of 200 answers would fail:
 
 | the model itself | under the audit's schema | under drawn schemas |
 |---|---|---|
@@ -26,20 +30,21 @@ The same rule was counted for strings, by letting the toy go on freely wherever 
 | closes a string later than the guide did | 100 | 156 |
 | and goes on to a key or a brace | 44 | 82 |
 
-So `maxLength` would no longer bound a model, which is what it is used for.
+Of 24 plain requests for a title or a line of 40 to 80 characters, SmolLM2 135M would fail 6 and 360M 7, at every retry with temperature 0.
+With half of the toy's forced calls failing, Relay would trade this bug for P30. `maxItems` is alike: without one, SmolLM2 135M ran on to `max_tokens` in 13 of 24 lists.
 
-Failing the request for a listed string that stops inside a word was tried. It raised the toy's failures from 127 to 171 of 300, mostly for beginnings such as `"er"` and `"w"` that the guide itself had written.
-Failing only between words broke plain classifiers ([H593](h593-plain-enum-failed.md)).
-
-A stream must go on alike from its tokens alone, and those do not show which the guide chose. So the model's own value cannot be told from one that it was driven to. To fail at every refusal would be to check, and not to guide.
+To fail at every refusal would be to check, and not to guide: that is `tool_choice: auto` without `strict`.
 
 ## Test
 
-`test_a_number_that_its_schema_does_not_allow_is_not_replaced`, in `tests/gateway/test_whole_values.py`.
-`test_a_string_that_its_schema_does_not_allow_is_not_replaced`, in `tests/known_issues/test_ambiguous_outputs.py`, is expected to fail.
+`test_a_number_that_its_schema_does_not_allow_is_not_replaced` and `test_free_text_is_not_cut_at_its_limit`, in `tests/gateway/test_whole_values.py`.
+`test_a_value_that_its_schema_does_not_allow_is_not_replaced`, in `tests/known_issues/test_ambiguous_outputs.py`, is expected to fail.
 
 ## Cost
 
-A model that has not been told a number's bounds fails where it was given another number. The schemas of `relay bench` no longer bound numbers.
+A model that has not been told a number's bounds fails where it was given another number.
+Of 24 requests for prose of at most 200 to 500 characters, SmolLM2 135M now fails 13, where it failed 7, and 360M 8, where it failed 3. That includes [W760](w760-quote-and-line-break-cut-a-file.md)'s.
 
-A client that wants the model's own string or nothing can leave the limit out of the schema, and check it itself.
+A client that wants long text cut can add `"pattern": "^"`. One that wants the model's own short string or nothing can leave the limit out, and check it itself.
+
+`relay bench` cuts a request at its dead end, so about one in seven of its `schemas` is shorter.

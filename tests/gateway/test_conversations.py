@@ -202,7 +202,7 @@ def test_nothing_that_a_client_writes_becomes_a_special_token(served):
 
 
 @FAMILIES
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(6))
 def test_a_forced_call_is_valid_in_every_format(served, source, seed):
     model, named = served(source), {"type": "function", "function": {"name": "open"}}
     (choice,) = make_choices(
@@ -213,7 +213,8 @@ def test_a_forced_call_is_valid_in_every_format(served, source, seed):
     try:
         tokens = decode(whole_model(CHECKPOINT), choice.job.prompt, choice.job.sampling, 400)
     except DeadEnd as error:
-        assert seed == 2 and "finished a value" in str(error), "only there does it write a wrong number"
+        has_wrong_number, has_empty_label = seed == 2, seed in (3, 4) and source is QWEN_CODER
+        assert (has_wrong_number or has_empty_label) and "finished a value" in str(error)
         return
     blocks.extend(choice.take(Progress(tokens, (), ())).deltas)
 

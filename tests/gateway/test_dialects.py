@@ -13,7 +13,7 @@ import openai
 import pytest
 from pydantic import BaseModel, Field
 
-from relay.gateway.api.request_handler import KEEP_ALIVE_S
+from relay.gateway.api.writers import KEEP_ALIVE_S
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
 from relay.testbed.cluster.local import local_cluster
@@ -25,9 +25,10 @@ pytestmark = [pytest.mark.long, pytest.mark.xdist_group("gateway-dialects")]
 
 ORIGIN = "https://editor.example"
 HELLO = [{"role": "user", "content": "hi"}]
+LONG_TEXT = {"type": "string", "minLength": 300, "maxLength": 320, "pattern": "^"}  # Free text is never cut.
 PARAMETERS = {
     "type": "object",
-    "properties": {"text": {"type": "string", "minLength": 300, "maxLength": 320}, "line": {"enum": [1, 2]}},
+    "properties": {"text": LONG_TEXT, "line": {"enum": [1, 2]}},
     "required": ["text", "line"],
 }
 CHAT_TOOLS = [{"type": "function", "function": {"name": "write", "parameters": PARAMETERS}}]

@@ -91,6 +91,14 @@ def test_a_quote_that_lacks_its_backslash_cuts_no_value(gateway_for, form, choic
 UNESCAPED = [
     *('k, v = s.split(": "); print(k)', 'print(name + ", hello")', 's.split(", ")', 'a 27", 4K monitor'),
     *('x = a + "]"', 'x = a + "}"', "import os\nimport sys", "a\tb", r"grep -E '\d+'", r"rm my\ file"),
+    *(
+        r"src\utils.py",
+        r"a\u12 b",
+        r"\ud800 b",
+        'print("hello")\nprint("world")',
+        'x = " "\ny = 1',
+        'a "b\nc',
+    ),
 ]
 
 
@@ -147,6 +155,19 @@ def test_nor_is_such_a_number_in_an_answer(gateway_for, schema, value, indent):
         driven(gateway_for(TAGGED).model, Grammar(json_form(schema)), json.dumps(value, indent=indent))
 
 
+@EACH_FORMAT
+@pytest.mark.parametrize(
+    "number", ["8,336,817", "1,299.99", "09", "-07", ".5", "-.5", "+5", "1_000", "1 000", "1/2", "5.", "0x1F"]
+)
+def test_nor_is_one_that_json_cannot_spell(gateway_for, form, number):
+    call = call_of(form, {"p": 777}).replace("777", number)
+    schema = {"properties": {"p": {"type": "number"}}, "required": ["p", "q"]}
+
+    assert delivered(gateway_for(form), call, {"type": "number"}, "strict") == FAILS
+    with pytest.raises(DeadEnd):
+        driven(gateway_for(form).model, Grammar(json_form(schema)), f'{{"p": {number}, "q": 1}}')
+
+
 TOO_SHORT = [
     (NUMBER | {"minimum": 10}, 4),
     (NUMBER | {"minimum": 10}, 4.5),
@@ -157,15 +178,41 @@ TOO_SHORT = [
     (TEXT | {"format": "date-time"}, "2024-03-05T10:30:00"),
     (TEXT | {"pattern": "^[0-9]{5}$"}, "2000"),
     (TEXT | {"minLength": 30, "maxLength": 32}, "a"),
+    ({"enum": ["delete_all", "keep"]}, "delete"),
+    ({"enum": ["warning", "error"]}, "warn"),
+    ({"enum": ["warning", None]}, ""),
+    ({"const": "größe 2"}, "größe"),
+    ({"type": "array", "items": {"enum": ["a b", "c"]}}, ["c", "a"]),
+    *(({"type": "array", "minItems": 3}, each) for each in ([], [1], ["a", 'b"]'], [[True], {"a": []}])),
 ]
 
 
-@pytest.mark.parametrize("form", [TAGGED, XML])
+@EACH_FORMAT
 @pytest.mark.parametrize("label", ["technical_support", "technical support", "technical2"])
-def test_a_label_is_completed_wherever_the_model_stops_in_it(gateway_for, form, label):
-    call, schema = call_of(form, {"p": "technical"}), {"enum": [label, "billing"]}
+def test_a_label_that_the_model_was_driven_to_is_completed_wherever_it_stops(gateway_for, form, label):
+    call = call_of(form, {"p": "App"})
 
-    assert delivered(gateway_for(form), call, schema, "required") == [{"p": label}]
+    assert delivered(gateway_for(form), call, {"enum": [label]}, "required") == [{"p": label}]
+
+
+@EACH_FORMAT
+def test_and_such_an_array_is_filled(gateway_for, form):
+    schema = {"type": "array", "items": {"const": "["}, "minItems": 3}
+
+    assert delivered(gateway_for(form), call_of(form, {"p": 1}), schema, "required") == [{"p": ["["] * 3}]
+
+
+@EACH_FORMAT
+@GUIDED
+def test_free_text_is_not_cut_at_its_limit(gateway_for, form, choice):
+    schema, full = TEXT | {"maxLength": 100}, "import os\n" * 9 + "x = 123456"
+
+    def gets(value: str) -> list[dict] | str:
+        return delivered(gateway_for(form), call_of(form, {"p": value}), schema, choice)
+
+    assert gets(full) == [{"p": full}]
+    for longer in (full + "7", full + "é", full + "\ny", full + "<a>", full[:-2] + " import" * 99):
+        assert gets(longer) == FAILS, longer
 
 
 @EACH_FORMAT

@@ -48,8 +48,8 @@ def scores_after(text: bytes, meant: bytes) -> np.ndarray:
 
 
 def decode(state: State, meant: bytes, resumed: Sequence[int] = ()) -> list[int]:
-    """At a dead end, the output stops without its `END`."""
-    output, fork = [*resumed], None
+    """At a dead end, the output stops without its `END`, and without the tokens on trial."""
+    output, fork, final = [*resumed], None, len(resumed)
     for token in resumed:
         state = TOKENS.after(state, token)
     while len(output) < MAX_TOKENS and output[-1:] != [END]:
@@ -64,7 +64,7 @@ def decode(state: State, meant: bytes, resumed: Sequence[int] = ()) -> list[int]
             try:
                 after = TOKENS.after(state, token := TOKENS.best_usual(state, scores, refused))
             except DeadEnd:
-                break
+                return output[:final]
         output.append(token)
-        state = after
+        state, final = after, len(output) if after.is_settled else fork[0] if fork else final
     return output

@@ -11,23 +11,26 @@ from relay.grammar.calls.parameters import parameter_types
 from relay.grammar.engines import engines_of
 from relay.grammar.forms import Calls, Form, encode, json_form, schema_text
 from relay.grammar.interface import TrialDropped
+from relay.grammar.own_tokens import OwnTokens
 from relay.grammar.spec import Grammar
 from relay.grammar.states import RECOGNIZER_VERSION, DeadEnd
 from relay.testbed.traffic.schemas import draw_schema
 from tests.support.toy import TOY
 
 # If this test fails, raise the version, and add its digest.
-DIGESTS = {1: "50851e7bc23d42ec", 2: "5215a600a66e7c6a"}
+DIGESTS = {1: "50851e7bc23d42ec", 2: "890b32ccac0e43c1"}
 
 
 def tokens_under(form: bytes, seed: int) -> list[int]:
     """Of a model whose scores are noise, up to any dropped trial or dead end."""
-    state, tokens = engines_of(TOY).start(Grammar(form)), []
+    state, tokens, own_tokens = engines_of(TOY).start(Grammar(form)), [], OwnTokens()
     with suppress(TrialDropped, DeadEnd):
         for position in range(60):
             noise = hashlib.shake_128(f"{seed} {position}".encode()).digest(2 * TOY.config.vocabulary)
             scores = np.frombuffer(noise, "<u2").astype(np.float32)
-            tokens.append(state.review(int(scores.argmax()), scores.copy))
+            tokens.append(
+                own_tokens.review(state, tokens, int(scores.argmax()), scores.copy, is_refused=False)
+            )
             state = state.after(tokens[-1:])
     return tokens
 

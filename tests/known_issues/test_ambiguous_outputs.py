@@ -25,11 +25,11 @@ def test_a_string_of_digits_in_tags_stays_a_string(gateway_for):
     ("schema", "value"),
     [
         (TEXT | {"maxLength": 5}, "one two three"),
-        ({"enum": ["warning", "error"]}, "warn"),
-        ({"enum": ["delete_all", "keep"]}, "delete"),
+        ({"enum": ["warning", "error"]}, "notice"),
+        ({"type": "array", "maxItems": 2}, [1, 2, 3]),
     ],
 )
-def test_a_string_that_its_schema_does_not_allow_is_not_replaced(gateway_for, schema, value):
+def test_a_value_that_its_schema_does_not_allow_is_not_replaced(gateway_for, schema, value):
     found = delivered(gateway_for(TAGGED), call_of(TAGGED, {"p": value}), schema, "required")
 
     assert found in (FAILS, [{"p": value}])

@@ -37,17 +37,12 @@ TOY = toy_checkpoint()
 TOKENIZER = TOY.tokenizer()
 PROMPT = tuple(TOKENIZER.encode("config = ").ids)
 (END,) = TOY.config.end_of_text
-SCHEMAS, SCHEMAS_A_TEST = 200, 50
+SCHEMAS, SCHEMAS_A_TEST = 240, 60
 WIDE = {"type": "object", "properties": {f"p{n}": {"type": "null"} for n in range(1000)}}
 
 
 def under(schema: dict) -> Grammar:
     return Grammar(json_form(schema))
-
-
-def drawn(engine, seed: int) -> Grammar | str:
-    """One under which the toy gets no error."""
-    return engine((draw_lenient_schema if engine is under else draw_schema)(seed))
 
 
 def job_for(grammar: Grammar | str, seed: int = 0, max_tokens: int = 150, tenant: str = "a") -> Job:
@@ -59,6 +54,12 @@ def finished_text(tokens: list[int]) -> str | None:
     return TOKENIZER.decode(tokens[: tokens.index(END)]) if END in tokens else None
 
 
+def assert_as_unsplit(sim: Simulation) -> None:
+    for stream in sim.streams:
+        assert stream.tokens == unsplit_to_dead_end(TOY, stream.job)
+        assert stream.is_invalid == (len(stream.tokens) < stream.job.max_tokens)
+
+
 def outputs(sim: Simulation, jobs: list[Job]) -> list[list[int]]:
     streams = [sim.submit_job(job) for job in jobs]
     sim.finish()
@@ -68,29 +69,10 @@ def outputs(sim: Simulation, jobs: list[Job]) -> list[list[int]]:
 
 @pytest.mark.long
 @pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
-def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
-    schemas = {seed: draw_lenient_schema(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
-    jobs = [job_for(under(schema), seed) for seed, schema in schemas.items()]
-    expected = [unsplit(TOY, job) for job in jobs]
-
-    for mode in ("adaptive", "off"):
-        sim = Simulation(checkpoint=TOY, speculation=SpeculationConfig.parse(mode), poison=False)
-        assert outputs(sim, jobs) == expected
-
-    finished = [
-        (s, text)
-        for s, tokens in zip(schemas.values(), expected, strict=True)
-        if (text := finished_text(tokens))
-    ]
-    assert len(finished) > 0.8 * SCHEMAS_A_TEST
-    for schema, text in finished:
-        jsonschema_rs.validate(schema, json.loads(text), validate_formats=True)
-
-
-@pytest.mark.long
-@pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
-def test_schemas_with_patterns_and_formats_give_valid_output_or_the_unsplit_models_dead_end(first):
-    schemas = {seed: draw_schema(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
+@pytest.mark.parametrize(("draw", "least_finished"), [(draw_lenient_schema, 40), (draw_schema, 18)])
+def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first, draw, least_finished):
+    """Or else the unsplit model's dead end, after just the same tokens."""
+    schemas = {seed: draw(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
     jobs = [job_for(under(schema), seed) for seed, schema in schemas.items()]
     expected = [unsplit_to_dead_end(TOY, job) for job in jobs]
     failures = [[Reason.INVALID_OUTPUT] * (len(tokens) < jobs[0].max_tokens) for tokens in expected]
@@ -105,8 +87,15 @@ def test_schemas_with_patterns_and_formats_give_valid_output_or_the_unsplit_mode
     texts = zip(schemas.values(), map(finished_text, expected), strict=True)
     finished = [(schema, text) for schema, text in texts if text]
     assert len(finished) > 0.8 * failures.count([]) > 0.3 * SCHEMAS_A_TEST
+    assert len(finished) > least_finished
     for schema, text in finished:
         jsonschema_rs.validate(schema, json.loads(text), validate_formats=True)
+    for schema, job, tokens in zip(schemas.values(), jobs, expected, strict=True):
+        if len(tokens) < job.max_tokens:  # Left to itself from there, the model writes nothing valid.
+            free = Job("a", (*PROMPT, *tokens), job.max_tokens, replace(job.sampling, grammar=None))
+            text = TOKENIZER.decode(tokens + unsplit(TOY, free)).lstrip()
+            with pytest.raises((json.JSONDecodeError, jsonschema_rs.ValidationError)):
+                jsonschema_rs.validate(schema, json.JSONDecoder().raw_decode(text)[0], validate_formats=True)
 
 
 @pytest.mark.long
@@ -133,17 +122,18 @@ def test_forced_tokens_travel_as_drafts_and_no_draft_breaks_the_grammar():
 
 
 @pytest.mark.long
-@pytest.mark.long
-@pytest.mark.parametrize("engine", [under, lark_json])
+@pytest.mark.parametrize(
+    ("engine", "draw"), [(under, draw_schema), (under, draw_lenient_schema), (lark_json, draw_schema)]
+)
 @pytest.mark.parametrize("victim", [0, 3, "gateway"])
-def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim, engine):
+def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim, engine, draw):
     sim = Simulation(checkpoint=TOY, gateway_count=2)
     sim.network.message_faults.chance = 0.05
-    streams = [sim.submit_job(job_for(drawn(engine, seed), seed, 80)) for seed in range(6)]
-    sim.run_until(lambda: all(len(stream.tokens) > 8 for stream in streams))
+    streams = [sim.submit_job(job_for(engine(draw(seed)), seed, 80)) for seed in range(6)]
+    sim.run_until(lambda: all(len(stream.tokens) > 8 or stream.is_invalid for stream in streams))
     sim.crash("gateway-0" if victim == "gateway" else sim.stage(victim))
     sim.finish()
-    assert [stream.tokens for stream in streams] == [sim.unsplit(stream.job) for stream in streams]
+    assert_as_unsplit(sim)
 
 
 @pytest.mark.parametrize("engine", [under, lark_json])
@@ -153,11 +143,11 @@ def test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does(engine):
         return Constraints(TOY, Clocks(lambda: sim.clock.now_s, lambda: 0.05 * next(ticks)))
 
     sim = Simulation(checkpoint=TOY, constraints=slow_constraints)
-    slow = [sim.submit_job(job_for(drawn(engine, seed), seed, 20, "slow")) for seed in range(3)]
+    slow = [sim.submit_job(job_for(engine(draw_schema(seed)), seed, 20, "slow")) for seed in range(3)]
     other = sim.submit_job(job_for(choice_grammar(["yes", "no"]), max_tokens=1, tenant="other"), after_s=3)
     sim.finish()
 
-    assert [stream.tokens for stream in sim.streams] == [sim.unsplit(stream.job) for stream in sim.streams]
+    assert_as_unsplit(sim)
     assert other.arrivals_s[0] - other.sent_s < 0.5
     assert max(stream.arrivals_s[-1] for stream in slow) > 60 * 0.05 / 0.25  # Under a quarter of the time.
 

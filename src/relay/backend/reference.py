@@ -18,6 +18,7 @@ from relay.backend.layers import LayerRange
 from relay.backend.probe import warm
 from relay.grammar.engines import engines_of
 from relay.grammar.interface import GrammarState, TrialDropped
+from relay.grammar.own_tokens import OwnTokens
 from relay.grammar.states import DeadEnd
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.model.checkpoint import Checkpoint, open_checkpoint
@@ -38,35 +39,49 @@ def whole_model(checkpoint: Checkpoint) -> LayerRange:
     return LayerRange(checkpoint, range(checkpoint.config.layers), checkpoint.config.context + PAGE_SLOTS)
 
 
-def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tokens: int) -> list[int]:
+def decode(
+    model: LayerRange,
+    prompt: Sequence[int],
+    sampling: Sampling,
+    max_tokens: int,
+    *,
+    to_dead_end: bool = False,
+) -> list[int]:
     """Generate `max_tokens` tokens, one at a time, ignoring end-of-text.
 
-    There are fewer only if the context ends while some are on trial. Raises GrammarError.
+    There are fewer only if the context ends while some are on trial. Raises GrammarError, except that
+    `to_dead_end` gives the tokens that a client would have before `invalid_output`.
     """
     start = engines_of(model.checkpoint).start(sampling.grammar) if sampling.grammar else None
     most_tokens = max(max_tokens, min(max_tokens + MAX_TRIAL_TOKENS, model.context - len(prompt)))
     output: list[int] = []
+    own_tokens = OwnTokens()
     grammar, unread, refused = start, prompt, None
     sequence, _ = model.open(len(prompt) + most_tokens, [])
     try:
         while len(output) - _on_trial(grammar) < max_tokens and len(output) < most_tokens:
             draw = Draw(sampling, len(prompt) + len(output), prompt, output)
             if grammar:
-                review = functools.partial(grammar.review, is_refused=refused == len(output))
+                review = functools.partial(
+                    own_tokens.review, grammar, output, is_refused=refused == len(output)
+                )
                 draw = replace(draw, allowed=grammar.mask, review=None if grammar.mask else review)
             try:
                 unread = _next_token(model, sequence, unread, draw)
             except TrialDropped:
                 assert start
-                del output[len(output) - _on_trial(grammar) :]
-                if refused == len(output):
+                if refused == (fork := len(output) - _on_trial(grammar)):
                     raise DeadEnd("the token that replaced a trial leads nowhere too") from None
+                del output[fork:]
                 grammar, unread, refused = start.after(output), [*prompt, *output], len(output)
                 model.close(sequence)
                 sequence, _ = model.open(len(prompt) + most_tokens, [])
                 continue
             grammar = grammar and grammar.after(unread)
             output += unread
+    except DeadEnd:
+        if not to_dead_end:
+            raise
     finally:
         model.close(sequence)
     return output[: min(len(output) - _on_trial(grammar), max_tokens)]
@@ -111,4 +126,4 @@ def _model_of_this_process(path: Path | None, quantize: str | None) -> LayerRang
 
 
 def _decode_task(path: Path | None, quantize: str | None, task: Task) -> list[int]:
-    return decode(_model_of_this_process(path, quantize), *task)
+    return decode(_model_of_this_process(path, quantize), *task, to_dead_end=True)

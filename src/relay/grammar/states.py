@@ -5,6 +5,8 @@ any of it by itself. The *usual* one is a small part of that, and a model is dri
 *settled* if usual text can go on from it. One that is not may be a dead end, so its tokens are on trial.
 """
 
+from collections.abc import Callable
+
 RECOGNIZER_VERSION = 2  # Part of the fingerprint. Raise it with any change that can give other tokens.
 MAX_AHEAD_BYTES = 96
 EVERY_BYTE = bytes(range(256))
@@ -50,7 +52,8 @@ class State:
 
     def finished(self, byte: int) -> "State | None":
         """If the byte shows that a valid value ends here: a state that reads on from here without adding to
-        that value. What replaces a refused token is read from it. `SPOILED` if an invalid one ends here."""
+        that value. What replaces a refused token is read from it. If an invalid one ends here, `SPOILED` or
+        a `TooShort`."""
         return None
 
     def stopped(self) -> "State":
@@ -84,6 +87,16 @@ class _Spoiled(State):
 
 # Only a value that the model did not write could make the output valid, so nothing replaces its token.
 SPOILED: State = _Spoiled()
+
+
+class TooShort(_Spoiled):
+    """A listed string or an array that is ended too soon. It is spoiled only if the model wrote all of it.
+
+    `is_within` says if a text that stops there holds all of it. Else `finished` counts as `otherwise`.
+    """
+
+    def __init__(self, is_within: Callable[[bytes], bool], otherwise: State | None = None) -> None:
+        self.is_within, self.otherwise = is_within, otherwise
 
 
 class Literal(State):

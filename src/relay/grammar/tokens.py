@@ -12,15 +12,15 @@ What must always hold: each answer depends on the arguments alone. Of equal scor
 import heapq
 import re
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Iterator, Sequence
-from functools import lru_cache
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from functools import lru_cache, partial
 from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.grammar.states import SPOILED, DeadEnd, State, literal, read, usual_ahead
+from relay.grammar.states import SPOILED, DeadEnd, State, TooShort, literal, read, usual_ahead
 from relay.grammar.work import UNITS_PER_TOKEN, bounded
 
 MAX_TRIES = 200  # After so many refusals at one place, only the shortest tokens are tried.
@@ -84,6 +84,16 @@ class Tokens:
         """
         return bounded(UNITS_PER_SEARCH, self._best_usual, state, scores, refused)
 
+    def ended_early(self, state: State, refused: int) -> Callable[[Sequence[int]], bool] | None:
+        """If the token ends a `TooShort` value: whether it and some tokens before it hold all of that."""
+        for kept, rest, after in bounded(UNITS_PER_TOKEN, lambda: [*self._ends(state, refused)]):
+            if isinstance(rest, TooShort) and not (after and after.is_settled):
+                return partial(self._hold_all, rest, kept)
+        return None
+
+    def _hold_all(self, value: TooShort, kept: bytes, tokens: Sequence[int]) -> bool:
+        return value.is_within(b"".join(map(self._text, tokens)) + kept)
+
     def ahead(self, state: State) -> list[int]:
         """The tokens that usual text likely goes on with, to be drafted."""
         text, tokens = bounded(UNITS_PER_TOKEN, usual_ahead, state)[0], []
@@ -110,16 +120,27 @@ class Tokens:
         return self._texts[token] if token < len(self._texts) else b""
 
     def _finish(self, state: State, token: int) -> _Finish | None:
-        """The last value that the token finishes. One with no text counts as any other foreign byte."""
-        text, last = self._text(token) or b"\0", None
+        """The last value that the token finishes."""
+        last = None
+        for kept, end, after in self._ends(state, token):
+            rest = end.otherwise if isinstance(end, TooShort) else end
+            if rest is not None and (rest is not SPOILED or after is None):  # Another reading may go on.
+                last = _Finish(kept, rest)
+        return last
+
+    def _ends(self, state: State, token: int) -> Iterator[tuple[bytes, State, State | None]]:
+        """For each byte of the token that ends a value: the bytes before it, `finished`, and the next state.
+
+        A token with no text counts as any other foreign byte.
+        """
+        text = self._text(token) or b"\0"
         for at, byte in enumerate(text):
             rest, after = state.finished(byte), state.step(byte, False)
-            if rest is not None and (rest is not SPOILED or after is None):  # Another reading may go on.
-                last = _Finish(text[:at], rest)
+            if rest is not None:
+                yield text[:at], rest, after
             if after is None:
-                break
+                return
             state = after
-        return last
 
     def _best_usual(self, state: State, scores: Scores, refused: int) -> int:
         finish = self._finish(state, refused)

@@ -20,8 +20,11 @@ from relay.backend.nan_guard import NanGuard
 from relay.fields import Tokens
 from relay.grammar.constraint import Constraint, Constraints, Place
 from relay.grammar.interface import GetScores, TrialDropped
+from relay.grammar.own_tokens import MustRedraw, OwnTokens
 from relay.grammar.states import DeadEnd, GrammarError
 from relay.speculation.windows import Halt, SequenceHeader, Verdict, Verified, Window
+
+_Stop = GrammarError | TrialDropped | MustRedraw
 
 
 @dataclass(slots=True, eq=False)
@@ -31,12 +34,20 @@ class _Progress:
     header: SequenceHeader
     text: list[int]  # The verified tokens. Kept only if penalties, a grammar or prompt logprobs need them.
     constraint: Constraint | None
+    own_tokens: OwnTokens
     # The last accepted slot and the token sampled there: the parent and the token of the next correct draft.
     awaited: tuple[int, int] | None = None
     position: int = 0  # The position of that token.
     prompt_logprobs: list[Logprobs] = field(default_factory=list)
     # This step's undecided rows, by slot: each one's position, and the drafts that lead to it.
     open_rows: dict[int, tuple[int, Tokens]] = field(default_factory=dict)
+
+    def draw(self, position: int, path: Tokens) -> Draw:
+        """The model's own, after the verified tokens before that position and then the drafts in `path`."""
+        sampling, split = self.header.sampling, self.header.prompt_length
+        if not sampling.penalises:
+            return Draw(sampling, position)
+        return Draw(sampling, position, self.text[:split], [*self.text[split:position], *path])
 
 
 class _Review:
@@ -47,10 +58,10 @@ class _Review:
         self.after: Place | None = (
             None  # None if it gave no token: its tenant must wait, or there is an error.
         )
-        self.error: GrammarError | TrialDropped | None = None
+        self.error: _Stop | None = None
 
     def __call__(self, drawn: int, get_scores: GetScores) -> int:
-        self.after = self.error = None
+        self._drawn, self.after, self.error = drawn, None, None
         try:
             token = self._constraint.review(self._place, drawn, get_scores, is_refused=self._is_refused)
         except (GrammarError, TrialDropped) as error:
@@ -59,6 +70,14 @@ class _Review:
             return drawn
         self.after = self._place.children[token]
         return token
+
+    def accept(self, progress: _Progress, position: int, token: int) -> None:
+        """Rows are reviewed together, but who wrote a value shows only as they are accepted in turn."""
+        del progress.text[position:]
+        try:
+            progress.own_tokens.accept(self._place.state, progress.text, self._drawn, token)
+        except (DeadEnd, MustRedraw) as error:
+            self.after, self.error = None, error.with_traceback(None)
 
 
 class _Row(Struct, frozen=True):
@@ -69,7 +88,7 @@ class _Row(Struct, frozen=True):
     window: Window
     slot: int
     draft: tuple[int, int] | None  # A draft's parent and token. None for a committed token.
-    is_scored: bool = False  # A prompt row, sampled only for `prompt_logprobs`.
+    is_scored: bool = False  # Its next token is known. It is sampled for `prompt_logprobs`, or as a redraw.
     review: _Review | None = None
 
 
@@ -140,7 +159,11 @@ class Verifier:
         constraint = before.constraint if before else self._followed(sequence)  # Keep the grammar's progress.
         if grammar is not None and not constraint:
             constraint = Constraint(self._constraints, header.tenant, grammar, header.prompt_length)
-        self._progress[sequence] = _Progress(header, list(header.text), constraint)
+        start = header.prompt_length
+        own_tokens = OwnTokens(start, start if header.redraws else len(header.text))
+        self._progress[sequence] = _Progress(
+            header, list(header.text), constraint, before.own_tokens if before else own_tokens
+        )
 
     def _select_committed(self, progress: _Progress, window: Window, count: int) -> None:
         """Committed rows always run. Only the sequence's newest token is sampled after."""
@@ -153,6 +176,8 @@ class Verifier:
             and window.committed_slots == progress.header.prompt_length
         ):
             self._score(progress, window, min(stop, window.committed_slots - 1, len(progress.text) - 1))
+        if progress.header.redraws:
+            self._redraw(progress, window, min(stop, len(progress.header.text) - 1))
         self._count += count
         if stop == window.committed_slots:
             del progress.text[stop:]
@@ -167,6 +192,13 @@ class Verifier:
                 _Row(self._count + slot - window.start, progress, window, slot, None, is_scored=True)
             )
             self._draws.append(Draw(sampling, slot + 1, allowed=only))
+
+    def _redraw(self, progress: _Progress, window: Window, stop: int) -> None:
+        for slot in range(max(window.start, progress.header.prompt_length - 1), stop):
+            self._rows.append(
+                _Row(self._count + slot - window.start, progress, window, slot, None, is_scored=True)
+            )
+            self._draws.append(progress.draw(slot + 1, ()))
 
     def _select_draft(self, progress: _Progress, window: Window, offset: int) -> bool:
         """A draft runs if it is the awaited token, or if its parent is an undecided row of this step."""
@@ -187,10 +219,8 @@ class Verifier:
         return True
 
     def _sample_at(self, row: _Row, position: int, path: Tokens) -> None:
-        progress, split = row.progress, row.progress.header.prompt_length
-        draw = Draw(progress.header.sampling, position + 1)
-        if draw.sampling.penalises:
-            draw = replace(draw, prompt=progress.text[:split], output=[*progress.text[split:], *path])
+        progress = row.progress
+        draw = progress.draw(position + 1, path)
         if constraint := progress.constraint:
             if not (place := self._place(row, constraint, path, draw.position)):
                 return  # The grammar must wait. The row still runs, and the first stage will send it again.
@@ -214,9 +244,11 @@ class Verifier:
             return None
         return place
 
-    def _halt(self, row: _Row, position: int, error: GrammarError | TrialDropped) -> None:
+    def _halt(self, row: _Row, position: int, error: _Stop) -> None:
         if isinstance(error, TrialDropped):
             self._halts.append(Halt(row.window.sequence, position, "trial_dropped"))
+        elif isinstance(error, MustRedraw):
+            self._halts.append(Halt(row.window.sequence, position, "must_redraw"))
         else:
             why: Final = "dead_end" if isinstance(error, DeadEnd) else "too_costly"
             self._halts.append(Halt(row.window.sequence, position, why))
@@ -237,7 +269,7 @@ class Verifier:
                 self._drop(spoiled)
         scoring_s = (self._constraints.clocks.wall_s() - began_s) * scored / drawn if scored else 0
         for row, report in zip(self._rows, logprobs, strict=True):
-            if row.is_scored and report:
+            if report and row.slot < row.progress.header.prompt_length - 1:
                 row.progress.prompt_logprobs[row.slot :] = [report]
         groups = self._accept(tokens)
         verdicts = tuple(self._verdict(group, tokens, logprobs) for group in groups)
@@ -265,8 +297,12 @@ class Verifier:
         for number, (row, draw, token) in enumerate(zip(self._rows, self._draws, tokens, strict=True)):
             progress = row.progress
             progress.open_rows.clear()
+            if row.is_scored and draw.position >= progress.header.prompt_length:
+                progress.own_tokens.note(draw.position, token, progress.header.text[draw.position])
             if row.is_scored or (row.draft is not None and row.draft != progress.awaited):
                 continue
+            if row.review and row.review.after:
+                row.review.accept(progress, draw.position, token)
             if row.review and not row.review.after:
                 if row.review.error:
                     self._halt(row, draw.position, row.review.error)

@@ -13,7 +13,7 @@ from relay.grammar.calls.value_ends import ValueEnds
 from relay.grammar.calls.values import is_string
 from relay.grammar.schema import Bare, Member, Members
 from relay.grammar.schema.structure import MAX_SPACES
-from relay.grammar.states import SPOILED, Literal, State, literal, read
+from relay.grammar.states import SPOILED, Literal, State, TooShort, literal, read
 from relay.grammar.work import spend
 
 NEWLINE = ord("\n")
@@ -183,7 +183,7 @@ class _Value(State):
         after = content and content.add(byte)
         if closings and not closings[0].rest:
             return self._after_tag(closings[0].content, after)
-        if after is None:
+        if after is None and not self._is_blank_line(byte):
             closings = tuple(each for each in closings[:1] if self._closed(each.content))
         if after is content and not (closings or self._closings):
             return self
@@ -205,27 +205,41 @@ class _Value(State):
         rest, is_whole = self._content.string.ahead()
         return rest + self._list.ends[0] * is_whole
 
+    def _is_blank_line(self, byte: int) -> bool:
+        """Before a listed string. It is on trial, and ends an empty one only if the closing tag follows."""
+        return byte == NEWLINE and bool(
+            self._content and (string := self._content.string) and string.awaits_label
+        )
+
     def finished(self, byte: int) -> State | None:
+        if self._is_blank_line(byte):
+            return None
         content, closings = self._content, [each for each in self._closings if each.rest[0] == byte]
         if closings and len(closings[0].rest) == 1 and (after := self._closed(closings[0].content)):
             return Literal(closings[0].rest, after)
         ends_here = content and (byte in (_ASK, *(end[0] for end in self._list.ends)))
         ended = closings[0].content if closings else content if ends_here else None
         in_json = content.json if content and not content.string else None
-        if (ended and self._is_spoiled(ended)) or (in_json and in_json.finished(byte) is SPOILED):
+        if closings and (string := closings[0].content.string) and string.awaits_label:
             return SPOILED
-        return self._ending() if content and (byte in SPACES or not content.add(byte)) else None
+        after_json = in_json and in_json.finished(byte)
+        for end in (self._if_ended(ended) if ended else None, after_json):
+            if end is SPOILED or isinstance(end, TooShort):
+                return end
+        if byte != _ASK and (string := (content or self._closings[0].content).string) and string.is_full:
+            return None if closings or ends_here else SPOILED
+        return self._ending() if content and (byte in SPACES or after_json or not content.add(byte)) else None
 
     def stopped(self) -> State:
         content = self._content
         is_short = content and not content.string and content.json and content.json.stopped() is SPOILED
         return self._ending() or (SPOILED if self._has_tag or is_short else self)
 
-    def _is_spoiled(self, content: _Content) -> bool:
-        """Whether only more of it would make it valid, if the model ends it here."""
+    def _if_ended(self, content: _Content) -> State | None:
+        """`SPOILED` or a `TooShort`, if the model ends it here and only more of it would make it valid."""
         if content.string:
-            return not (content.string.may_be_completed or self._closed(content))
-        return bool(content.json and content.json.finished(_ASK) is SPOILED)
+            return None if self._closed(content) else content.string.ended_early()
+        return content.json and content.json.finished(_ASK)
 
     def _ending(self) -> State | None:
         """The closing tag, if the value is a whole one in JSON, and no string."""

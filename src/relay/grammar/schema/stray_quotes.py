@@ -1,7 +1,8 @@
 """After a string's closing quote, which the model may have meant as a part of it, as in `"echo "hi""`.
 
 Text that JSON refuses there is on trial to the end of its line. If it closes the string once more, and the
-rest of the line is valid, the output is at a dead end. Else half a command would pass for a whole one.
+rest of the line is valid, the output is at a dead end. So it is if that quote opens a word, or is one of a
+pair on its line. Else half a command would pass for a whole one.
 """
 
 import re
@@ -41,7 +42,7 @@ class AfterQuote(State):
             return None if is_stray else state
         if byte < 0x20 or len(text) > MAX_WATCHED_BYTES or state is END or isinstance(state, AfterQuote):
             return state
-        if state is None and not (usual or is_stray or self._state.finished(byte) is SPOILED):
+        if state is None and not (usual or is_stray or self.finished(byte) is SPOILED):
             state = read(_RestOfLine(self._after, ()), text)
         return state and AfterQuote(self._after, self._is_item, state, text)
 
@@ -52,7 +53,7 @@ class AfterQuote(State):
         return self._state.choices()
 
     def finished(self, byte: int) -> State | None:
-        return self._state.finished(byte)
+        return SPOILED if not self._text and bytes([byte]).isalnum() else self._state.finished(byte)
 
     def stopped(self) -> State:
         return self._state.stopped()
@@ -64,12 +65,14 @@ class _RestOfLine(State):
     It has a flag, which is set once it has gone on to a closing bracket, or past another key.
     """
 
-    __slots__ = ("_after", "_readings")
+    __slots__ = ("_after", "_is_paired", "_readings")
 
     is_settled, must_be_decided = False, True
 
-    def __init__(self, after: State, readings: tuple[tuple[State, bool], ...]) -> None:
-        self._after, self._readings = after, readings
+    def __init__(
+        self, after: State, readings: tuple[tuple[State, bool], ...], is_paired: bool = False
+    ) -> None:
+        self._after, self._readings, self._is_paired = after, readings, is_paired
 
     def step(self, byte: int, usual: bool) -> State | None:
         if usual or self.finished(byte):
@@ -82,7 +85,11 @@ class _RestOfLine(State):
         )
         if byte < 0x20 and not readings:
             return None
-        return _RestOfLine(self._after, readings + ((self._after, False),) * (byte == QUOTE))
+        is_quote = byte == QUOTE
+        return _RestOfLine(
+            self._after, readings + ((self._after, False),) * is_quote, self._is_paired != is_quote
+        )
 
     def finished(self, byte: int) -> State | None:
-        return SPOILED if byte < 0x20 and any(has_gone_on for _, has_gone_on in self._readings) else None
+        is_cut = self._is_paired or any(has_gone_on for _, has_gone_on in self._readings)
+        return SPOILED if byte < 0x20 and is_cut else None

@@ -10,7 +10,7 @@ from relay.grammar.schema.characters import ALL, LAST, Ranges
 from relay.grammar.schema.formats import FORMATS, LONGEST
 from relay.grammar.schema.keywords import UNLIMITED, Parts, Shape, counts, is_writable, scalars
 from relay.grammar.schema.patterns import Patterns, Place, finds
-from relay.grammar.states import MAX_AHEAD_BYTES
+from relay.grammar.states import MAX_AHEAD_BYTES, SPOILED, State, TooShort
 from relay.grammar.work import attempt, spend
 
 MAX_PATTERNS = 8  # Of one string. Further ones are passed over.
@@ -170,13 +170,17 @@ class Text:
         return not self.is_key and any(shape.is_open_ended for shape, _ in self._alive)
 
     @property
-    def may_be_completed(self) -> bool:
-        """Whether more is added though the model ends it. Only a listed string is.
+    def is_full(self) -> bool:
+        """Whether it is free text that has reached its `maxLength`."""
+        return self.is_open_ended and all(self._length >= shape.most for shape, _ in self._alive)
 
-        A model that is driven to one often stops inside it, and no text shows who wrote it.
-        """
+    def ended_early(self) -> State:
+        """What it is if the model ends it here, where it is not yet valid."""
         spend(len(self._alive))
-        return any(shape.listed for shape, _ in self._alive)
+        if not any(shape.listed for shape, _ in self._alive):
+            return SPOILED
+        size = len(self.written.encode()) or 1  # An empty string is the work of whoever opened it.
+        return TooShort(lambda text: len(text) >= size)
 
     def ahead(self) -> tuple[str, bool]:
         """The characters with which all usual strings go on, and whether they all end there."""

@@ -3,7 +3,9 @@
 White space is valid wherever JSON allows it. It is usual where `json.dumps` writes it.
 """
 
+import re
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import TypeVar
 
 from relay.grammar.schema.characters import QUOTE
@@ -11,10 +13,10 @@ from relay.grammar.schema.containers import ArrayShape, ObjectShape
 from relay.grammar.schema.keywords import Shape
 from relay.grammar.schema.numbers import NumberShape
 from relay.grammar.schema.progress import Items, Progress, Slot
-from relay.grammar.schema.scalars import InNumber, InString, Then, WordShape
+from relay.grammar.schema.scalars import BeforeDigit, InNumber, InString, Then, WordShape
 from relay.grammar.schema.stray_quotes import AfterQuote
 from relay.grammar.schema.strings import StringShape, Text
-from relay.grammar.states import Literal, State
+from relay.grammar.states import Literal, State, TooShort
 from relay.grammar.work import spend
 
 MAX_SPACES = 64  # In a row. A model that is lost writes them without end.
@@ -25,6 +27,7 @@ _MARKS = b'",-0123456789:[]fnt{}'
 _BEGIN_NUMBERS = frozenset(b"-0123456789")
 _WORDS = {word[0]: word for word in (b"true", b"false", b"null")}
 _OPENINGS = {"string": b'"', "array": b"[", "object": b"{", "null": b"n"}
+_REVERSED_STRING = re.compile(rb'"(?:[^"]|"\\)*+"?')
 
 S = TypeVar("S", bound=Shape)
 
@@ -111,6 +114,8 @@ class BeforeValue(_Between):
             return _InArray(Items(arrays), then)
         if byte in _BEGIN_NUMBERS and (numbers := self._of(NumberShape)):
             return InNumber(numbers, then, bytes([byte]))
+        if byte in b"+." and not usual and (numbers := self._of(NumberShape)):
+            return BeforeDigit(None, numbers, then)
         if (word := _WORDS.get(byte)) and (words := [s for s in self._of(WordShape) if word in s.words]):
             return (after := then(words)) and Literal(word[1:], after)
         return None
@@ -150,6 +155,17 @@ class _InArray(_Between):
         if self._items.slot() is None:
             return b"]"
         return b"," if self._items.length and not self._items.closed() else b""
+
+    def finished(self, byte: int) -> State | None:
+        if byte == CLOSE_ARRAY and not self._items.closed():
+            return TooShort(_opens_array)
+        return super().finished(byte)
+
+
+def _opens_array(text: bytes) -> bool:
+    """Whether JSON that stops between an array's items has its `[`. It may begin even inside a string."""
+    marks = _REVERSED_STRING.sub(b"", text[::-1])
+    return 1 in accumulate((byte == OPEN_ARRAY) - (byte == CLOSE_ARRAY) for byte in marks)
 
 
 class _InObject(_Between):

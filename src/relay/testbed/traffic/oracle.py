@@ -87,7 +87,7 @@ class Oracle:
         return ServedModel(self._checkpoint)
 
     def until_its_end(self, request: Request) -> Request:
-        """A request with a schema, cut to where its output is complete. Only ends follow, and for free."""
+        """A request with a schema, cut to where its output is complete or at a dead end. No work follows."""
         ends, tokens = self._checkpoint.config.end_of_text, self.expected(request).token_ids
         length = next((at for at, token in enumerate(tokens) if token in ends), len(tokens))
         return msgspec.structs.replace(request, max_tokens=length) if request.schema else request

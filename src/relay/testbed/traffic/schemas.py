@@ -35,7 +35,7 @@ def draw_schema(seed: int) -> Schema:
 
 
 def draw_lenient_schema(seed: int) -> Schema:
-    """Likewise, but a string may end anywhere, and any number will do. So even the toy gets no error."""
+    """Likewise, but a pattern may end anywhere. So even the toy mostly gets no error."""
     schema: Schema = json.loads(json.dumps(draw_schema(seed)), object_hook=_lenient)
     return schema
 
@@ -43,7 +43,7 @@ def draw_lenient_schema(seed: int) -> Schema:
 def _lenient(schema: dict[str, Any]) -> Schema:
     if "pattern" in schema or "format" in schema:
         return {"type": "string", "pattern": _BEGINNINGS[schema.get("pattern") or schema["format"]]}
-    return {"type": "number"} if "maximum" in schema else schema
+    return schema | {"maximum": -1} if schema.get("maximum", 0) < 0 else schema
 
 
 def _record(rng: Random, depth: int, extra: Schema | None = None) -> Schema:

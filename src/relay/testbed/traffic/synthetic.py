@@ -163,7 +163,7 @@ WORKLOADS: dict[str, Callable[[Corpus], Iterator[_Ask]]] = {
 
 
 def _under_a_schema(request: Request) -> Request:
-    """It lasts as long as before: a list of records that `max_tokens` cuts short."""
+    """Short of a dead end, it lasts as long as before: a list of records that `max_tokens` cuts short."""
     record = draw_lenient_schema(request.seed)
     schema = {"type": "array", "minItems": 1000, "$defs": record.pop("$defs", {}), "items": record}
     return replace(request, id=f"{request.id.rpartition('-')[0]}-schema", schema=json.dumps(schema))
