@@ -202,6 +202,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W684](w684-new-model-behind-an-old-link.md) | A new model was taken for a known one, if a link that had been served now led to it | mended |  |
 | [W686](w686-flag-dropped-with-damaged-weights.md) | While MODEL's weights were damaged, a changed flag was dropped and not named | mended |  |
 | [W700](w700-a-slow-arbiter-was-taken-for-lost.md) | On busy machines a tenant had three times its streams, with no gateway lost | mended |  |
+| [W720](w720-own-value-was-lengthened.md) | A model's own `"delete"` became the listed `"delete_all"` | mended |  |
+| [W760](w760-quote-and-line-break-cut-a-file.md) | A bare quote and then a raw line break cut a guided file | mended |  |
+| [W761](w761-broken-escape-changed-text.md) | A broken `\u` changed free text | mended |  |
+| [W762](w762-number-cut-at-a-comma.md) | A number was cut at a comma or a leading zero | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -345,8 +349,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H543](h543-interrupted-hub-update.md) | After an interrupted update from the Hub, an offline start failed | mended |  |
 | [H544](h544-front-keeps-old-arithmetic.md) | A front uses no core once every core's arithmetic has changed | **open** |  |
 | [H545](h545-two-slow-stages.md) | Two slow stages both stay, and one gateway's bad path replaces a sound one | **open** |  |
-| [H546](h546-tight-fit-is-missed.md) | Many unlike machines that only just hold the model may form no ring | **open** |  |
-| [H547](h547-unnamed-sites-found-no-cell.md) | Machines at sites that `--sites` does not name never found a cell | **open** |  |
+| [H546](h546-tight-fit-is-missed.md) | Many unlike machines that only just hold the model may form no ring | **partly mended** |  |
+| [H547](h547-unnamed-sites-found-no-cell.md) | Machines at sites that `--sites` does not name never found a cell | mended |  |
 | [H548](h548-replacement-never-loads.md) | A replacement that never finishes loading keeps its stage from a sound spare | **open** |  |
 | [H549](h549-gateways-restart-on-full-disks.md) | If most gateways restart on full disks, no ring is formed or mended | **open** |  |
 | [H590](h590-built-in-calls-opened-invalid.md) | A streamed call of a built-in tool opened with an invalid item | mended |  |
@@ -366,6 +370,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H710](h710-going-back-serves-nothing.md) | Going back to 0.5 after a change of settings served nothing | mended |  |
 | [H781](h781-distill-knew-only-the-oldest-model.md) | `relay distill --url` refused every model but the oldest | mended |  |
 | [H802](h802-spare-on-a-full-disk-crashed.md) | A spare on a full disk crashed over and over | mended |  |
+| [H733](h733-true-report-counted-as-deafness.md) | A stage that had reported a real death was taken for deaf at its next report | mended |  |
+| [H734](h734-late-step-of-a-change.md) | A gateway that was paused in a change could turn to a pool that had been given up | **partly mended** |  |
+| [H735](h735-agent-holds-every-hang-up.md) | A gateway's agent held every hang-up of the last days in memory | **partly mended** |  |
+| [H736](h736-nginx-and-a-paused-front.md) | Nginx goes on giving requests to a front that is paused | **open** |  |
+| [H752](h752-damaged-weights-of-a-commands-model.md) | A new flag proposed damaged weights of a model that a command chose | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -405,6 +414,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S386](s386-a-grant-can-be-used-again.md) | A front that is taken over can run an admitted job again for a day | **partly mended** |  |
 | [S511](s511-swapped-pair-with-a-marked-name.md) | `key-bank sk-…` made the tenant's name a key | mended |  |
 | [S512](s512-forced-removal-needed-etcd.md) | `relay remove --force` of a running gateway was refused without etcd | mended |  |
+| [S730](s730-keyless-flood-holds-up-tenants.md) | A caller with no key could hold up every tenant | **partly mended** |  |
+| [S731](s731-reset-connections-fill-a-front.md) | Connections that were reset filled a front's memory | mended |  |
+| [S732](s732-half-written-once-and-for-ever.md) | After a start on a half-written keys file, every later half line was a key | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |

@@ -385,6 +385,18 @@ def test_a_damaged_header_of_a_gguf_file_does_not_spread(site: Site) -> None:
     assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
 
 
+@pytest.mark.parametrize("site", [3], indirect=True)
+def test_a_new_flag_does_not_spread_damaged_weights_that_a_command_chose(site: Site) -> None:
+    site.serve()
+    site.do(site.first.replace(site.model("b")))
+    pools, weights = site.sealed.catalog.pools, site.model("b") / "model.safetensors"
+    weights.write_bytes(weights.read_bytes()[:-64] + bytes(64))
+
+    site.serve(kv_disk_gb=5.0)
+
+    assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
+
+
 @on_one_gateway
 def test_a_flag_that_moved_with_its_model_can_still_be_left_out(site: Site) -> None:
     site.serve()

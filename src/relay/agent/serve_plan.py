@@ -222,10 +222,10 @@ def must_keep_its_spec(roster: Roster) -> bool:
 
 
 def _has_the_weights_of(last: Replica, made: Replica) -> bool:
-    """With their files' headers, since a GGUF file's has its config and tokenizer."""
+    """By their whole files: digests may be inherited, and a GGUF file's header has its config."""
     shared = (name for name, file in last.spec.files.items() if file.has_tensors and name in made.paths)
     return made.spec.digests == last.spec.digests and all(
-        last.spec.files[name].is_at(made.path(name), but_for_weights=True) for name in shared
+        last.spec.files[name].is_still_at(made.path(name)) for name in shared
     )
 
 
