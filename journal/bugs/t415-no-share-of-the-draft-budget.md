@@ -1,6 +1,6 @@
 # T415: A tenant whose output is perfectly predictable takes most of the draft budget
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,16 +12,17 @@ The budget goes to the likeliest drafts, and has no share for each tenant.
 
 ## Fix
 
-None yet. Nobody is stopped, or falls below the speed of speculation off.
+A tenant that has most of a ring's streams weighs as if it had only as many as the rest (`speculation/tree/weights.py`). One that was given a greater weight than any other is left alone,
+since a heavier stream is promised more drafts. The light tenant now runs at 18.3 tokens a second, against 18.6 alone.
 
-Dividing each tenant's weight among its streams was tried. The light tenant then ran at 18.3 tokens a second, against 18.6 alone, and the test passed.
-But the tenants of `steady` differ in size. Its median fell from 2.85 to 2.38 times off, and its slowest 1% from 2.28 to 1.55. It was not kept.
-A limit on only the tenant that has most of a ring's streams has not been tried.
+Dividing *every* tenant's weight among its streams was tried first. But the tenants of `steady` differ in size, and its median fell from 2.85 to 2.38 times off.
 
 ## Test
 
-`tests/known_issues/test_neighbours.py` is expected to fail.
+`tests/simulator/test_draft_shares.py`.
 
 ## Cost
 
-None.
+None on `steady` in virtual time: its median is 2.853 times off, and its slowest 1% 2.28, as before. The first stage goes through its streams once more as each begins or ends.
+
+This bounds one tenant. Several that each have under half of the streams still get drafts by their numbers.

@@ -8,7 +8,7 @@ A step with no speculation calls only `rest`.
 
 from collections.abc import Container, Iterable, Mapping, Sequence
 from itertools import chain
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -35,6 +35,7 @@ from relay.speculation.tree.nodes import (
 )
 from relay.speculation.tree.queries import QUERY, Queries, Records, choose_queries
 from relay.speculation.tree.selection import Terms, greatest_boost, grow_best_first, grow_chains
+from relay.speculation.tree.weights import Owner, draft_weights
 
 MAX_QUERIES = 4096
 _REVIEWED_FROM = 4  # Times the price. A less likely draft seldom has a child before the drafter has run.
@@ -58,6 +59,11 @@ class Outcome(Struct, frozen=True, gc=False):
     drafted: bool = False  # There was a draft at its position, right or wrong.
 
 
+class _Weight(NamedTuple):
+    owner: Owner
+    in_tree: NDArray[np.float64]  # A writable view.
+
+
 class Forest:
     """Trees are keyed by sequence number. A sequence that was never added simply has no drafts."""
 
@@ -69,7 +75,7 @@ class Forest:
         self._missed: dict[int, list[int]] | None = None  # The tokens since the trees were left alone.
         self._guides: dict[int, GrammarGuide] = {}
         self._samplings: dict[int, Sampling] = {}
-        self._weights: dict[int, float] = {}
+        self._weights: dict[int, _Weight] = {}
         self.mean_weight = 0.0
         self._matches, self._layouts = MatchTable(), Layouts()
         self._trees: Any = None  # `Trees`, once Numba has learned their type from the first.
@@ -86,7 +92,10 @@ class Forest:
         return self._samplings.keys()
 
     def _reweigh(self) -> None:
-        self.mean_weight = sum(self._weights.values()) / max(len(self._weights), 1)
+        weights = draft_weights([each.owner for each in self._weights.values()])
+        for each, weight in zip(self._weights.values(), weights, strict=True):
+            each.in_tree[0] = weight
+        self.mean_weight = sum(weights) / max(len(weights), 1)
 
     def newest_but(self, sequence: int | None) -> int:
         """The newest other sequence, or this one if it is alone."""
@@ -104,7 +113,8 @@ class Forest:
             self._trees = _make_trees(sequence, tree)
         _put(self._trees, sequence, tree)
         self._samplings[sequence], self._limits[sequence] = info.sampling, tree.state["limit_slots"]
-        self._savings[sequence], self._weights[sequence] = tree.state["saved_s"], info.weight
+        self._savings[sequence] = tree.state["saved_s"]
+        self._weights[sequence] = _Weight(Owner(info.tenant, info.weight), tree.state["weight"])
         self._reweigh()
         if (grammar := info.sampling.grammar) is not None:
             assert self._constraints
