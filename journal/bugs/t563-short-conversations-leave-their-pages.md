@@ -1,6 +1,6 @@
 # T563: With several rings, a short conversation may be computed again
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -12,15 +12,14 @@ No ring was asked about a prompt of under 512 tokens, so nothing held it to its 
 
 ## Fix
 
-A chat's later turn is asked about, however short it is.
+Every prompt of two pages or more is asked about, unless it shows that it is a chat's first turn. At first only chats' later turns were, to spare short completions the round trip.
 
-A plain completion does not show that it is a later turn. Asking about each would add a round trip and four messages to every request, to save at most a trip's work on a few. We left that.
-Nor can a turn of a few dozen tokens keep the ratio on any ring, since the last turn's unfinished page is computed again.
+A turn of a few dozen new tokens cannot keep the ratio on any ring, since the last turn's unfinished page is computed again. That is among [T306](t306-exceptions-in-the-documents.md)'s exceptions.
 
 ## Test
 
-`test_a_short_chat_keeps_to_its_pages_though_another_ring_has_fewer_streams`. The same for a plain completion is expected to fail, in `tests/known_issues/test_time.py`.
+`test_a_short_conversation_keeps_to_its_pages_though_another_ring_has_fewer_streams`, for a chat and for a plain completion.
 
 ## Cost
 
-With several rings, a short chat's later turn begins a round trip later, between its gateway and the first stages.
+With several rings, a short completion or a short chat's later turn begins a round trip later, between its gateway and up to four first stages. A silent ring delays it by 0.25 s or more.

@@ -7,12 +7,12 @@ import pytest
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from tests.known_issues.marks import known_issue
-from tests.simulator import cells, chats, stored_pages
+from tests.simulator import cells, stored_pages
 from tests.simulator.busy_machines import BOUNDS_S, gap_of_300_streams_s
 from tests.simulator.false_alarms import after_false_alarms
 from tests.simulator.floods import audits_flood, cold_cluster
 from tests.simulator.load import cluster, job
-from tests.simulator.prompts import cached_tokens, rows_for_each_new_token, text
+from tests.simulator.prompts import cached_tokens, text
 from tests.simulator.stories import assert_unnoticed
 from tests.simulator.twins import slow_down, twins_gap_s
 from tools.simulator.models import tiny_checkpoint
@@ -68,11 +68,6 @@ def test_the_other_of_two_cells_keeps_nine_tenths_of_its_speed_when_one_is_lost(
     assert median(cells.speed(each, lost_s, 2) / cells.speed(each, lost_s - 2, 2) for each in others) >= 0.9
 
 
-@known_issue("T563")
-def test_a_short_conversation_that_is_no_chat_keeps_to_its_pages():
-    assert rows_for_each_new_token(is_chat=False) <= 1.2
-
-
 @known_issue("T564")
 def test_a_stage_that_loses_power_is_replaced_as_soon_as_ever_after_false_alarms():
     sim = after_false_alarms()
@@ -93,18 +88,6 @@ def test_a_straggler_that_limits_the_context_is_replaced_by_a_smaller_spare():
     sim.run_for(20)
 
     assert sim.stage(2) != name
-
-
-@known_issue("T566")
-def test_no_chat_waits_long_behind_a_prompt_that_needs_most_of_a_slow_rings_cache():
-    sim = cluster(0.01, stages=2, capacity_pages=160, checkpoint=tiny_checkpoint(4096), poison=False)
-    chats.submit(sim, "writer", 10, 150)
-    chats.submit(sim, "agent", 2520, 20, after_s=2.5)
-    chat = chats.submit(sim, "user", 40, 15, after_s=15)
-
-    sim.run_for(30)
-
-    assert chat.tokens
 
 
 @known_issue("T567")

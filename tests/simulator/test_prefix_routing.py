@@ -69,8 +69,9 @@ def test_a_silent_ring_keeps_a_long_prompt_waiting_only_a_moment():
     assert stream.arrivals_s[0] - stream.sent_s < 1
 
 
-def test_a_short_chat_keeps_to_its_pages_though_another_ring_has_fewer_streams():
-    assert rows_for_each_new_token(is_chat=True) <= 1.2
+@pytest.mark.parametrize("is_chat", [True, False])
+def test_a_short_conversation_keeps_to_its_pages_though_another_ring_has_fewer_streams(is_chat):
+    assert rows_for_each_new_token(is_chat=is_chat) <= 1.2
 
 
 def many_rings(rings: int, **settings) -> Simulation:

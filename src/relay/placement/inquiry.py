@@ -22,7 +22,7 @@ WIDENING = 3  # Each further round makes the rings that were asked this many tim
 # To look for what is missing, one ring may be asked for each so many tokens of it.
 TOKENS_A_QUESTION, TOKENS_A_QUESTION_IF_LOST = 256, 64
 # A prompt is worth asking about if it has this many tokens, if its prefill takes longer than a trip, or if
-# it is a chat's later turn.
+# it may be a later turn.
 LEAST_TOKENS = 512
 # Between these, a round's answers are awaited for as long as computing what is missing would take.
 SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.25, 3.0
@@ -58,7 +58,7 @@ class Inquiry:
         if len(able) < 2 or length < 2 * PAGE_SLOTS or not any(ring.is_open for ring in able.values()):
             return None
         is_slow = (ring.reading_s(length, length) > ring.status.idle_trip_s for ring in able.values())
-        is_worth_it = length >= LEAST_TOKENS or _is_later_turn(job) or all(is_slow)
+        is_worth_it = length >= LEAST_TOKENS or not _is_first_turn(job) or all(is_slow)
         return cls(job, able, now_s) if is_worth_it else None
 
     def begin_round(self) -> list[Peer]:
@@ -108,9 +108,8 @@ class Inquiry:
     @property
     def _may_be_elsewhere(self) -> bool:
         """Whether it may be a later turn, and no ring that answered seems to have served the last."""
-        is_first_turn = 0 < self.job.opening >= len(self.job.prompt) - REPLY_HEADER_TOKENS
         is_found = self._holders and 2 * self._missing_tokens < len(self.job.prompt)
-        return not (is_first_turn or is_found)
+        return not (_is_first_turn(self.job) or is_found)
 
     @property
     def _missing_tokens(self) -> int:
@@ -129,6 +128,11 @@ class Inquiry:
     @property
     def _holders(self) -> int:
         return sum(tokens >= self._opening_pages * PAGE_SLOTS for tokens in self.held_tokens.values())
+
+
+def _is_first_turn(job: Job) -> bool:
+    """Only a chat shows that."""
+    return 0 < job.opening >= len(job.prompt) - REPLY_HEADER_TOKENS
 
 
 def _is_later_turn(job: Job) -> bool:
