@@ -1,6 +1,6 @@
 # T566: Chats wait out the prefill of a prompt that needs nearly all of the KV cache
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -8,13 +8,28 @@ State: open
 
 ## Cause
 
-The prompt is granted all its pages as it starts, and keeps them until its first token. None are left for a chat.
+The prompt was granted all its pages as it started, and none were left for a chat. After its first token it kept them for as long again as its prefill had taken.
 
 ## Fix
 
-None was tried. If chats could preempt the prefill, they would evict its pages, and it might never end: that was [H1](h1-large-request-starves.md).
-Lending chats the pages that the prefill has yet to reach would help, but for its last part. Until then, give the ring more memory than its longest prompt needs.
+A prompt that takes over 3 s lends the pages that it has yet to reach, and takes them back chunk by chunk, by preemption. So its own pages are never evicted, as they were in [H1](h1-large-request-starves.md).
+It lends only once a chunk has been round, since a stage opens a sequence only with room for the whole prompt.
+
+Its turn then lasts over 8 s only while another large request waits. Chats evict few of its pages, so it comes back quickly after them.
+
+| in virtual time, with a prefill of a minute and a chat every 8 s | a chat's longest wait, s | the large request ends at, s |
+|---|---|---|
+| An answer of 20 tokens, with lending | 4 | 75 |
+| Of 250 tokens, with lending alone | 28 | 90 |
+| With the shorter turn too | 13 | 102 |
+| The same on a hybrid model, which goes back to a saved state | 15 | 144 |
+
+A chat can still wait for the prompt's last chunks and its 8 s, when the cache cannot hold both. That is [T22](t22-chats-wait-behind-a-large-prompt.md)'s wait, and does not grow with the prompt.
 
 ## Test
 
-`test_no_chat_waits_long_behind_a_prompt_that_needs_most_of_a_slow_rings_cache` is expected to fail.
+`tests/simulator/test_lent_pages.py`.
+
+## Cost
+
+A chat that is still running when its pages are taken back pauses in mid-answer, where it used to wait before it began. A large request with a long answer is preempted more often: see the table.

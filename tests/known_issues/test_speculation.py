@@ -12,15 +12,8 @@ from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
 from relay.testbed.traffic.workload import Request
 from tests.known_issues.marks import known_issue
-from tests.simulator.floor import FLOOR, draw, on_over_off
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
-
-
-@known_issue("F300")
-def test_the_drawn_rings_that_missed_keep_up_with_off():
-    """They miss by so little that any change may spare one, so they count together."""
-    assert min(min(on_over_off(draw(seed))) for seed in (9070, 10125)) >= FLOOR
 
 
 def traces(kind: str, seeds: range, prompt_tokens: int, hit_rate: float) -> list[Trace]:

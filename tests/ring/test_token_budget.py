@@ -36,6 +36,14 @@ def test_batches_of_one_row_can_fill_a_link_but_a_flood_is_soon_forgotten():
     assert budget.are_links_behind(now_s=50) and not budget.are_links_behind(now_s=52)
 
 
+def test_committed_rows_wait_while_their_batches_own_bytes_overfill_a_link():
+    budget = TokenBudget([COST] * 2, row_bytes=128, now_s=0)
+    budget.on_answer(budget.on_send(began_s=0), (Load(COST), Load(COST, link_row_s=0.01)), now_s=0.2)
+    for step in range(10):  # The rows alone would just fit.
+        budget.on_step(rows=10, now_s=step * 0.1)
+    assert budget.room(step_rows=20, now_s=1) <= 0
+
+
 def test_a_step_has_room_for_an_efficient_batch_unless_it_would_take_seconds():
     plain, quick, slow = (
         TokenBudget([cost], row_bytes=512, now_s=0, efficient_rows=rows)
@@ -79,7 +87,7 @@ def test_on_a_quiet_ring_a_large_lm_head_raises_the_price_of_drafts():
             budget.on_idle()
             loads = Load(cheap), Load(cheap, busy_share=0.1, draft_row_s=draft_row_s)
             budget.on_answer(budget.on_send(now_s), loads, now_s + 0.2)
-            budget.tokens.add(2, now_s + 0.2)
+            budget.on_commit(tokens=2, accepted=0, now_s=now_s + 0.2)
         return budget.load_price(now_s=10)
 
     assert price(draft_row_s=0.002) > 0.02 > 5 * price(draft_row_s=0)

@@ -6,7 +6,8 @@ from tests.simulator.floor import FLOOR, draw, on_over_off
 
 pytestmark = pytest.mark.long
 
-SEEDS = [*range(28, 58), 110, 126, 9016, 9042, 9136, 9192]  # The single ones were found by fresh draws.
+# The single ones were found by fresh draws.
+SEEDS = [*range(28, 58), 110, 126, 9016, 9042, 9070, 9136, 9192, 10125]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

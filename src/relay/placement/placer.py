@@ -289,7 +289,7 @@ class Placer:
 
     def _on_commits(self, ring: Ring, message: Commits, now_s: float) -> list[Effect]:
         ring.on_answer(now_s)
-        effects: list[Effect] = []
+        effects, placed = list[Effect](), len(ring.placements)
         for commit in message.commits:
             if placement := ring.placements.get(commit.ticket):
                 effects += [] if placement.has_answered else self._accept(placement.record)
@@ -297,6 +297,9 @@ class Placer:
                 self.admission.charge(placement.record, len(commit.tokens))
                 if placement.record.is_complete:
                     self.close(placement.record)
+        if len(ring.placements) < placed and now_s - ring.refused_s < self.timing.retry_s:
+            ring.refused_s = -math.inf  # Pages have come free, so nobody need await the next tick.
+            effects += self._start_queued(now_s)
         return effects
 
     def _on_admission(self, placement: Placement, answer: Admission, now_s: float) -> list[Effect]:

@@ -224,7 +224,7 @@ class FirstStage:
             sequences=len(scheduler) + len(scheduler.waiters),
             waiting_prompts=scheduler.queue.prompts + len(scheduler.long) + len(scheduler.waiters),
             waiting_rows=scheduler.waiting_rows,
-            reserved_pages=scheduler.kv.granted_pages,
+            reserved_pages=min(scheduler.kv.granted_pages, scheduler.kv.capacity_pages),
             capacity_pages=scheduler.kv.capacity_pages,
             trip_s=budget.trip_s,
             idle_trip_s=min(budget.idle_trip_s, MAX_SECONDS),

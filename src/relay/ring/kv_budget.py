@@ -6,14 +6,16 @@ tenant that holds the most for its weight is preempted, as in vLLM: it waits, an
 its committed text, which changes no token. One that has had to claim its pages (`page_waiters`) is
 *protected* for a turn, or the next small request would take them back.
 
-What must always hold: the grants add up to no more than the capacity.
+A prompt that is slow to prefill *lends* the pages that it has yet to reach, so chats need not wait for it.
+
+What must always hold: the grants, less what may be lent, add up to no more than the capacity.
 """
 
 from __future__ import annotations
 
 import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING
 
 from relay.backend.interface import PAGE_SLOTS, pages_for
@@ -24,13 +26,15 @@ if TYPE_CHECKING:  # It needs Numba, which a front does without.
 
 # Slots granted beyond the text, for drafts: ample while the cache is nearly empty, and otherwise lean.
 AMPLE_SLOTS, LEAN_SLOTS = 512, 96
+_CHAT_SLOTS = 2048 + LEAN_SLOTS  # No longer text starts on borrowed pages.
 _AMPLE_PAGES = AMPLE_SLOTS // PAGE_SLOTS
 _AMPLE_BELOW = 0.25  # Of the capacity.
 # A tenant is preempted only for one that would still hold clearly less. Otherwise the two would keep
 # preempting each other.
 _CLEARLY_MORE = 1.25
 _LARGE_SHARE = 1 / 8  # A tenant with less of the cache is not preempted for a newcomer, which can wait.
-TURN_S = 8.0  # From its first token. If it took longer than this to reach that, its turn is as long again.
+MUCH_SMALLER = 2
+TURN_S = 8.0  # From its first token.
 
 
 class KvBudget:
@@ -42,11 +46,28 @@ class KvBudget:
         self._held: Counter[str] = Counter()
         self._weights: dict[str, float] = {}  # Each tenant's latest.
         self._running: dict[Sequence, None] = {}  # The oldest first.
-        self._protected: dict[Sequence, tuple[float, float]] = {}  # From when, and until when.
+        self._protected: dict[Sequence, tuple[float, float]] = {}  # From when, and its first token.
+        self._unreached: dict[Sequence, int] = {}  # The pages that each may lend.
 
     @property
     def free_pages(self) -> int:
         return self.capacity_pages - self.granted_pages
+
+    @property
+    def unused_pages(self) -> int:
+        """Those that are free or may be borrowed. While it is negative, someone must be preempted."""
+        return self.free_pages + sum(self._unreached.values())
+
+    def lend(self, sequence: Sequence, kept_pages: int) -> None:
+        self._unreached[sequence] = max(self._pages_of(sequence) - max(kept_pages, self._least_pages), 0)
+
+    def stop_lending(self, sequence: Sequence) -> None:
+        self._unreached.pop(sequence, None)
+
+    def _may_borrow(self, pages: int) -> bool:
+        """One that is nearly as large as the lender would be prefilled in vain."""
+        is_small = any(MUCH_SMALLER * pages <= self._pages_of(each) for each in self._unreached)
+        return is_small and pages <= min(self.unused_pages, self._pages_for(_CHAT_SLOTS))
 
     def pages_to_start(self, sequence: Sequence) -> int:
         return self._pages_for(min(sequence.reach + LEAN_SLOTS, sequence.total))
@@ -54,12 +75,15 @@ class KvBudget:
     def protect(self, sequence: Sequence, now_s: float) -> None:
         self._protected[sequence] = now_s, math.inf
 
-    def end_turns(self, now_s: float) -> None:
-        for sequence, (from_s, until_s) in list(self._protected.items()):
-            if now_s >= until_s:
-                del self._protected[sequence]
-            elif until_s == math.inf and sequence.has_advanced:
-                self._protected[sequence] = from_s, now_s + max(TURN_S, now_s - from_s)
+    def end_turns(self, waiters: Iterable[Sequence], now_s: float) -> None:
+        """A large waiter would evict all of its pages. So before one, a turn is as long as its prefill."""
+        for sequence, (from_s, advanced_s) in list(self._protected.items()):
+            if advanced_s == math.inf and sequence.has_advanced:
+                self._protected[sequence] = from_s, now_s
+            elif (turn_s := now_s - advanced_s) >= TURN_S:
+                rivals = (MUCH_SMALLER * self.pages_to_start(w) > self._pages_of(sequence) for w in waiters)
+                if turn_s >= advanced_s - from_s or not any(rivals):
+                    del self._protected[sequence]
 
     def preemptible(self, tenant: str | None) -> Iterator[tuple[Sequence, int]]:
         """A tenant's sequences or everyone's, newest first, with their pages."""
@@ -89,7 +113,7 @@ class KvBudget:
         """The sequences to preempt so that this one can start, often none. None if it must be refused."""
         pages = self.pages_to_start(sequence)
         lacking = pages - self.free_pages
-        if lacking <= 0:
+        if lacking <= 0 or self._may_borrow(pages):
             return []
         ours, held = self._held[sequence.job.tenant] + pages, self._preemptible_pages()
         most = max(_CLEARLY_MORE * ours, _LARGE_SHARE * self.capacity_pages) / sequence.job.weight
@@ -117,7 +141,7 @@ class KvBudget:
     def grow(self, sequence: Sequence) -> bool:
         """Grant what its text needs, and slots for its drafts. False if someone must be preempted first."""
         pages = self._pages_of(sequence)
-        most = pages + self.free_pages
+        most = pages + self.unused_pages
         if most < pages_for(len(sequence.text)) or (
             most < self.pages_to_start(sequence) and self._is_outweighed(sequence.job)
         ):
@@ -139,6 +163,7 @@ class KvBudget:
         pages = self._grants[tenant].pop(sequence)
         del self._running[sequence]
         self._protected.pop(sequence, None)
+        self.stop_lending(sequence)
         self._held[tenant] -= pages
         self.granted_pages -= pages
         if not self._grants[tenant]:

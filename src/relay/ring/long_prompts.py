@@ -22,6 +22,7 @@ from relay.ring.sequence import Sequence
 from relay.ring.token_budget import TokenBudget
 
 LONG_S = 0.25  # A prompt is long if it takes a stage more than this.
+_LENDING_S = 3.0  # A quicker prompt is better waited for, than be preempted by in mid-answer.
 _RESUMING_SHARE = 0.25  # A stalled stream counts as this much of its length. Any client can claim to be one.
 
 
@@ -31,11 +32,13 @@ class _Prompt:
     work: float  # In weighted rows, when it came.
     done_slots: int  # Every stage has run these.
     added_s: float
+    opened_epoch: int | None = None  # The latest of which a chunk has come back.
 
 
 @dataclass(slots=True)
 class _Chunk:
     sequence: Sequence
+    epoch: int
     stop: int
     serial: float = math.inf  # Until it has left the first stage.
 
@@ -95,6 +98,11 @@ class LongPrompts:
         self._prompts[sequence] = _Prompt(due, work, sequence.slots, now_s)
         return True
 
+    def may_lend(self, sequence: Sequence) -> bool:
+        """A stage opens a sequence only with room for the whole prompt, so a chunk must be back first."""
+        prompt = self._prompts[sequence]
+        return prompt.opened_epoch == sequence.epoch and prompt.work * self._budget.row_s > _LENDING_S
+
     def discard(self, sequence: Sequence) -> None:
         self._prompts.pop(sequence, None)
 
@@ -118,7 +126,7 @@ class LongPrompts:
         self._chunk_s = rows * weight * budget.row_s
         rows = math.ceil(sequence.unsent / math.ceil(sequence.unsent / rows))  # So that the last is no runt.
         self._clock += rows / sum({each.job.tenant: each.job.weight for each in waiting}.values())
-        self._chunks.append(_Chunk(sequence, sequence.slots + rows))
+        self._chunks.append(_Chunk(sequence, sequence.epoch, sequence.slots + rows))
         self.ready_s = now_s + rows * budget.link_row_s  # Nothing overtakes on a link, so none may queue.
         return sequence, rows
 
@@ -130,7 +138,7 @@ class LongPrompts:
         while self._chunks and self._chunks[0].serial <= serial:
             sequence = (chunk := self._chunks.popleft()).sequence
             if prompt := self._prompts.get(sequence):
-                prompt.done_slots = min(chunk.stop, sequence.slots)
+                prompt.done_slots, prompt.opened_epoch = min(chunk.stop, sequence.slots), chunk.epoch
                 if not sequence.unsent and all(other.sequence is not sequence for other in self._chunks):
                     del self._prompts[sequence]
 

@@ -22,14 +22,13 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from relay.backend.footprint import MAX_SEQUENCES
-from relay.ring.kv_budget import KvBudget
+from relay.ring.kv_budget import MUCH_SMALLER, KvBudget
 
 if TYPE_CHECKING:  # It needs Numba, which a front does without.
     from relay.ring.sequence import Sequence
 
 OVERDUE_S = 5.0
 DRAIN_S = 4.0  # The cache stands emptier and emptier meanwhile, and those in the way are cheap to recompute.
-_MUCH_SMALLER = 2
 
 
 @dataclass(slots=True)
@@ -129,7 +128,7 @@ class PageWaiters:
         for sequence, held in kv.preemptible(None if claim.is_on_ring else claimant.job.tenant):
             if lacking <= 0:
                 break
-            if _MUCH_SMALLER * held <= pages or _came_after(sequence, claimant):
+            if MUCH_SMALLER * held <= pages or _came_after(sequence, claimant):
                 victims.append(sequence)
                 lacking -= held
         return victims if lacking <= 0 else None
@@ -139,7 +138,7 @@ class PageWaiters:
         pages = self._kv.pages_to_start
         return any(
             claim.sequence.waiting_from_s < sequence.waiting_from_s
-            and (claim.pressing_from_s < math.inf or _MUCH_SMALLER * pages(sequence) > pages(claim.sequence))
+            and (claim.pressing_from_s < math.inf or MUCH_SMALLER * pages(sequence) > pages(claim.sequence))
             for claim in (self._on_ring, self._claims.get(sequence.job.tenant))
             if claim
         )

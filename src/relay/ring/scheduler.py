@@ -205,7 +205,7 @@ class Scheduler:
         self.tally.preemptions += 1
 
     def start_waiters(self, now_s: float) -> list[Respond]:
-        self.kv.end_turns(now_s)
+        self.kv.end_turns(self.waiters, now_s)
         admissions = []
         for sequence, claim in self.waiters.next_to_start(now_s):
             if (victims := self.kv.make_room(sequence)) is None and claim:
@@ -298,10 +298,23 @@ class Scheduler:
             self.retry_s = min(self.retry_s, self.long.ready_s if self.long.ready_s > now_s else math.inf)
             return None
         sequence, rows = chunk
+        if not self._take_pages_back(sequence, rows, now_s):
+            return None
         self.budget.on_chunk(rows, self.budget.weight(sequence.slots), now_s)
         drafting = self.speculator.plan_chunk()
         windows, noted = self._cut_windows({sequence.number: rows}, drafting, now_s)
         return StepPlan(windows, noted, drafting, is_long=True, is_scored=sequence.is_scoring)
+
+    def _take_pages_back(self, sequence: Sequence, rows: int, now_s: float) -> bool:
+        """Those that a prompt has lent, and that its next `rows` need. False if it was itself preempted."""
+        if rows < sequence.unsent and self.long.may_lend(sequence):
+            held = self._cache.sequences[sequence.number].pages
+            self.kv.lend(sequence, kept_pages=max(pages_for(sequence.slots + rows), held))
+        else:
+            self.kv.stop_lending(sequence)
+        while self.kv.unused_pages < 0:
+            self._preempt(self.kv.victim(), now_s)
+        return sequence.number in self._sequences
 
     def _may_begin(self, sequence: Sequence, in_this_step: Iterable[Sequence] = ()) -> bool:
         """As a prompt's turn comes, those before it may have put more of it in the prefix cache.
@@ -398,8 +411,8 @@ class Scheduler:
         """Append the verified tokens to their sequences and draft trees, and tell each gateway."""
         news = list(self._new_tokens(verdicts))
         tokens = [(verdict.sequence, token) for _, verdict, fresh in news for token in verdict.tokens[fresh]]
-        self.budget.tokens.add(len(tokens), now_s)
-        outcomes = iter(self.speculator.match(tokens, now_s))
+        outcomes = iter(matched := self.speculator.match(tokens, now_s))
+        self.budget.on_commit(len(tokens), sum([each.slot is not None for each in matched]), now_s)
         commits: dict[GatewayId, list[Commit]] = defaultdict(list)
         aborts: list[Respond] = []
         for sequence, verdict, fresh in news:

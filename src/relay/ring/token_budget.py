@@ -49,6 +49,9 @@ _MAX_LOAD = 0.98  # Keeps `1 / (1 - load)` finite.
 # A new ring has measured little, and cheap drafts would flood a thin link. So its price starts high, and
 # falls to the real one over this time.
 _SLOW_START_PRICE, _SLOW_START_S = 0.3, 1.5
+# By then a slow ring has seen too few tokens to know how often drafts are right. So the fall also takes
+# this many tokens, of which one that was drafted counts for several.
+_SLOW_START_TOKENS, _TOKENS_A_HIT = 64, 16
 _PROMPT_GRACE_S = 0.05  # A prompt may wait this long before drafts give way to it.
 _PROMPT_PATIENCE_S = 0.3  # If it must wait this much longer, no draft is worth its delay.
 # Streams that resume this fast are another ring's, and late already. No draft is worth delaying the rest.
@@ -100,6 +103,7 @@ class TokenBudget:
         self._held_share = 1.0  # The share of a trip that is spent in stages and queues.
         self.first_is_bottleneck = True
         self._carrying_from_s = math.inf  # When rows first came back.
+        self._evidence = 0  # Of how drafts fare, in tokens.
 
     @property
     def last_step_s(self) -> float:
@@ -248,7 +252,8 @@ class TokenBudget:
     def slow_start_price(self, now_s: float) -> float:
         """The least that `load_price` may be, while the ring is new."""
         age_s = now_s - self._carrying_from_s
-        return _SLOW_START_PRICE * (1 - age_s / _SLOW_START_S) if age_s >= 0 else 0
+        learned = min(age_s / _SLOW_START_S, self._evidence / _SLOW_START_TOKENS)
+        return _SLOW_START_PRICE * (1 - learned) if age_s >= 0 else 0
 
     def price(self, waiting_s: float, now_s: float) -> float:
         """The tokens that a draft must be expected to gain: `load_price`, plus a charge for queues."""
@@ -296,6 +301,10 @@ class TokenBudget:
         row_s = sum(max(load.cost.row_s, load.draft_row_s) + load.link_row_s for load in self.loads)
         return row_s / max(self._steps.per_s(now_s) * self.trip_s, 1)
 
+    def on_commit(self, tokens: int, accepted: int, now_s: float) -> None:
+        self.tokens.add(tokens, now_s)
+        self._evidence += tokens + _TOKENS_A_HIT * accepted
+
     def on_idle(self) -> None:
         self._began_s = None
 
@@ -306,7 +315,8 @@ class TokenBudget:
         # Later stages merge small batches, but each of half the longest step or more pays a fixed cost.
         unmerged = min(2 * rows * self.row_s / self._longest_rows_s, 1)
         later_s = (unmerged * load.cost.step_s + rows * load.cost.row_s for load in self.loads[1:])
-        self._drained_s = max(self._drained_s, now_s) + max([rows * self.row_s, *later_s]) * slowing
+        link_s = self.link_step_s + rows / self.last_row_weight * self.link_row_s
+        self._drained_s = max(self._drained_s, now_s) + max([rows * self.row_s, link_s, *later_s]) * slowing
         self.rows.add(rows, now_s)
         self._steps.add(1, now_s)
         if self._began_s is not None:
