@@ -1,6 +1,6 @@
 # H544: A front uses no core once every core's arithmetic has changed
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A front takes that part of its fingerprint from its first core, and keeps it, so
 
 ## Fix
 
-None was tried. A front with no stream could take the new one.
+Once the only cores that are ready have other arithmetic, and no stream has tokens of the old, the front opens the model afresh. The old one keeps its fingerprint until its last request has ended.
 
 ## Test
 
-`tests/known_issues/test_outages.py` has an expected failure.
+`tests/gateway/test_new_arithmetic.py`. It was not tried with two real builds.
 
 ## Cost
 
-None.
+None. A core that is lost is still awaited for 15 s first.

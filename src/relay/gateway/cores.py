@@ -220,6 +220,9 @@ class Cores:
     def is_up(self, spec: Spec) -> bool:
         return any(cell.is_up(self._host.now_s()) for cell in self.front.table.serving(spec))
 
+    def is_outdated(self, spec: Spec) -> bool:
+        return self.front.is_outdated(spec, self._host.now_s())
+
     async def open(
         self,
         spec: Spec,

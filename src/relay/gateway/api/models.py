@@ -83,15 +83,22 @@ class Models:
         return any(pool.replica == replica for pool in self._orders.pools)
 
     async def _keep(self, replica: str) -> None:
-        if model := await self._load(replica):
-            self._open[replica] = model
-            self._follow(self._orders)
-            log.info("model loaded", model=model.facts.name)
-            while self._is_ordered(replica) or not model.is_idle:  # noqa: ASYNC110
-                await asyncio.sleep(FIRST_PAUSE_S)
-            self._open.pop(replica).close()
-            log.info("model closed", model=model.facts.name)
+        """One that is outdated is opened afresh, so that no request sees its fingerprint change."""
+        async with asyncio.TaskGroup() as outdated:
+            while model := await self._load(replica):
+                if last := self._open.get(replica):
+                    outdated.create_task(_close_when_idle(last))
+                self._open[replica] = model
+                self._follow(self._orders)
+                log.info("model loaded", model=model.facts.name)
+                while self._is_of_use(replica, model):  # noqa: ASYNC110
+                    await asyncio.sleep(FIRST_PAUSE_S)
+            if last := self._open.pop(replica, None):
+                await _close_when_idle(last)
         del self._keepers[replica]
+
+    def _is_of_use(self, replica: str, model: OpenModel) -> bool:
+        return not (self.cores.is_outdated(model.spec) if self._is_ordered(replica) else model.is_idle)
 
     async def _load(self, replica: str) -> OpenModel | None:
         """Tries for as long as it is in the orders."""
@@ -167,7 +174,8 @@ class Models:
     def _to_resume(self, name: str | None, fingerprint: str) -> OpenModel | None:
         """The spec that a stream began on, even if that is retiring. One that has the name is preferred."""
         for pool in sorted(self._orders.pools, key=lambda each: (name not in each.names, not each.names)):
-            if self._is_ready(pool.replica) and (name in (None, *pool.names) or not pool.names):
+            may_serve = name in (None, *pool.names) if pool.names else pool.machines > 0
+            if may_serve and self._is_ready(pool.replica):
                 model = self._open[pool.replica]
                 if model.facts.system_fingerprint == without_cut(fingerprint):
                     return model
@@ -189,3 +197,10 @@ class Models:
             parsed = await model.prepare(route, tenant, content, alias=alias)
         assert not isinstance(parsed, Addressee)
         return model, parsed
+
+
+async def _close_when_idle(model: OpenModel) -> None:
+    while not model.is_idle:  # noqa: ASYNC110
+        await asyncio.sleep(FIRST_PAUSE_S)
+    model.close()
+    log.info("model closed", model=model.facts.name)

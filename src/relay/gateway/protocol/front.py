@@ -13,8 +13,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from relay.control.fingerprint import differ_only_in_arithmetic
 from relay.gateway.protocol.cell_table import CellTable, Wish, core_to_ask, prefill_s
-from relay.gateway.protocol.core_table import Core, CoreTable, FrontTiming, Home
+from relay.gateway.protocol.core_table import Core, CoreTable, FrontTiming, Home, Spec
 from relay.gateway.protocol.errands import Errand, HeldStream, Question
 from relay.gateway.protocol.messages import (
     Accepted,
@@ -87,19 +88,21 @@ class Front:
         self._waiting[errand] = None
         if isinstance(errand, HeldStream):
             self._streams.add(errand)
-            may_be_replaced = self.are_orders_in_doubt or self._is_known_replaced(errand)
-            if may_be_replaced and self._relies_on_orders(errand, now_s):
+            is_new = not errand.tokens
+            if is_new and (self._is_known_replaced(errand) or self._relies_on_doubtful_orders(errand, now_s)):
                 self._awaiting_orders[errand] = None
         if isinstance(errand, HeldStream) or errand.pool is not None:
             self.table.wake(now_s)
         return self._place(errand, now_s) or self._end_if_hopeless(errand, now_s)
 
-    def _relies_on_orders(self, stream: HeldStream, now_s: float) -> bool:
-        """Not if it is resumed, nor if a core that agrees with them is there to say why it cannot begin."""
+    def _relies_on_doubtful_orders(self, stream: HeldStream, now_s: float) -> bool:
+        """Not if a core that agrees with them is there to say why it cannot begin."""
+        if not self.are_orders_in_doubt:
+            return False
         cells = [each for each in self._serving(stream) if each.order.names]
         is_heard = any(core.fitness.hears_us for cell in cells for core in cell.usable)
         is_known_down = is_heard and not any(cell.is_up(now_s) for cell in cells)
-        return bool(cells) and not stream.tokens and (self._is_known_replaced(stream) or not is_known_down)
+        return bool(cells) and not is_known_down
 
     def _is_known_replaced(self, stream: Errand) -> bool:
         """Whether a core says that the pool which our stale orders name has lost that name."""
@@ -134,6 +137,16 @@ class Front:
         placed = (errand for core in cell.cores.values() for errand in self._placed[core].values())
         waiting = (errand for errand in self._waiting if errand.spec is cell.spec)
         return any(isinstance(each, HeldStream) for each in itertools.chain(placed, waiting))
+
+    def is_outdated(self, spec: Spec, now_s: float) -> bool:
+        """Whether it is served only with other arithmetic by now, and no stream has tokens of its own."""
+        cells = self.table.serving(spec)
+        if any(cell.is_up(now_s) or cell.is_awaited(now_s) or cell.is_dialling(now_s) for cell in cells):
+            return False
+        standings = filter(None, (core.standing for cell in cells for core in cell.cores.values()))
+        ready = [differ_only_in_arithmetic(spec.fingerprint, x.fingerprint) for x in standings if x.is_ready]
+        has_tokens = any(stream.spec is spec and stream.tokens for stream in self._streams)
+        return spec.is_settled and bool(ready) and all(ready) and not has_tokens
 
     def receive(self, core: Core, messages: Sequence[ToFront], now_s: float) -> list[Effect]:
         """Raises ProtocolError, having changed nothing."""
