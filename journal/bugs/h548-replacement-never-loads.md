@@ -1,6 +1,6 @@
 # H548: A replacement that never finishes loading keeps its stage from a sound spare
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,12 @@ Nobody can tell a slow load from one that has hung, so only the worker's own wat
 
 ## Fix
 
-None was tried. A spare that has loaded those layers could take the stage.
+When a ring has waited a minute, and only one stage is still loading, a spare that is as large is named as that stage's successor. Whichever has the layers first gets the stage. While two stages load, both are left alone.
 
 ## Test
 
-`tests/known_issues/test_repairs.py` has an expected failure.
+`test_a_replacement_that_never_finishes_loading_gives_way_to_a_sound_spare`.
 
 ## Cost
 
-None.
+A spare may fetch layers for nothing.

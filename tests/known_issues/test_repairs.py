@@ -4,7 +4,6 @@ from random import Random
 
 import pytest
 
-from relay.worker.watchdog import Activity
 from tests.known_issues.marks import known_issue
 from tests.simulator.load import cluster, job
 from tests.simulator.twins import slow_down
@@ -39,18 +38,3 @@ def test_a_stage_that_only_one_gateway_hears_badly_keeps_its_place():
     sim.run_for(60)
 
     assert sim.plans[0].generation == generation
-
-
-@known_issue("H548")
-def test_a_replacement_that_never_finishes_loading_gives_way_to_a_sound_spare():
-    sim = cluster(stages=2, spares=0)
-    sim.crash(name := sim.stage(1))
-    sim.restart(name)
-    (engine := sim.workers[name].engine).stall(10_000)
-    engine.task = Activity(0, is_loading=True)
-    sim.run_for(10)
-
-    sim.start_worker("melbourne-spare", "melbourne")
-    sim.run_for(2 * sim.stall_s)
-
-    assert sim.stage(1) != name

@@ -6,6 +6,7 @@ import pytest
 
 from relay.gateway.api.admission import AdmissionControl
 from relay.placement.record import Reason
+from relay.worker.watchdog import Activity
 from tests.simulator.load import cluster, job
 
 
@@ -83,3 +84,22 @@ def test_a_gateway_that_comes_back_to_a_dead_ring_never_calls_it_healthy(come_ba
     for _ in range(100):
         sim.run_for(0.1)
         assert not sim.gateways["gateway-0"].ready
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+def test_a_replacement_that_never_finishes_loading_gives_way_to_a_sound_spare():
+    sim = cluster(stages=2, spares=0)
+    sim.crash(name := sim.stage(1))
+    sim.restart(name)
+    (engine := sim.workers[name].engine).stall(10_000)
+    engine.task = Activity(0, is_loading=True)
+    sim.run_for(10)
+
+    sim.start_worker("melbourne-spare", "melbourne")
+    sim.run_for(2 * sim.stall_s)
+
+    assert sim.stage(1) != name
+    stream = sim.submit_job(job(sim.rng, "a", 10, 20), retries=False)
+    sim.finish()
+    assert len(stream.tokens) == 20

@@ -1,4 +1,5 @@
 """Replaces stages that still work: those that are draining, stragglers, too small, or away from their city.
+A stage that is long in loading gives way too, to a spare that has loaded first.
 
 A planned move fills its successor first, and then switches. The worker is named as the stage's *successor*,
 so that it loads the layers and is sent the pages, and gets the stage once the stage says that it has them.
@@ -129,6 +130,8 @@ def _is_due(decision: Decision, plan: Plan, spec: StageSpec, heir: Member) -> bo
     liveness, seen, timing = decision.liveness, decision.liveness.seen, decision.settings.timing
     if not is_ready(heir, spec):
         return False
+    if _is_long_in_loading(decision, plan, spec):
+        return heir.first_layer == spec.first_layer
     if liveness.is_straggler(spec.worker):
         return True  # It would be as slow to send its pages, and its spare has them anyway.
     backup, is_idle = seen.backups.get(spec.worker, Backup()), plan.generation in seen.idle
@@ -182,7 +185,17 @@ def _wants_another(decision: Decision, plan: Plan, spec: StageSpec, may_go_home:
         (may_go_home and is_misplaced)
         or liveness.is_draining(spec.worker)
         or liveness.is_straggler(spec.worker)
+        or _is_long_in_loading(decision, plan, spec)
     )
+
+
+def _is_long_in_loading(decision: Decision, plan: Plan, spec: StageSpec) -> bool:
+    """Its ring waits for it alone. Nobody can tell whether it has hung, so a spare loads beside it."""
+    liveness = decision.liveness
+    if liveness.seen.is_answering(plan) or liveness.age_s(plan) < decision.settings.timing.drain_s:
+        return False
+    members = filter(None, (liveness.member(each.worker) for each in plan.stages))
+    return [each.peer for each in members if each.loading] == [spec.worker]
 
 
 def _is_better(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
@@ -191,6 +204,8 @@ def _is_better(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -
     own, lacks = decision.liveness.member(spec.worker), lacks_grammars(spare, spec.layers, decision.settings)
     if lacks and own and not lacks_grammars(own, spec.layers, decision.settings):
         return False
+    if _is_long_in_loading(decision, plan, spec):
+        return is_as_large(decision, spare, plan, spec)
     spare_s, own_s = (each.cost.of(TYPICAL_STEP_ROWS) for each in (spec_for(spare, spec.layers), spec))
     is_as_quick = spare_s <= SLOW_RATIO * own_s
     if decision.liveness.is_straggler(spec.worker):
