@@ -1,6 +1,6 @@
 # H353: A front on a full disk served a replaced model, and held the command up
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -12,16 +12,12 @@ That of [H352](h352-full-disk-misses-orders.md). Besides, the old pool kept its 
 
 ## Fix
 
-A front that cannot save a spec uses one that gives the same tokens. If it has none, it answers 503 for that model until there is room.
+A front with no room for a model's tokenizer and template keeps them in `/dev/shm`. If it cannot write there either, it uses a spec that gives the same tokens, or answers 503 for that model.
 
 ## Test
 
-The last of `tests/agent/test_full_disks.py`.
+`tests/agent/test_overflow.py`, and the last of `tests/agent/test_full_disks.py`.
 
 ## Cost
 
-Requests that got the replaced model now get a 503.
-
-## Still open
-
-Such a front does not serve the new model until it has room, since its helpers read the tokenizer and the template from the state folder. No fix has been tried. `tests/known_issues/test_changes.py` shows it.
+Those files' size in memory.

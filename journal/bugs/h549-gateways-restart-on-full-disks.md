@@ -1,6 +1,6 @@
 # H549: If most gateways restart on full disks, no ring is formed or mended
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,14 @@ A member of etcd cannot start without writing.
 
 ## Fix
 
-None was tried. It would take a member whose files are in memory, and which has no vote after a reboot.
+A member that founds or joins an etcd, with under 150 MB free, has its files in `/dev/shm`. After a reboot that is an empty disk, which the rules already allow for. On a real disk that was kept full, the only gateway served 26 s after one start and 9 s after the next. Before, it had not after 75 s.
+
+Where no file can be written at all, as under `ulimit -f 0`, etcd cannot run, and waits as before.
 
 ## Test
 
-`tests/known_issues/test_outages.py` has an expected failure.
+The last of `tests/agent/test_overflow.py`.
 
 ## Cost
 
-None.
+About 130 MB of memory, until that member next joins.

@@ -39,6 +39,7 @@ def test_a_roster_that_cannot_be_saved_is_acted_on_at_once_and_again_when_it_is(
 
 def test_a_gateway_that_cannot_write_does_not_ask_for_etcds_one_place_for_a_learner(tmp_path: Path) -> None:
     (folder := StateFolder(tmp_path)).etcd.write_text("no folder")
+    folder.overflow.path = folder.etcd  # Nor has it any in memory.
     roster = Roster(
         gateways={name: Gateway(1, f"{name}:1", f"https://{name}:2") for name in "abc"}, etcd_stamp=1
     )

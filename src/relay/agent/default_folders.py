@@ -22,7 +22,9 @@ def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[StateFolder]:
                 break
         else:
             path = stack.enter_context(claimed(state_dir))
-        yield StateFolder(path)
+        (folder := StateFolder(path)).overflow.clear()
+        stack.callback(folder.overflow.clear)
+        yield folder
 
 
 def _candidates(kind: str) -> Iterator[Path]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import shutil
 import tempfile
 import time
 from contextlib import suppress
@@ -24,13 +25,27 @@ from relay.control.stopwatch import Stopwatch
 from relay.disk import remove_digests
 
 TICK_S = 0.25
+ROOM_BYTES = 150 * 10**6  # A member sets aside two files of 64 MB for its log.
 
 
-def check_room(folder: Path) -> None:
+def _free_bytes(folder: Path) -> int:
     """Raises OSError if nothing can be written there."""
     folder.mkdir(mode=0o700, exist_ok=True)
     with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
         file.write(b"room")
+    return shutil.disk_usage(folder).free
+
+
+def place_for_etcd(folder: StateFolder) -> Path:
+    """In memory if only that has room. What a reboot then leaves is an empty disk. Raises OSError."""
+    with suppress(OSError):
+        if _free_bytes(folder.etcd) >= ROOM_BYTES:
+            return folder.etcd
+    with suppress(OSError):
+        if _free_bytes(in_memory := folder.overflow.open() / folder.etcd.name) >= ROOM_BYTES:
+            return in_memory
+    _free_bytes(folder.etcd)  # A little room may do.
+    return folder.etcd
 
 
 class EtcdMember:
@@ -48,7 +63,7 @@ class EtcdMember:
         self._connection, self._child, self._url, self._listen_url = connection, child, url, listen_url
         self._name = gossiper.name
         self._peer_url = inner_url(gossiper.roster.gateways[self._name].peer_url)
-        self._rules = EtcdRules(self._name)
+        self._rules, self._place = EtcdRules(self._name), folder.etcd
         self._running: EtcdState | None = None
         self._learners = Stopwatch[str]()  # By id.
         self._readmitting = asyncio.Lock()
@@ -56,7 +71,7 @@ class EtcdMember:
     @property
     def _disk(self) -> Path:
         """A disk is of no use to a later etcd, or at another address."""
-        return self._folder.etcd / hashlib.sha256(f"{self._token} {self._peer_url}".encode()).hexdigest()[:16]
+        return self._place / hashlib.sha256(f"{self._token} {self._peer_url}".encode()).hexdigest()[:16]
 
     @property
     def _token(self) -> str:
@@ -90,7 +105,7 @@ class EtcdMember:
             while True:
                 stamp, disk = self._gossiper.roster.etcd_stamp, self._disk
                 command = await self._prepare(self._decide())
-                if command and disk == self._disk:
+                if command and disk.name == self._disk.name:
                     await self._run_until_stopped(command, stamp)
                 await asyncio.sleep(TICK_S)
 
@@ -122,29 +137,34 @@ class EtcdMember:
         """Returns the command, if the step is to start our member."""
         match step:
             case "propose":
-                self._gossiper.merge(Roster(etcd_stamp=self._rules.propose(time.time())))
+                with suppress(OSError):  # It holds, and is saved later.
+                    self._gossiper.merge(Roster(etcd_stamp=self._rules.propose(time.time())))
             case "found":
-                remove_digests(self._folder.etcd)
+                self._empty_disk()
                 return self._command([f"{self._name}={self._peer_url}"], "new")
             case "resume":
                 return self._command([f"{self._name}={self._peer_url}"], "existing")
             case "join":
                 return await self._join_as_learner(self._rules.with_quorum[0])
             case "forget":
-                remove_digests(self._folder.etcd)
+                remove_digests(self._place)
         return None
+
+    def _empty_disk(self) -> None:
+        remove_digests(self._place)
+        self._place = place_for_etcd(self._folder)
 
     async def _join_as_learner(self, gateway: str) -> list[str] | None:
         address, request = (
             self._gossiper.roster.gateways[gateway].address,
             EtcdRejoin(self._name, self._peer_url),
         )
-        check_room(self._folder.etcd)  # etcd has a place for one learner, which another gateway may need.
+        place_for_etcd(self._folder)  # With none, leave etcd's one place for a learner to another gateway.
         try:
             peers = await asyncio.to_thread(self._registrars.ask, address, "readmit", list[str], request)
         except NoAnswerError:
             return None
-        remove_digests(self._folder.etcd)
+        self._empty_disk()
         return self._command(peers, "existing")
 
     def _command(self, peers: list[str], state: State) -> list[str]:

@@ -16,13 +16,14 @@ from relay.agent.state_folder import StateFolder
 from relay.control.joining.manifest import File
 from relay.control.joining.messages import ClusterSpec
 from relay.control.joining.replica import Replica
-from relay.disk import inside, is_in_a_fetched_model, write_whole
+from relay.disk import FETCHED, inside, is_in_a_fetched_model, write_whole
 from relay.errors import UserError
 
 
 def root_of(folder: StateFolder, spec: ClusterSpec) -> Path:
     digest = hashlib.sha256(msgspec.json.encode(spec.lasting_files, order="sorted"))
-    return folder.files / digest.hexdigest()[:16]
+    name = digest.hexdigest()[:16]
+    return next(iter(folder.overflow.find(f"{FETCHED}/{name}")), folder.files / name)
 
 
 def paths_in(folder: StateFolder, spec: ClusterSpec) -> dict[str, Path]:

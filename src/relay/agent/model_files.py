@@ -22,8 +22,8 @@ from relay.control.joining.catalog import Catalog
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.manifest import File
 from relay.control.joining.messages import ClusterSpec
-from relay.control.joining.replica import Fetcher, NoSoundCopyError, Replica
-from relay.disk import inside, remove_digests
+from relay.control.joining.replica import CannotWriteError, Fetcher, NoSoundCopyError, Replica
+from relay.disk import FETCHED, inside, remove_digests
 from relay.errors import UserError
 from relay.options import ServingOptions
 from relay.terminal import Terminal
@@ -146,7 +146,8 @@ class ModelFiles:
             self._folder.record_of(id).unlink(missing_ok=True)
         paths = [Path(path) for each in self._folder.replicas() for path in each.paths.values()]
         own = [self._own_copy] if isinstance(self._own_copy, Path) else []
-        remove_digests(self._folder.files, but_holding=[*paths, *own, *(self._roots[id] for id in awaited)])
+        for files in self._folder.files, *self._folder.overflow.find(FETCHED):
+            remove_digests(files, but_holding=[*paths, *own, *(self._roots[id] for id in awaited)])
         return True
 
 
@@ -176,6 +177,18 @@ async def copy_files(
         if own_copy.spec.id == spec.id:
             return Replica(spec, own_copy.paths, is_whole=True)
         own_copy = None
+    try:
+        return await _fetch(folder, spec, own_copy, terminal)
+    except (OSError, CannotWriteError):
+        if not (folder.identity and folder.identity.is_front):  # Any other machine needs room for weights.
+            raise
+    (folder.overflow.open() / FETCHED / root_of(folder, spec).name).mkdir(parents=True, exist_ok=True)
+    return await _fetch(folder, spec, own_copy, terminal)
+
+
+async def _fetch(
+    folder: StateFolder, spec: ClusterSpec, own_copy: Path | None, terminal: Terminal
+) -> Replica:
     replica = _place(folder, spec, own_copy)
     what = (
         f"Checking {own_copy}"

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from relay.agent.checked_files import read_checked, with_checksum
+from relay.agent.overflow import Overflow
 from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, site_of
@@ -34,7 +35,7 @@ class Identity(Struct, frozen=True):
 
 class StateFolder:
     def __init__(self, path: Path) -> None:
-        self.path = path
+        self.path, self.overflow = path, Overflow(path)
         self.worker = Credentials(path / "tls" / "worker")  # The machine's own, even if it is a front.
         self.specs = path / "specs"  # A record of each that this machine holds.
         self.orders = OrdersFile(path / "orders.json")
@@ -86,10 +87,11 @@ class StateFolder:
             file.unlink()
 
     def record_of(self, spec: str) -> Path:
-        return self.specs / f"{spec}.json"
+        return next(iter(self.overflow.find(f"specs/{spec}.json")), self.specs / f"{spec}.json")
 
     def recorded_specs(self) -> set[str]:
-        return {path.stem for path in self.specs.glob(f"{SPEC_GLOB}.json")}
+        pattern = f"specs/{SPEC_GLOB}.json"
+        return {path.stem for path in (*self.path.glob(pattern), *self.overflow.find(pattern))}
 
     def replica_of(self, spec: str) -> Replica | None:
         return Replica.found_at(self.record_of(spec))
@@ -100,8 +102,14 @@ class StateFolder:
         return sorted(found, key=lambda each: each.spec.stamp)
 
     def save_replica(self, replica: Replica) -> None:
-        if self.replica_of(replica.spec.id) != replica:  # An earlier release's may differ only in form.
-            write_whole(self.record_of(replica.spec.id), msgspec.json.encode(replica))
+        """Raises OSError. Only a gateway's must be on its disk."""
+        if self.replica_of(id := replica.spec.id) != replica:  # An earlier release's may differ only in form.
+            try:
+                write_whole(self.record_of(id), content := msgspec.json.encode(replica))
+            except OSError:
+                if self.node_authority.exists():
+                    raise
+                write_whole(self.overflow.open() / "specs" / f"{id}.json", content)
 
     def has_checked(self, own_copy: Path) -> bool:
         """Whether that is what --model named last time."""

@@ -48,6 +48,10 @@ class NoSoundCopyError(UserError):
     """The gateways that answer have lost a file, or have another in its place."""
 
 
+class CannotWriteError(UserError):
+    """The disk is full, most likely."""
+
+
 class Replica(Struct, frozen=True):
     """Where a machine keeps each file of the cluster spec. The agent saves this for its nodes to read."""
 
@@ -267,6 +271,6 @@ def _write(path: Path, start: int, content: bytes) -> None:
             file.flush()
             os.fsync(file.fileno())  # Or after a power cut the machine is late, fetching it again.
     except OSError as error:
-        raise UserError(
+        raise CannotWriteError(
             f"cannot write {path} ({error.strerror}); make room, or choose another --state-dir"
         ) from None
