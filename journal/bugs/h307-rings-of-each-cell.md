@@ -1,6 +1,6 @@
 # H307: `rings` was applied to each cell, and an added model never got a second ring
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -14,14 +14,12 @@ A replacement opened a cell for each of the last pool's. A model took machines f
 
 A replacement opens one cell for each share of `rings`, and the other cells' machines are seated as joiners are. A model that lacks machines for its rings takes them from one that has more than it asked for.
 
+A replacement also takes spares for as many of its rings as the last model has, up to one cell's, and waits for them before it gets the names.
+
 ## Test
 
-The last four of `tests/control/test_changes.py`.
+`test_a_replacement_begins_with_its_rings_if_there_are_spares_for_them` and the next two, and the last four of `tests/control/test_changes.py`.
 
 ## Cost
 
-It may take another model's last spares.
-
-## Still open
-
-A replacement begins on one ring, even if there are spares for all that `rings` asks for, so that ring has the whole load until the others have loaded. A starting pool is staffed for one ring, and is enlarged only once it is open. No fix has been tried. `tests/known_issues/test_changes.py` shows it.
+It may take another model's last spares. A ring that does not come delays the switch by two minutes.

@@ -1,6 +1,6 @@
 # H540: A change that one machine cannot fetch stops the only ring for seven minutes
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,12 @@ The names move before any worker fetches. A worker has five minutes for that, si
 
 ## Fix
 
-None was tried. Shorter limits would give up changes that work. Workers should fetch before the names move, which needs a way for them to say that they have.
+Workers are told of a pool that may take the only ring, fetch its files, and say so in etcd. The names move only once enough of them have, and a spare that cannot is passed over. If too few can, the change is given up after seven minutes, in which the old model has served. A machine that has the files and still does not leave is given two minutes.
 
 ## Test
 
-`tests/known_issues/test_outages.py` has an expected failure.
+`test_the_only_ring_serves_on_while_one_of_its_machines_cannot_fetch_the_next_model`, and the next two.
 
 ## Cost
 
-None.
+Such a change begins about a second later. A worker that has its news from a gateway of 0.5 is not told, and so holds it up.

@@ -1,6 +1,6 @@
 # H541: A stage that is lost during a change of model may have no spare
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,12 @@ The spares have gone to the new pool, and a pool that is starting gives none bac
 
 ## Fix
 
-None was tried. A machine that came back would have to restart, as it must for the new pool, and the change would then lack it. After the switch, requests wait: [H306](h306-stage-lost-after-the-switch.md).
+Since [H306](h306-stage-lost-after-the-switch.md), requests wait during a change, but only for `--stall-s`. A model that has had no ring for 25 s now takes machines back from a starting pool that has none either. The change goes on when the lost machine returns.
 
 ## Test
 
-`tests/known_issues/test_outages.py` has two expected failures. Neither has a spare that takes the stage and then leaves.
+`test_no_request_fails_if_the_old_ring_loses_a_stage_when_a_change_has_its_spares`, with the real front, cores and workers, and a new model that takes 100 s to load.
 
 ## Cost
 
-None.
+If no machine comes within two minutes, the change is given up, where it used to end after an outage.

@@ -23,3 +23,7 @@ D20's remainder stays. Offline, a cache that lacks a file cannot be told from a 
 ## Cost
 
 A service that names `@main` needs `relay model replace` to follow it.
+
+## Why the rest has no fix
+
+Take two repositories that differ only in that one has `chat_template.jinja`. Download the other whole, with a library that keeps no listing, and of this one every file but that. The two caches have the same files, and differ only in a commit's hash, which cannot be opened. Offline, Relay sees nothing else. P258 says that the first is served, so the second is too. All that can be done is to name the files, as start-up does.

@@ -15,6 +15,8 @@ from msgspec.structs import replace
 from relay.control.changes.sight import Sight
 from relay.control.changes.steps import Step, Steps
 from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.joining.duties import DutyTable
+from relay.control.joining.roster import Roster
 from relay.control.plan import Member, Peer, Plan, StageSpec, View
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
@@ -51,12 +53,14 @@ class Worker:
     wanted: str | None
     version: tuple[int, int] = (0, 0)
     up_at_s: float = 0
+    can_fetch: bool = True
 
 
 class World:
     def __init__(self, seed: int, memories_gb: list[float], first: Settings, gateways: int = 3) -> None:
         self.rng, self.now_s, catalog = Random(seed), 0.0, Catalog({FIRST.id: FIRST})
         self.planning, self.crashing = {FIRST.spec: first}, set[str]()
+        self.loading = set[str]()  # Specs whose stages are still loading.
         self.gateways = {f"g-{n}": Gateway(catalog, {FIRST.spec}, catalog) for n in range(gateways)}
         self.workers = {
             f"w-{n}": Worker(
@@ -149,7 +153,10 @@ class World:
     def _move_workers(self) -> None:
         for name, worker in self.workers.items():
             told = self.rng.choice(list(self.up.values())).catalog if self.up else Catalog()
-            if (version := (told.times_posted(name), told.version)) > worker.version:
+            if worker.can_fetch and told.unconfirmed:
+                duties = DutyTable(Roster({name: ""}, catalog=told)).of(name, {}, is_synced=True)
+                worker.member = replace(worker.member, fetched_spec=duties.next_spec)
+            if (version := (told.times_posted(name), told.version)) > worker.version and worker.can_fetch:
                 worker.wanted, worker.version = told.pool_of(name), version
             is_crashing = worker.pool and self.catalog.pools[worker.pool].spec in self.crashing
             if worker.pool is None and worker.up_at_s <= self.now_s:
@@ -174,6 +181,7 @@ class World:
             chosen = sorted(free, key=lambda each: -each.memory_bytes)[: settings.stages]
             if (
                 len(rings) < (settings.rings or math.inf)
+                and pool.spec not in self.loading
                 and len(chosen) == settings.stages
                 and fitting_order(chosen, settings)
             ):
@@ -209,9 +217,10 @@ class World:
                     )
                 )
         stages = (tuple(StageSpec(peer, 0, 0, Cost(0, 0)) for peer in ring) for ring in self.rings[id])
+        pages = self.planning[self.catalog.pools[id].spec].capacity_pages if self.rings[id] else 0
         return View(
             {each.peer.name: each for each in members},
-            {n: Plan(n, n + 1, n + 1, each, 1) for n, each in enumerate(stages)},
+            {n: Plan(n, n + 1, n + 1, each, pages) for n, each in enumerate(stages)},
         )
 
     def sight_of(self, name: str) -> Sight:

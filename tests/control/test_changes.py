@@ -204,6 +204,107 @@ def test_a_long_stream_keeps_only_its_own_ring_and_gets_a_spare_back_if_it_must(
     assert world.rings[FIRST.id] and (world.refused, world.cut) == (0, 0)
 
 
+def test_a_replacement_begins_with_its_rings_if_there_are_spares_for_them() -> None:
+    world = World(0, [2] * 8, needs(2, rings=2))
+    pool = world.ask("g-0", "b", needs(2, rings=2))
+
+    while pool not in world.catalog.current:
+        world.run_for(TICK_S)
+
+    assert len(world.sight_of("g-0").posted_to(pool)) >= 4 and len(world.rings[pool]) == 2
+
+
+def test_but_does_not_wait_for_ever_for_one_of_them():
+    world = World(0, [2] * 8, needs(2, rings=2))
+    world.workers["w-7"].can_fetch = False
+
+    world.ask("g-0", "b", needs(2, rings=2))
+    world.run_for(160)
+
+    assert (world.served(), world.refused) == ({"main": "b"}, 0)
+
+
+def test_it_leaves_the_last_model_those_spares_that_its_load_does_not_need():
+    world = World(0, [2] * 6, needs(2, rings=1))
+    world.loading.add("b")
+
+    pool = world.ask("g-0", "b", needs(2, rings=2))
+    world.run_for(60)
+
+    assert len(world.sight_of("g-0").posted_to(pool)) == 2
+
+
+def test_the_only_ring_serves_on_while_one_of_its_machines_cannot_fetch_the_next_model():
+    world = World(0, [2] * 2, needs(2))
+    world.workers["w-1"].can_fetch = False
+
+    pool = world.ask("g-0", "b", needs(2), may_interrupt=True)
+    world.run_for(450)
+
+    assert world.refused == 0 and "w-1 could not fetch" in world.catalog.pools[pool].failure
+
+
+def test_a_spare_that_cannot_fetch_it_is_passed_over():
+    world = World(0, [2] * 3, needs(2))
+    world.workers["w-2"].can_fetch = False
+
+    world.ask("g-0", "b", needs(2), may_interrupt=True)
+    world.run_for(60)
+
+    assert world.served() == {"main": "b"}
+
+
+def test_a_machine_that_has_fetched_it_and_stays_stops_the_only_ring_for_three_minutes_at_most():
+    world = World(0, [2] * 2, needs(2))
+    world.workers["w-1"].version = 10**9, 0  # It stays where it is.
+    world.ask("g-0", "b", needs(2), may_interrupt=True)
+
+    world.run_for(210)
+
+    assert world.served() == {"main": "a"}
+
+
+@pytest.mark.parametrize("is_slow", [False, True], ids=["it loads at once", "it loads for long"])
+@pytest.mark.parametrize("after_s", [0, 5, 30])
+def test_a_model_that_loses_a_stage_while_a_change_has_its_spares_is_served_before_requests_time_out(
+    after_s, is_slow
+):
+    world = World(0, [2] * 4, needs(2, rings=1))
+    world.loading |= {"b"} if is_slow else set()
+    world.ask("g-0", "b", needs(2))
+    while not world.catalog.postings:
+        world.run_for(TICK_S)
+    world.run_for(after_s)
+
+    world.kill_worker(world.rings[FIRST.id][0][0].name, for_s=100)
+    world.run_for(45)
+    assert world.served() == {"main": "a" if is_slow else "b"}
+
+    refused = world.refused
+    world.loading.clear()
+    world.run_for(120)
+    assert (world.served(), world.refused) == ({"main": "b"}, refused)
+
+
+@pytest.mark.parametrize(
+    ("wanted", "do_follow"),
+    [
+        (needs(1, capacity_pages=64, context_pages=32), True),
+        (needs(1, capacity_pages=32, context_pages=32), True),
+        (needs(1, capacity_pages=16, context_pages=32), False),
+    ],
+)
+def test_streams_follow_the_only_ring_to_new_settings_only_if_its_cache_holds_any_of_them(wanted, do_follow):
+    world = World(0, [2], needs(1, capacity_pages=64, context_pages=32), gateways=1)
+    for spec, planning in ("same tokens", world.planning["a"]), ("same tokens too", wanted):
+        world.run_for(60)
+        pool = world.ask("g-0", spec, planning, may_interrupt=True)
+    while pool not in world.catalog.current:
+        world.run_for(TICK_S)
+
+    assert world.catalog.takes_over_streams(pool) == do_follow
+
+
 def run_with_faults(world: World, seconds: float, *, kills_stages: bool) -> None:
     """Most faults come just as the catalog changes, so that each step meets some."""
     rng, version = world.rng, 0

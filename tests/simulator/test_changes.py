@@ -1,14 +1,16 @@
 """Models are replaced, added and removed among random faults, with the real cores, workers and front."""
 
+import dataclasses
 from functools import partial
 
 import pytest
 
-from relay.control.joining.catalog import Catalog
+from relay.control.joining.catalog import Catalog, Phase
 from relay.control.joining.roster import Roster
+from relay.worker.watchdog import Activity
 from tools.simulator import SimulationError
-from tools.simulator.changes.machines import GatewayMachine
-from tools.simulator.changes.run import ChangeRun
+from tools.simulator.changes.machines import GatewayMachine, WorkerMachine
+from tools.simulator.changes.run import MAIN, ChangeRun
 from tools.simulator.models import tiny_checkpoint
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
@@ -43,3 +45,46 @@ class LossAfterTheSwitch(ChangeRun):
 @pytest.mark.parametrize("seed", [0, 2, 4])  # With an even one, a run raises if any request fails.
 def test_requests_wait_for_a_new_ring_that_loses_a_stage_before_it_has_spares(seed: int) -> None:
     assert LossAfterTheSwitch(seed).play().faults > 0
+
+
+class SlowLoader(WorkerMachine):
+    def start(self) -> None:
+        super().start()
+        if self.pool in self.run.roster.catalog.starting:
+            self.engine.stall(100)
+            self.engine.task = Activity(0, is_loading=True)
+
+
+class LossAsTheSparesLeave(ChangeRun):
+    """One replacement, which takes longer to load than requests wait. The old ring then loses a stage."""
+
+    def __init__(self, after_s: float) -> None:
+        super().__init__(0)
+        self._after_s, self.workers = after_s, [SlowLoader(self, each.name) for each in self.workers]
+
+    def _new_pool(self, name: str, lineage: int, phase: Phase = Phase.STARTING) -> Catalog:
+        [pool] = (change := super()._new_pool(name, lineage, phase)).pools.values()
+        planning = (model := self.models[pool.spec]).planning  # Two stages and three take every machine.
+        planning = dataclasses.replace(planning, stages=planning.layers, rings=1)
+        self.models[pool.spec] = model._replace(planning=planning)
+        return change
+
+    def _change(self) -> None:
+        if len(self.models) == 1:
+            self.gateways[0].specs.add("b")
+            self.record(self.gateways[0], change := self._new_pool(MAIN, 0), "")
+            self._until(self._is_at_rest, "the change to end")
+            assert self.roster.catalog.current.keys() == change.pools.keys()
+
+    def record(self, gateway: GatewayMachine, change: Catalog, what: str) -> None:
+        gateway.roster = gateway.roster.merge(Roster(catalog=change))
+        if change.postings and not self.faults:
+            [ring] = self.etcds[next(iter(gateway.roster.catalog.current))].view.plans.values()
+            [victim] = (each for each in self.workers if each.name == ring.stages[-1].worker.name)
+            self.clock.after(self._after_s, partial(self.crash, victim, 90, power_loss=True))
+            self.faults += 1
+
+
+@pytest.mark.parametrize("after_s", [0, 2, 20], ids=["as they are posted", "as they restart", "as they load"])
+def test_no_request_fails_if_the_old_ring_loses_a_stage_when_a_change_has_its_spares(after_s: float) -> None:
+    assert LossAsTheSparesLeave(after_s).play().faults == 1

@@ -108,7 +108,7 @@ class HollowWorker(Worker):
 
     async def _live(self) -> None:
         try:
-            await self.run(self._sockets.credentials.keep_fresh, self._follow_settings)
+            await self.run(self._sockets.credentials.keep_fresh, self._follow_orders)
             self.returncode = 0
         except Exception:
             log.exception("a hollow worker failed")
@@ -118,10 +118,11 @@ class HollowWorker(Worker):
             self.links.keep({})
             await self.membership.etcd.close()
 
-    async def _follow_settings(self) -> None:
+    async def _follow_orders(self) -> None:
         while True:
             self._timing.adopt(self._orders().settings)
             self._timing.suspect_s += (HEARTBEATS_FOR_ONE - 1) * HEARTBEAT_S
+            self.membership.publish(fetched_spec=self._orders().fetched_spec)
             await asyncio.sleep(FOLLOW_EVERY_S)
 
     def poll(self) -> int | None:

@@ -12,7 +12,7 @@ from contextlib import closing, suppress
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
-from relay.control.joining.catalog import TOKENS_DIGITS
+from relay.control.joining.catalog import give_same_tokens
 from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
 from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty
 from relay.control.joining.replica import Replica
@@ -85,7 +85,7 @@ class Follower:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._keep_links())
                 while True:
-                    wanted = {each.spec for each in self._duties.pools}
+                    wanted = {each.spec for each in self._duties.pools} | ({self._duties.next_spec} - {""})
                     for id in keepers.keys() - wanted:
                         keepers.pop(id).cancel()
                         self._failed.discard(id)
@@ -168,7 +168,8 @@ class Follower:
         pools = tuple(self._order(each, each.names or kept_names.get(each.id, ())) for each in held)
         if pools:
             names = dict.fromkeys(name for each in self._duties.pools for name in each.names)
-            self.orders = Orders(self._duties.settings, pools, tuple(names))
+            fetched = self._duties.next_spec if self._duties.next_spec in self._files.replicas else ""
+            self.orders = Orders(self._duties.settings, pools, tuple(names), fetched)
             self._folder.orders.write(self.orders)
             self.has_ordered.set()
             self._folder.orders.date(self._as_of_s)
@@ -177,7 +178,7 @@ class Follower:
         """Its own, once that is here. A front with no room for it can use any that gives the same tokens."""
         if duty.spec in self._files.replicas:
             return duty.spec
-        alike = (id for id in self._files.replicas if id[:TOKENS_DIGITS] == duty.spec[:TOKENS_DIGITS])
+        alike = (id for id in self._files.replicas if give_same_tokens(id, duty.spec))
         return next(alike, None) if duty.spec in self._failed and duty.cores and not self.own_core else None
 
     def _order(self, duty: PoolDuty, names: tuple[str, ...]) -> PoolOrder:

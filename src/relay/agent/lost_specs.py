@@ -19,7 +19,7 @@ from relay.agent.kept_files import can_keep
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
 from relay.control.changes.recipes import Recipe, recipe_of
-from relay.control.joining.catalog import TOKENS_DIGITS, Catalog
+from relay.control.joining.catalog import Catalog, give_same_tokens
 from relay.control.joining.messages import HandedBack
 from relay.control.joining.replica import Replica
 from relay.control.stopwatch import Stopwatch
@@ -46,7 +46,7 @@ def _make_again(folder: StateFolder, id: str, catalog: Catalog, handed: HandedBa
     if recipe := recipe_of(id, catalog):
         for files in _candidates(folder, recipe, handed):
             made = with_options(files, recipe, FIRST_REVISION)
-            if made.spec.id[:TOKENS_DIGITS] == id[:TOKENS_DIGITS] and can_keep(folder, made):
+            if give_same_tokens(made.spec.id, id) and can_keep(folder, made):
                 return structs.replace(made, spec=structs.replace(made.spec, id=id))
     return None
 

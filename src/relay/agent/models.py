@@ -18,12 +18,13 @@ from relay.agent.gossip import Gossiper
 from relay.agent.new_spec import check_options, spec_for
 from relay.agent.steward import Steward, planning_of
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
-from relay.control.changes.precedence import OF_MODEL, ONLY_FLAGS, commanded, overruling, removal
+from relay.control.changes.precedence import OF_MODEL, commanded, overruling, removal
 from relay.control.changes.recipes import Recipe, note_recipe
-from relay.control.changes.staffing import Loss, Staffing, staff
+from relay.control.changes.sight import Sight
+from relay.control.changes.staffing import Loss, Staffing, interrupting, staff
 from relay.control.changes.steps import LIMITS_S
 from relay.control.etcd.bodies import EtcdError
-from relay.control.joining.catalog import TOKENS_DIGITS, Catalog, Phase, Pool
+from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.settings import choice_of
@@ -69,7 +70,7 @@ class Models:
         if not self._catalog.current:  # Gateways of Relay 0.5 could each remove one of the last two.
             raise UserError("every model has been removed; start `relay serve` again, with the one to serve")
         base = self._recipe_of(next(iter(self._catalog.current.values())))
-        replica, notes = await asyncio.to_thread(
+        replica, _, notes = await asyncio.to_thread(
             spec_for, asked, names, base, self.next_stamp(), is_added=True
         )
         async with self._commands.exclusively():
@@ -95,11 +96,10 @@ class Models:
     async def replace(self, asked: ServeModel) -> PoolInfo:
         base = self._recipe_of(old := await self._with_confirmed_settings(asked.name))
         held = self._files.record_of(old.spec)
-        replica, notes = await asyncio.to_thread(
+        replica, kept, notes = await asyncio.to_thread(
             spec_for, asked, old.names, base, self.next_stamp(), held, is_added=False
         )
         sets_stages = asked.stages or replica.spec.layout.stages != base.layout.stages
-        kept = ONLY_FLAGS if held and held.spec.digests == replica.spec.digests else ()
         flags = [name for name in OF_MODEL if name not in kept] + (["stages"] if sets_stages else [])
         change = _Change(replica, recipe_for(replica), flags, {})
         async with self._commands.exclusively():
@@ -110,8 +110,7 @@ class Models:
         """Its pool. Or a replacement might inherit half of a `relay config set` that is then given up."""
         deadline_s = time.monotonic() + MAX_WAIT_S
         while (pool := self._named(name)).phase is Phase.SWITCHING and any(
-            (each.lineage, each.spec[:TOKENS_DIGITS]) == (pool.lineage, pool.spec[:TOKENS_DIGITS])
-            for each in self._catalog.retiring.values()
+            map(pool.is_same_model, self._catalog.retiring.values())
         ):
             if time.monotonic() > deadline_s:
                 raise _under_way(name)
@@ -213,7 +212,7 @@ class Models:
 
     async def _begin(self, pool: Pool, change: _Change) -> str:
         try:
-            found = await self._staffing(pool, change.replica)
+            found, sight = await self._staffing(pool, change.replica)
         except EtcdError as error:
             raise ApiError(503, "not_confirmed", f"nothing has changed: {error}") from None
         if not pool.is_addition:
@@ -221,7 +220,7 @@ class Models:
         if found.lack:
             raise ApiError(409, "does_not_fit", f"nothing has changed: {found.lack}")
         if found.loss is Loss.SERVICE and not pool.may_interrupt:
-            switched = self._catalog.merge(Catalog({pool.id: replace(pool, phase=Phase.SWITCHING)}))
+            switched = self._catalog.merge(interrupting(pool, found.recruits, sight))
             about = _about_downtime(change.replica, streams_follow=switched.takes_over_streams(pool.id))
             raise ApiError(409, DOWNTIME, about)
         return await self._record(replace(pool, may_interrupt=found.loss is Loss.SERVICE), change)
@@ -237,7 +236,7 @@ class Models:
         await asyncio.shield(self._commands.confirm(Roster(catalog=catalog)))
         return pool.id
 
-    async def _staffing(self, pool: Pool, replica: Replica) -> Staffing:
+    async def _staffing(self, pool: Pool, replica: Replica) -> tuple[Staffing, Sight]:
         needs, began_s = await asyncio.to_thread(planning_of, replica), time.monotonic()
         while True:
             sight = await self._steward.look()
@@ -247,7 +246,7 @@ class Models:
             may_improve = (are_moving or sight.catalog.retiring) and now_s - began_s < SETTLING_S
             is_hopeless = needs.stages > len(sight.workers)
             if is_hopeless or not may_improve or not (found.lack or found.loss is Loss.SERVICE):
-                return found
+                return found, sight
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def outcome(self, id: str, *, wait: bool = True) -> PoolInfo:

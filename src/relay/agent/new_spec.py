@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import structs
 
@@ -10,6 +11,7 @@ from relay.agent.draft_choice import fetch_sibling, with_draft_model
 from relay.agent.preflight import check_serving, find_model
 from relay.control.changes.commands import ServeModel
 from relay.control.changes.config import dashed
+from relay.control.changes.precedence import ONLY_FLAGS
 from relay.control.changes.recipes import Recipe
 from relay.control.joining.replica import Replica
 from relay.disk import is_in_a_fetched_model
@@ -21,6 +23,12 @@ from relay.terminal import Notes, Terminal
 _SHAPE_ANSWERS = ("chat_template", "quantize", "max_model_len", "override_generation_config")
 
 
+class NewSpec(NamedTuple):
+    replica: Replica
+    kept: tuple[str, ...]  # Flags that no command can give stay with the weights that they were given for.
+    notes: tuple[str, ...] = ()  # For the operator.
+
+
 def spec_for(
     asked: ServeModel,
     names: tuple[str, ...],
@@ -29,16 +37,16 @@ def spec_for(
     replaced: Replica | None = None,
     *,
     is_added: bool,
-) -> tuple[Replica, tuple[str, ...]]:
-    """With notes for the operator. Settings that suit any model are the `base`'s. Raises UserError."""
+) -> NewSpec:
+    """Settings that suit any model are the `base`'s. Raises UserError."""
     try:
-        replica = _write(asked, names, base, stamp, replaced, notes := Notes(), is_added=is_added)
+        replica, kept, _ = _write(asked, names, base, stamp, replaced, notes := Notes(), is_added=is_added)
     except (CheckpointError, OSError) as error:
         raise UserError(str(error)) from None
     dropped = [name for name in _SHAPE_ANSWERS if base.flags[name] and not getattr(replica.serving, name)]
     if dropped and not is_added:
         notes.say(f"It is served without {' and '.join(f'--{dashed(x)}' for x in dropped)}, unlike the last.")
-    return replica, tuple(notes.lines)
+    return NewSpec(replica, kept, tuple(notes.lines))
 
 
 def check_options(replica: Replica) -> None:
@@ -62,7 +70,7 @@ def _write(
     notes: Terminal,
     *,
     is_added: bool,
-) -> Replica:
+) -> NewSpec:
     draft_model, template = (
         Path(each) if each else None for each in (asked.draft_model, asked.chat_template)
     )
@@ -80,8 +88,8 @@ def _write(
         notes.say(f"{checkpoint.name} has only {layers} layers, so --stages is {layers} from now on.")
     layout = structs.replace(layout, stages=asked.stages or min(layout.stages, layers))
     is_named_by_file = serving.served_model_name is None and names == (checkpoint.name,)
-    # What no command can give stays with the weights that it was given for.
-    given = serving if replaced and replaced.spec.digests == checkpoint.digests() else ServingOptions()
+    kept = ONLY_FLAGS if replaced and replaced.spec.digests == checkpoint.digests() else ()
+    given = serving if kept else ServingOptions()
     serving = replace(
         serving,
         served_model_name=None if is_named_by_file else ",".join(names),
@@ -96,4 +104,4 @@ def _write(
     sibling = fetch_sibling(asked.model, serving, layout.stages)
     serving = with_draft_model(serving, checkpoint, layout.stages, notes, base.places.values(), sibling)
     check_serving(checkpoint, serving, layout.stages, notes.say)
-    return write_spec(checkpoint, serving, layout, stamp, notes)
+    return NewSpec(write_spec(checkpoint, serving, layout, stamp, notes), kept)

@@ -68,6 +68,10 @@ def differences(ours: str, others: Collection[str]) -> list[str]:
     return found
 
 
+def differ_only_in_arithmetic(one: str, other: str) -> bool:
+    return {name for name, _ in _parts(one).items() ^ _parts(other).items()} == {"arithmetic"}
+
+
 def _parts(fingerprint: str) -> dict[str, str]:
     return {name: value for name, _, value in (part.partition("=") for part in fingerprint.split())}
 

@@ -7,7 +7,7 @@ import asyncio
 import math
 import os
 import signal
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
@@ -34,6 +34,7 @@ class Orders(Struct, frozen=True):
     settings: LiveOptions = LiveOptions()
     pools: tuple[PoolOrder, ...] = ()
     names: tuple[str, ...] = ()  # Of every model, the default first, even if its files are not here.
+    fetched_spec: str = ""  # Its worker could start with that at once, if it were posted there.
 
 
 class OrdersFile(Watched[Orders]):
@@ -66,10 +67,6 @@ class OrdersFile(Watched[Orders]):
             if (orders := self()) is not last:
                 yield (last := orders)
             await asyncio.sleep(LOOK_EVERY_S)
-
-    async def follow_settings(self, adopt: Callable[[LiveOptions], None]) -> None:
-        async for orders in self.changes():
-            adopt(orders.settings)
 
 
 def _parse(text: str) -> Orders:

@@ -124,7 +124,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     start_own_disk = partial(start_disk, settings.kv_cache)
     worker = Worker(host, member, checkpoint.config, footprints, runner, timing, start_own_disk)
     timing.adopt(orders().settings if orders else serving)
-    following = [partial(orders.follow_settings, timing.adopt)] if orders else []
+    following = [partial(_follow, orders, timing, worker.membership)] if orders else []
     pulsing = partial(_keep_pulsing, worker.engine, timing)
     watching = partial(watch.run, worker.engine.change_drafter)
     try:
@@ -149,6 +149,12 @@ def _backend_digest() -> str:
     """Another version may lay a page out differently, and still have the same fingerprint."""
     sources = sorted(Path(backend.__file__).parent.rglob("*.py"))
     return hashlib.sha256(b"".join(map(Path.read_bytes, sources))).hexdigest()
+
+
+async def _follow(file: OrdersFile, timing: Timing, membership: Membership) -> None:
+    async for orders in file.changes():
+        timing.adopt(orders.settings)
+        membership.publish(fetched_spec=orders.fetched_spec)
 
 
 async def _keep_weights() -> None:

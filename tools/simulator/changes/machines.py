@@ -119,7 +119,7 @@ class WorkerMachine(Machine):
         worker = Worker(
             run.etcds[duty.id], me, checkpoint.config, planning.footprint, runner, Timing().suspect_s, disk
         )
-        self.process, self.pool = worker.process, duty.id
+        self.process, self.pool, self.engine = worker.process, duty.id, worker.engine
         self._spawn(self._work(worker), self._follow())
 
     async def _work(self, worker: Worker) -> None:

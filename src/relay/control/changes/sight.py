@@ -37,6 +37,10 @@ class Sight:
     def posted_to(self, pool: str) -> list[str]:
         return self._posted.get(pool, [])
 
+    def replaced_by(self, pool: str) -> list[str]:
+        lineage = self.catalog.pools[pool].lineage
+        return [id for id, each in self.catalog.open.items() if each.lineage == lineage and id != pool]
+
     def shape_of(self, pool: str) -> Shape | None:
         """None while this gateway lacks its files."""
         needs = self.planning.get(self.catalog.pools[pool].spec)

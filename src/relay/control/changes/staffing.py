@@ -4,7 +4,7 @@ What must always hold: no pool gives up its last ring, unless it is being replac
 """
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from enum import IntEnum
 from itertools import chain
 from typing import NamedTuple
@@ -12,9 +12,10 @@ from typing import NamedTuple
 from relay.control.changes.growth import bequest
 from relay.control.changes.sight import Sight
 from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.joining.cells import CELL_RINGS
 from relay.control.plan import Member
 from relay.control.planner.settings import Settings
-from relay.control.planner.sizing import fitting_order, offered_bytes, shortfall
+from relay.control.planner.sizing import affordable_pages, fitting_order, offered_bytes, shortfall, split
 
 
 class Loss(IntEnum):
@@ -23,7 +24,8 @@ class Loss(IntEnum):
     NOTHING = 0
     SPARES = 1
     RING = 2  # A twin, say. Its streams move to the rings that stay.
-    SERVICE = 3
+    CHANGE = 3  # It is starting, and may have to be given up.
+    SERVICE = 4
 
 
 class Offer(NamedTuple):
@@ -45,6 +47,7 @@ def staff(
     sight: Sight,
     most_loss: Loss,
     among: Sequence[str] | None = None,
+    barring: Container[str] = (),
 ) -> Staffing:
     """The cheapest way for a pool that has its `own` workers to get enough for one ring."""
     needs, candidates = sight.planning[pool.spec], list[Member]()
@@ -52,10 +55,40 @@ def staff(
     offers = sorted(chain.from_iterable(_offers(each, pool, sight) for each in donors), key=lambda o: o[:2])
     for offer in [Offer(Loss.NOTHING, False, list(own)), *offers]:
         if offer.loss <= most_loss:
-            candidates += offer.workers
+            candidates += (each for each in offer.workers if each.peer.name not in barring)
             if ring := _ring_among(candidates, needs):
                 return Staffing([each.peer.name for each in ring if each not in own], offer.loss)
     return Staffing([], lack=_lack(candidates, needs))
+
+
+def further_rings(id: str, first: Sequence[str], sight: Sight) -> list[str]:
+    """Spares for a replacement to begin with as many rings as the last model has, if it asks for so many."""
+    pool, replaced, recruits = sight.catalog.pools[id], sight.replaced_by(id), list[str]()
+    asked = machines_asked_for(needs := sight.planning[pool.spec]) // needs.stages
+    for _ in range(1, min(asked, CELL_RINGS, sum(len(sight.sound_rings(each)) for each in replaced))):
+        recruits += staff(id, pool, [], sight, Loss.SPARES, replaced, barring={*first, *recruits}).recruits
+    return recruits
+
+
+def interrupting(pool: Pool, machines: Sequence[str], sight: Sight) -> Catalog:
+    """The change by which a pool takes the names, before it takes these machines for its ring."""
+    catalog, ring = sight.catalog.merge(Catalog({pool.id: pool})), [sight.present[each] for each in machines]
+    needs, change = sight.planning[pool.spec], catalog.advance([pool.id], Phase.SWITCHING)
+    for id, old in sight.catalog.open.items():
+        for plan in sight.views[id].plans.values() if old.lineage == pool.lineage else ():
+            pages = min(plan.capacity_pages, needs.context_pages) if plan.stages else 0
+            if {each.worker.name for each in plan.stages} == set(machines) and old.spec in sight.planning:
+                # The planner may choose a better order than ours, as it did before.
+                pages = min(pages, _capacity_pages(ring, sight.planning[old.spec]) or pages)
+            if _capacity_pages(ring, needs) < pages:
+                return change.merge(catalog.shrink(pool.id))
+    return change
+
+
+def _capacity_pages(ring: Sequence[Member], needs: Settings) -> int:
+    """Zero if they are no ring for that model."""
+    shares = zip(ring, (len(ring) == needs.stages and split(ring, needs)) or (), strict=False)
+    return min((affordable_pages(worker, layers, needs) for worker, layers in shares), default=0)
 
 
 def release(id: str, sight: Sight) -> Catalog:
@@ -78,7 +111,7 @@ def enlarge(id: str, pool: Pool, sight: Sight) -> list[str]:
     """Machines for one more of the rings that a model was asked to have, from one that has more than its."""
     catalog, needs = sight.catalog, sight.planning[pool.spec]
     posted = sum(len(sight.posted_to(cell)) for cell in catalog.cells_of(id))
-    if posted >= _asked_for(needs) or catalog.unconfirmed or catalog.retiring:
+    if posted >= machines_asked_for(needs) or catalog.unconfirmed or catalog.retiring:
         return []
     is_smallest = id == min(catalog.cells_of(id), key=lambda cell: len(sight.posted_to(cell)))
     wanted = needs.stages - len(sight.posted_to(id)) % needs.stages
@@ -88,7 +121,7 @@ def enlarge(id: str, pool: Pool, sight: Sight) -> list[str]:
     return recruits if is_smallest and len(recruits) == wanted else []
 
 
-def _asked_for(needs: Settings) -> int:
+def machines_asked_for(needs: Settings) -> int:
     """In machines, over all its cells."""
     return (needs.rings or 1) * (1 + needs.standby) * needs.stages
 
@@ -96,7 +129,7 @@ def _asked_for(needs: Settings) -> int:
 def _excess(id: str, sight: Sight) -> int:
     needs = sight.planning.get(sight.catalog.pools[id].spec)
     arrived = sum(len(sight.arrived_in(cell)) for cell in sight.catalog.cells_of(id))
-    return arrived - _asked_for(needs) if needs else 0
+    return arrived - machines_asked_for(needs) if needs else 0
 
 
 def _offers(id: str, taker: Pool, sight: Sight) -> Iterator[Offer]:
@@ -106,6 +139,9 @@ def _offers(id: str, taker: Pool, sight: Sight) -> Iterator[Offer]:
     if donor.phase is Phase.STARTING:
         if is_replaced:
             yield Offer(Loss.NOTHING, is_other, list(workers.values()))
+        elif taker.phase is Phase.OPEN and not sight.sound_rings(id):  # A served model outranks a change.
+            posted = filter(None, map(sight.present.get, sight.posted_to(id)))
+            yield Offer(Loss.CHANGE, is_other, sorted(posted, key=lambda each: each.peer in workers))
         return
     rings = [[workers.pop(spec.worker) for spec in plan.stages] for plan in sight.sound_rings(id)]
     asked_for = (settings.rings or 1) * (1 + settings.standby) if settings else len(rings)

@@ -7,6 +7,7 @@
     CANCELLED --(it has no stream)--> ABANDONED                     CLOSED
 
 A pool that must take the last ring of the one before it switches first, so that requests wait for it.
+It does so only once those machines have fetched what they need to start.
 
 A step is one write to the catalog, and follows from the catalog and etcd alone. All that is kept here is how
 long things have lasted. So any gateway can take over at any moment, and two that step at once do no harm.
@@ -17,7 +18,15 @@ from typing import Literal, NamedTuple
 
 from relay.control.changes.growth import bequest, opening
 from relay.control.changes.sight import Sight
-from relay.control.changes.staffing import Loss, enlarge, release, staff
+from relay.control.changes.staffing import (
+    Loss,
+    enlarge,
+    further_rings,
+    interrupting,
+    machines_asked_for,
+    release,
+    staff,
+)
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.plan import Member
 from relay.control.stopwatch import Stopwatch
@@ -25,6 +34,9 @@ from relay.control.stopwatch import Stopwatch
 Condition = Literal[
     "ready",
     "mostly ready",
+    "partial",
+    "unfetched",
+    "ringless",
     "in use",
     "quiet",
     "vanished",
@@ -41,6 +53,9 @@ Condition = Literal[
 LIMITS_S: dict[Condition, float] = {
     "ready": 1,  # Every gateway could serve from a starting pool. Fronts link to it meanwhile.
     "mostly ready": 30,  # Most could. The rest are broken, or cut off.
+    "partial": 120,  # Only some of the rings that it has machines for are sound.
+    "unfetched": 420,  # A machine of the only ring lacks its next tokenizer or drafter. It serves meanwhile.
+    "ringless": 25,  # A model has no ring, and the pool that took its spares does not serve either.
     "in use": 30,  # A ring that is to be taken still has streams. Its workers then wait for those themselves.
     "quiet": 5,  # No stream is on a retiring pool. A front whose core has restarted is back by then.
     "vanished": 10,  # A worker that was in its pool has gone, and is no longer counted on.
@@ -56,6 +71,7 @@ LIMITS_S: dict[Condition, float] = {
 MOST_LIVES = 4  # Of one worker in a starting pool. One that dies oftener cannot run the model.
 
 assert LIMITS_S["vanished"] < LIMITS_S["absent"] and LIMITS_S["restless"] < LIMITS_S["lacking"]
+assert LIMITS_S["partial"] + LIMITS_S["mostly ready"] < LIMITS_S["idle"]
 
 
 class Step(NamedTuple):
@@ -134,43 +150,53 @@ class Steps:
 
     def _await_machines(self, id: str, pool: Pool) -> Step | None:
         sight, (own, moving) = self._sight, self._workers_of(id)
-        if moving:
-            are_too_few = len(own) + len(moving) < sight.planning[pool.spec].stages
+        if moving and not sight.sound_rings(id):
+            # One that has the files begins to leave at once, unless its agent has hung.
+            staying = [
+                each
+                for each in filter(None, map(sight.present.get, moving))
+                if each.fetched_spec == pool.spec and not each.draining
+            ]
+            are_too_few = len(own) + len(moving) - len(staying) < sight.planning[pool.spec].stages
             if self._has_lasted("lacking", id, are_too_few and pool.phase is Phase.SWITCHING):
                 return self._abandon(id, "too few of its workers start; see each one's worker.log")
             return Step(f"machines are moving to it: {', '.join(moving)}")
         has_begun = any(posting.pool == id for posting in sight.catalog.postings.values())
         is_settled = pool.phase is Phase.SWITCHING or sight.is_at_rest or self._has_lasted("restless", id)
-        replaced = [
-            at for at, each in sight.catalog.open.items() if each.lineage == pool.lineage and at != id
-        ]
         # A pool that has lost the machines that it began on may be what kills them.
-        is_suspect = has_begun and any(map(sight.sound_rings, replaced))
+        is_suspect = has_begun and any(map(sight.sound_rings, sight.replaced_by(id)))
         may_interrupt = pool.may_interrupt and is_settled and not is_suspect
         found = staff(id, pool, own, sight, Loss.SERVICE if may_interrupt else Loss.RING)
-        if found.loss is Loss.SERVICE and (step := self._empty(replaced, id, pool)):
-            return step
+        if found.loss is Loss.SERVICE:
+            return self._take_last_ring(id, pool, own, found.recruits)
         if found.lack is None:
-            return self._post(found.recruits, id)
+            more = [] if has_begun else further_rings(id, found.recruits, sight)
+            return self._post(found.recruits + more, id)
         awaits_joiners = pool.is_from_serve and not has_begun
         if self._has_lasted("lacking", id, not awaits_joiners):
             return self._abandon(id, found.lack)
         return Step(found.lack, is_stuck=True) if is_settled else Step("waiting for the workers to start")
 
-    def _empty(self, replaced: list[str], id: str, pool: Pool) -> Step | None:
-        sight = self._sight
+    def _take_last_ring(self, id: str, pool: Pool, own: list[Member], cheapest: list[str]) -> Step | None:
+        sight, replaced, has = self._sight, self._sight.replaced_by(id), [each.peer.name for each in own]
+        late = {name for name, each in sight.present.items() if each.fetched_spec != pool.spec} - set(has)
+        recruits = staff(id, pool, own, sight, Loss.SERVICE, barring=late).recruits or cheapest
         if pool.phase is Phase.STARTING:
+            if fetching := ", ".join(sorted(late.intersection(recruits))):
+                if self._has_lasted("unfetched", id):
+                    return self._abandon(id, f"{fetching} could not fetch its files; see the terminal there")
+                return Step(f"workers are fetching it: {fetching}")
             if not sight.views[id].gateways:
                 return self._unless_idle(id, "the gateways are opening it")
             pause = "it needs the only ring's machines, so new requests wait until it serves"
-            return Step(pause, sight.catalog.advance([id], Phase.SWITCHING))
+            return Step(pause, interrupting(pool, has + recruits, sight))
         if sight.catalog.takes_over_streams(id):
             is_in_use = any(map(sight.may_get_requests, replaced))
         else:
             is_in_use = any(map(sight.gateways_using, replaced))
         if is_in_use and not self._has_lasted("in use", id):
             return Step("the last model is finishing its streams")
-        return None
+        return self._post(recruits, id)
 
     def _post(self, machines: list[str], id: str) -> Step | None:
         return (
@@ -187,9 +213,8 @@ class Steps:
                 condition: Condition = "vanished" if (id, machine) in self._lives else "absent"
                 elsewhere = sight.present.get(machine)
                 is_handing_over = elsewhere is not None and elsewhere.draining and not elsewhere.can_stay
-                if is_handing_over or not self._has_lasted(
-                    staying if elsewhere else condition, f"{id} {machine}"
-                ):
+                condition = staying if elsewhere else condition
+                if is_handing_over or not self._has_lasted(condition, f"{id} {machine}"):
                     moving.append(machine)
         return sight.arrived_in(id), moving
 
@@ -197,7 +222,7 @@ class Steps:
         sight, view = self._sight, self._sight.views[id]
         cores = [each for each in view.gateways if not each.draining]
         ready, everyone = sum(each.is_ready for each in cores), len(cores) + len(sight.missing_cores(id))
-        serves = ready > 0 and bool(sight.sound_rings(id))
+        serves = ready > 0 and bool(sight.sound_rings(id)) and not self._awaits_more_rings(id)
         is_mostly_ready = self._has_lasted("mostly ready", id, serves and 2 * ready >= everyone)
         if self._has_lasted("ready", id, serves and ready == everyone) or is_mostly_ready:
             return Step("new requests go to it", sight.catalog.advance([id], Phase.SWITCHING))
@@ -206,6 +231,13 @@ class Steps:
         if any(each.loading and view.generation_of(each.peer) for each in view.members.values()):
             return Step("its stages are loading")
         return self._unless_idle(id, "its ring is starting")
+
+    def _awaits_more_rings(self, id: str) -> bool:
+        """Only while the last model serves."""
+        sight, needs = self._sight, self._sight.planning[self._sight.catalog.pools[id].spec]
+        expected = min(len(sight.posted_to(id)), machines_asked_for(needs)) // needs.stages
+        can_wait = any(map(sight.sound_rings, sight.replaced_by(id)))
+        return can_wait and len(sight.sound_rings(id)) < expected and not self._has_lasted("partial", id)
 
     def _dying_in(self, id: str) -> str | None:
         machines = self._sight.posted_to(id)
@@ -231,7 +263,10 @@ class Steps:
         if sight.sound_rings(id):
             return self._post(enlarge(id, pool, sight), id) if needs.rings or needs.standby else None
         own, moving = self._workers_of(id, "unmoved")
-        return None if moving else self._post(staff(id, pool, own, sight, Loss.RING).recruits, id)
+        most_loss = (
+            Loss.CHANGE if self._has_lasted("ringless", id, id in sight.catalog.current) else Loss.RING
+        )
+        return None if moving else self._post(staff(id, pool, own, sight, most_loss).recruits, id)
 
     def _retire(self, id: str, pool: Pool) -> Step:
         sight = self._sight

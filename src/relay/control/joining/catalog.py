@@ -16,12 +16,17 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from relay.control.joining.merging import greatest
-from relay.control.joining.settings import Settings
+from relay.control.joining.settings import Settings, noting
 
 POOL_PATTERN = r"[0-9a-z.]{1,32}"
 PoolId = Annotated[str, Meta(pattern=rf"\A{POOL_PATTERN}\Z")]
 TOKENS_DIGITS = 7  # Specs that give the same tokens have ids that begin alike, for so long.
+_SHRINKS = "smaller cache "  # A note, with a pool's id.
 SpecId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,16}\Z")]
+
+
+def give_same_tokens(spec: str, other: str) -> bool:
+    return spec[:TOKENS_DIGITS] == other[:TOKENS_DIGITS]
 
 
 class Phase(IntEnum):
@@ -54,6 +59,11 @@ class Pool(Struct, frozen=True, order=True, omit_defaults=True):
     @property
     def is_addition(self) -> bool:
         return self.lineage == self.stamp
+
+    def is_same_model(self, other: "Pool") -> bool:
+        """Whether they differ at most in settings that decide no token."""
+        has_its_name = self.lineage == other.lineage and not set(self.names).isdisjoint(other.names)
+        return has_its_name and give_same_tokens(self.spec, other.spec)
 
 
 class Posting(Struct, frozen=True, order=True, omit_defaults=True):
@@ -176,11 +186,8 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         return (
             pool.phase is Phase.SWITCHING
             and not pool.is_addition
-            and all(
-                each.spec[:TOKENS_DIGITS] == pool.spec[:TOKENS_DIGITS] and set(each.names) & set(pool.names)
-                for each in self.retiring.values()
-                if each.lineage == pool.lineage
-            )
+            and not self.settings.stamp_of(_SHRINKS + id)
+            and all(pool.is_same_model(x) for x in self.retiring.values() if x.lineage == pool.lineage)
         )
 
     def cells_of(self, id: str) -> list[str]:
@@ -212,8 +219,12 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         return self.postings[machine].stamp + 1 if machine in self.postings else 0
 
     def advance(self, ids: Iterable[str], phase: Phase, failure: str = "") -> "Catalog":
-        """This and the next two return a change, to be merged."""
+        """This and the next three return a change, to be merged."""
         return Catalog({id: replace(self.pools[id], phase=phase, failure=failure) for id in ids})
+
+    def shrink(self, id: str) -> "Catalog":
+        """Notes that its KV cache may not hold every stream of the pool that it replaces."""
+        return Catalog(settings=noting([_SHRINKS + id], self.pools[id].stamp))
 
     def post(self, machines: Iterable[str], id: str) -> "Catalog":
         """It is stamped with how far the pools have come, so one that spreads late undoes no later one."""

@@ -39,7 +39,8 @@ class DutyTable:
             )
 
         pools = tuple(map(duty, catalog.live if has_front else filter(None, [own])))
-        needed = {each.spec: sources[each.spec] for each in pools if each.spec in sources}
+        next_spec = self._next_spec(own) if own and machine in self._pools else ""
+        needed = {id: sources[id] for id in (*(each.spec for each in pools), next_spec) if id in sources}
         return Duties(
             catalog.version,
             is_synced,
@@ -49,4 +50,11 @@ class DutyTable:
             catalog.settings.options,
             catalog.times_posted(machine),
             own is not None and catalog.takes_over_streams(own),
+            next_spec,
         )
+
+    def _next_spec(self, own: str) -> str:
+        catalog = self.roster.catalog
+        coming = (pool for pool in catalog.unconfirmed.values() if pool.may_interrupt)
+        ranked = sorted(coming, key=lambda pool: (pool.lineage == catalog.pools[own].lineage, pool.stamp))
+        return ranked[-1].spec if ranked else ""

@@ -138,6 +138,7 @@ class Duties(Struct, frozen=True):
     settings: LiveOptions = LiveOptions()
     times_posted: int = 0
     streams_follow: bool = False  # Those of the pool that its worker is leaving can go on in `own_pool`.
+    next_spec: SpecId = ""  # Of a pool that may take the only ring, so its files are fetched beforehand.
 
     def is_older_than(self, other: "Duties") -> bool:
         """Of two gateways that each know something new, heed the one that knows where this machine goes."""
