@@ -1,6 +1,6 @@
 # H545: Two slow stages both stay, and one gateway's bad path replaces a sound one
 
-State: open
+State: partly mended
 
 ## How it showed
 
@@ -12,11 +12,13 @@ A stage is held to its slowest witness, which is the other slow one. And only th
 
 ## Fix
 
-None was tried. A median of witnesses would blame sound stages on a ring of unlike machines, and a vote needs gateways to publish what they see.
+A witness excuses nobody if two others find it three times as slow as themselves. So on a ring of four or more, two slow stages are replaced in turn. A median of witnesses would blame sound stages on a ring of unlike machines.
+
+The unsteady path is open. A vote needs gateways to publish what they see, and was not tried.
 
 ## Test
 
-`tests/known_issues/test_repairs.py` has an expected failure for each.
+`test_stages_with_slow_processors_are_replaced`, in `tests/simulator/test_repairs.py`. The unsteady path is expected to fail in `tests/known_issues/test_repairs.py`.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 """The planner mends a ring, and completes it, whatever else keeps happening."""
 
 from functools import partial
+from random import Random
 
 import pytest
 
@@ -8,6 +9,7 @@ from relay.gateway.api.admission import AdmissionControl
 from relay.placement.record import Reason
 from relay.worker.watchdog import Activity
 from tests.simulator.load import cluster, job
+from tests.simulator.twins import slow_down
 
 
 def test_a_dead_stage_is_replaced_although_the_gateways_own_links_keep_dropping():
@@ -103,3 +105,18 @@ def test_a_replacement_that_never_finishes_loading_gives_way_to_a_sound_spare():
     stream = sim.submit_job(job(sim.rng, "a", 10, 20), retries=False)
     sim.finish()
     assert len(stream.tokens) == 20
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("stages", [(1,), (1, 2)])
+def test_stages_with_slow_processors_are_replaced(stages):
+    sim = cluster(40e-6)
+    sim.run_for(15)
+    for name in (slow := [sim.stage(each) for each in stages]):
+        slow_down(sim, name, for_s=40)
+    for seed in range(4):
+        sim.submit_job(job(Random(seed), "a", 20, 400), retries=False)
+
+    sim.run_for(40)
+
+    assert set(slow).isdisjoint(map(sim.stage, stages))

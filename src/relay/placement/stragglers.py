@@ -93,21 +93,34 @@ class Stragglers:
         return (own or 0) > SLOW_RATIO * max(usual or 0, 1)
 
     def _slowness(self, stage: int, *, with_sampling: bool) -> float | None:
-        """Its recent computing time, over what its slowest witness would have taken. None if it has none."""
-        if len(self._reports) < 2:
+        """Its recent computing time, over what its slowest witness would have taken. None if it has none.
+
+        A witness that two others find as slow as a straggler excuses nobody.
+        """
+        if not (ratios := self._ratios(stage, with_sampling=with_sampling)):
             return None
+        least = ratios.pop(slowest := min(ratios, key=ratios.__getitem__))
+        if len(ratios) < 2 or (without := min(ratios.values())) <= SLOW_RATIO:
+            return least
+        its_own = self._ratios(slowest, with_sampling=False)
+        return without if all(its_own.get(each, 0) > SLOW_RATIO for each in ratios) else least
+
+    def _ratios(self, stage: int, *, with_sampling: bool) -> dict[int, float]:
+        """By witness."""
+        if len(self._reports) < 2:
+            return {}
         pairs = zip(self._reports[0], self._reports[-1], strict=True)
         done = [new.work.since(old.work) for old, new in pairs]
         own, own_cost = done[stage], self._costs[stage]
         # Stages merge batches differently, and one that was slower when it joined may stay so.
-        expected_s = [
-            work.seconds * max(own.rated_s(own_cost), own.rated_s(cost)) / work.rated_s(cost)
+        expected_s = {
+            other: work.seconds * max(own.rated_s(own_cost), own.rated_s(cost)) / work.rated_s(cost)
             for other, (work, cost) in enumerate(zip(done, self._costs, strict=True))
             if other != stage and work.rows >= _SAME_WORK * own.rows > 0 and work.rated_s(cost) > 0
-        ]
+        }
         scheduling_s = own.steps * _SCHEDULING_S if stage == 0 else 0
         own_s = own.seconds - scheduling_s - (0 if with_sampling else own.sampling_s)
-        return own_s / (max(expected_s) + _NOISE_S) if expected_s else None
+        return {other: own_s / (each_s + _NOISE_S) for other, each_s in expected_s.items()}
 
 
 def remote_stages(status: RingStatus, own_detour_s: float, *, has_twin: bool) -> list[int]:
