@@ -46,6 +46,7 @@ class PageWaiters:
         self._all: dict[Sequence, None] = {}  # Also those that were overdue as they came, and have not begun.
         self._claims: dict[str, Claim] = {}  # By tenant, the oldest first.
         self._on_ring: Claim | None = None
+        self._giving_way_s: dict[Sequence, float] = {}  # Since when.
 
     def __len__(self) -> int:
         return len(self._all)
@@ -81,6 +82,7 @@ class PageWaiters:
 
     def remove(self, sequence: Sequence) -> None:
         del self._all[sequence]
+        self._giving_way_s.pop(sequence, None)
         tenant = sequence.job.tenant
         if sequence in (own := self._preempted.get(tenant, {})):
             del own[sequence]
@@ -111,14 +113,21 @@ class PageWaiters:
         overdue = (each for each in self._all if now_s - each.waiting_from_s >= OVERDUE_S)
         for sequence in sorted(overdue, key=lambda each: each.waiting_from_s):
             tenant = sequence.job.tenant
-            if tenant in self._claims or sequence not in self._preempted.get(tenant, (sequence,)):
-                continue  # A tenant's admitted streams go before its new ones.
+            if tenant in self._claims or self._gives_way(sequence, now_s):
+                continue
             old = before.get(tenant)
             claim = self._claims[tenant] = old if old and old.sequence is sequence else Claim(sequence)
             is_on_ring = not self._on_ring and self._kv.held_by(tenant) < self._kv.pages_to_start(sequence)
             since_s = min(claim.pressing_from_s, now_s) if is_on_ring == claim.is_on_ring else now_s
             claim.is_on_ring, self._on_ring = is_on_ring, claim if is_on_ring else self._on_ring
             claim.pressing_from_s = math.inf if self._in_the_way(claim) is None else since_s
+
+    def _gives_way(self, sequence: Sequence, now_s: float) -> bool:
+        """A tenant's admitted streams go before its new ones, but only for one turn each."""
+        if sequence in (admitted := self._preempted.get(sequence.job.tenant, (sequence,))):
+            return False
+        since_s = self._giving_way_s.setdefault(sequence, now_s)
+        return any(each.waiting_from_s <= since_s for each in admitted)
 
     def _in_the_way(self, claim: Claim) -> list[Sequence] | None:
         """Those that would have to give way for it to start, newest first. None if that would not do."""
