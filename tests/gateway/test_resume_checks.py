@@ -5,8 +5,9 @@ from unittest.mock import AsyncMock
 import pytest
 
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.writers import EventWriter
 from tests.gateway.conversations import CHECKPOINT
-from tests.gateway.scripted import History, ScriptedGateway
+from tests.gateway.scripted import History, ScriptedGateway, ScriptedStream
 
 CHAT = "/v1/chat/completions"
 BODY = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 500, "seed": 1}
@@ -94,6 +95,21 @@ def test_a_long_check_sends_empty_chunks_that_vouch_for_nothing(gateway, monkeyp
     reply = gateway.http.post(CHAT, json=BODY | {"stream": True, "resume": {"token_ids": [7, 9]}})
 
     assert reply.text.count('"choices"') > 2 and "fp_" not in reply.text
+
+
+def test_a_keep_alive_that_is_nearly_due_as_a_check_ends_is_not_put_off(gateway, monkeypatch):
+    async def read(stream, wait_s, at_once=None, plainly=ScriptedStream.read):
+        waits_s.setdefault(stream, []).append(wait_s)
+        return await plainly(stream, wait_s, at_once)
+
+    monkeypatch.setattr(ScriptedStream, "read", read)
+    monkeypatch.setattr(EventWriter, "wait_s", 0.5)
+    gateway.age_s, waits_s = 60, {}
+
+    gateway.http.post(CHAT, json=BODY | {"stream": True, "resume": {"token_ids": [7]}})
+
+    _of_the_check, of_the_answer = waits_s.values()
+    assert set(of_the_answer) == {0.5}
 
 
 def test_a_prompts_scores_are_not_resumed_unchecked_where_another_model_may_have_begun_them(gateway):

@@ -25,7 +25,7 @@ from relay.gateway.api.replay import NO_TOKENS_TO_CHECK, REPLAY_TERMS, check_rep
 from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.tools.checks import SchemaCheck
-from relay.gateway.api.writers import KEEP_ALIVE_S, EventWriter, WholeWriter, Writer
+from relay.gateway.api.writers import EventWriter, WholeWriter, Writer
 from relay.gateway.cores import AtOnce, Stream
 from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.interface import Progress, StreamError
@@ -251,14 +251,14 @@ class RequestHandler(Response):
         self, choice: Choice, stream: Stream, writer: Writer, buffer: SendBuffer
     ) -> Progress:
         """If the prompt is to be scored, that comes with the first token, and is written before it."""
-        progress = await stream.read(KEEP_ALIVE_S)
+        progress = await stream.read(writer.wait_s)
         if not self._awaits_prefill(choice):
             return progress
         while not progress.tokens:
             if progress.is_out_of_room:  # With its first token on trial.
                 raise StreamError(Reason.TOO_LARGE)
             writer.put(choice, Piece((), (), (), (), (), is_prompt=True))
-            progress = await stream.read(KEEP_ALIVE_S)
+            progress = await stream.read(writer.wait_s)
         if choice.job.sampling.prompt_logprobs is None:
             return progress
         async for piece in time_sliced(choice.scored_prompt(progress.prompt_logprobs), self._request.tenant):
