@@ -66,9 +66,9 @@ take the whole bucket, and reserving none would let any burst in. So 512 are res
 
 | prompt, output | first minute | second | third |
 |---|---|---|---|
-| 20, 20 | 1.16 | 1.00 | 1.00 |
-| 1,000, 20 | 1.19 | 1.02 | 1.02 |
-| 20, 400 | 1.11 | 0.99 | 1.00 |
-| 20, 1,500 | 1.15 | 0.97 | 1.04 |
+| 20, 20 | 1.05 | 1.05 | 1.05 |
+| 1,000, 20 | 1.10 | 1.10 | 1.02 |
+| 20, 400 | 1.05 | 1.03 | 1.03 |
+| 20, 1,500 | 1.05 | 1.00 | 1.00 |
 
 No limit can hold to 1.3 in each minute if one request is a large part of it, since none is cut. A front's word that a stream is carried is taken on trust: a signed pass from the first core could be replayed.

@@ -70,12 +70,13 @@ In one trial, a gateway that was killed was short by 0.65 s of tokens. No real p
 | `python -m experiments.tenants.books`, three gateways, 30 days | adding up | a check | a copy to an empty disk | SQLite's files | the spare |
 |---|---|---|---|---|---|
 | 0.5: 30 tenants, 1,000 broken streams | 0.02 s | | 0.06 s | 5 MB | |
-| Now: the same | 0.07 s | 0.04 s | 0.12 s | 5 MB | under 1 MB |
-| Now: with 200,000 finished choices, the most that are kept | 0.15 s | 1.1 s | 12 s | 83 MB | 26 MB |
+| `0620825e`: the same, with 200,000 finished choices, the most that keep a line | 0.27 s | 2.5 s | 16 s | 114 MB | 26 MB |
+| `0620825e`: with the stubs of three million more | 1.7 s | 3.4 s | 20 s | 257 MB | 107 MB |
 | 0.5: 10,000 tenants, 100,000 broken streams | 2.8 s | | 14 s | 157 MB | |
-| Now: the same, with 200,000 finished choices | 12 s | 7.5 s | 45 s | 245 MB | 39 MB |
+| `0620825e`: the same, with 200,000 finished choices | 14 s | 9.6 s | 51 s | 341 MB | 40 MB |
 
-The new times are from one run, on four cores that two clusters shared. A finished choice takes about 500 bytes on every gateway while it is kept, where it took none. The spare grows to the size of SQLite's file before it is written afresh.
+The new times are from one run, on one core. A finished choice of 200 tokens takes about 650 bytes on every gateway while it has a line, and its stub 75 for four days, where 0.5 took none.
+The spare grows to the size of SQLite's file before it is written afresh.
 
 Each row has a checksum, and triggers keep their sum. The agent checks all at a start, and then for 1% of the time. SQLite drops a damaged log in silence, and a live copy of its files can be torn, so the agent also appends every page to
 a spare file. A snapshot by `VACUUM INTO` would write the whole file every few seconds.
@@ -95,16 +96,15 @@ On `steady`, the accounts were 21 of 276 samples of the core's interpreter, and 
 With 10,000 more tenants, each with a key and settings but idle, `steady`'s median was 10.21 and 10.59 tokens a second, against 9.71 and 9.95 without them (`python -m experiments.tenants many`).
 The whole cluster shared three cores, so the noise is far over the 1% that was to be shown. The core used no more CPU, and `/metrics` had 27.8 kB either way.
 
-With the ledger rewritten and each job hashed and sealed, short requests get about 4% fewer answers. That is inside the range of `df50ad1e`, as both commits slowed from run to run,
-but the later one was behind in every pair, by 2.3%, 3.8% and 3.1%. It also used 7% more CPU over a whole run, start-up and clients included. The figures cover every change between the two commits.
+**Against 0.5, short requests get as many answers a second, for 9% more CPU and 550 more bytes of disk each.** The figures cover every change between the two commits, among them that each job is hashed and sealed.
 
-| build | answers a second, each run | median (range) | CPU seconds, each run |
-|---|---|---|---|
-| `df50ad1e` | 476.8, 447.5, 401.5 | **447.5** (401.5 to 476.8) | 76.7, 78.2, 79.4 |
-| `207d4350` | 465.6, 430.5, 388.9 | **430.5** (388.9 to 465.6) | 84.5, 83.6, 83.0 |
+| build | answers a second, each run | median | CPU seconds of a run, median (range) | `accounts/` without SQLite's log, bytes a request |
+|---|---|---|---|---|
+| `df50ad1e` | 407, 445, 417, 367, 377 | **407** | 280 (274 to 283) | 885 |
+| `0620825e` | 423, 425, 408, 382, 421 | **421** | 304 (299 to 307) | 1,440 |
 
-The commits ran in turn on a virtual machine of 32 cores, each time as a fresh `relay serve toy` with a key from `relay keys create`. From one process, 32 clients asked `/v1/completions` for four tokens,
-with a new prompt each time. Answers were counted for only 8 s, after 2 s of load, so the ledger was nearly empty. No counted request failed.
+The commits ran in turn on a virtual machine of 32 cores, each time as a fresh `relay serve toy`, with 32 clients that asked for four tokens (`python experiments/tenants/short.py 45`).
+The CPU includes start-up and the clients, and the bytes each request's record. Runs differ by a tenth, which could hide a loss of a few percent: an earlier trial of `207d4350`, with a key and for 8 s, was 2 to 4% behind in each of three pairs.
 
 ## Spans
 

@@ -5,6 +5,7 @@ State: mended
 ## How it showed
 
 The audit's `limits`, beside another cluster on the same cores, let 20 streams run for a limit of 7 (P116). It did so again on seed 402, on three cores with 24 busy loops.
+An independent test of the core found it too (W803): with the arbiter's agent paused for 1.3 s, a tenant had 9 streams for a limit of 3.
 
 ## Cause
 
