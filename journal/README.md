@@ -206,6 +206,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   their certainty, and some speed.
 - [Tool calls](tool-calls.md). A grammar watches a call and never drives its name, and the parser takes what can be read in only
   one way.
+- [What this journal admitted, tried](admitted-trials.md). Each admitted hole and hang, and what the real programs did.
 - [One caller must not stop the others](hostile-callers.md). Helper processes parse every request, and every byte that
   the gateway holds is counted to a tenant.
 - [One guard for each class of fault](one-guard-a-class.md). Why two audits missed fifteen faults, and the check that each

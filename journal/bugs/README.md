@@ -295,7 +295,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H303](h303-api-closed-after-scaling-in.md) | After scaling in, the API stayed closed at the next reboot | mended |  |
 | [H305](h305-changes-that-do-not-end.md) | `relay model cancel` left 503s, and `replace` could wait without end | mended |  |
 | [H306](h306-stage-lost-after-the-switch.md) | A stage that was lost just after a switch gave 503s | mended |  |
-| [H307](h307-rings-of-each-cell.md) | `rings` was applied to each cell, and an added model never got a second ring | **partly mended** |  |
+| [H307](h307-rings-of-each-cell.md) | `rings` was applied to each cell, and an added model never got a second ring | mended |  |
 | [H310](h310-carried-streams-were-admitted-again.md) | A core's loss failed streams that a front carried | mended | yes |
 | [H311](h311-trial-on-the-smaller-ring.md) | With no fault, a stream ended `cache_too_small` on the smaller of two rings | mended |  |
 | [H312](h312-patterns-read-twice.md) | Patterns were read in two dialects, and a `$ref` to `Page[Item]` was refused | mended | yes |
@@ -315,7 +315,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H430](h430-overflow-blamed-on-the-worker.md) | A prompt on which the model overflowed ended its worker, four times | mended |  |
 | [H472](h472-haproxy-turned-to-a-hung-front.md) | With no front healthy, HAProxy sent requests to one that hung | mended |  |
 | [H352](h352-full-disk-misses-orders.md) | Nodes on a full disk learned of no new gateway or setting | mended |  |
-| [H353](h353-full-front-holds-up-a-change.md) | A front on a full disk served a replaced model, and held the command up | **partly mended** |  |
+| [H353](h353-full-front-holds-up-a-change.md) | A front on a full disk served a replaced model, and held the command up | mended |  |
 | [H356](h356-model-waits-for-a-full-spare.md) | A model that had lost its only machine waited for a spare with a full disk | mended |  |
 | [H373](h373-busy-port-moved-the-registrar.md) | A busy port moved the only gateway's registrar for good | mended |  |
 | [H374](h374-removed-workers-folder-shadowed-another.md) | A removed worker's folder kept its neighbour from starting | mended |  |
@@ -343,16 +343,16 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H530](h530-long-scored-response-is-too-large.md) | A Response with 20 rivals for each token ends `reply_too_large` after about 9,000 tokens | **open** |  |
 | [H531](h531-impossible-uri-got-a-500.md) | A required `uri` that no listed value fits got a 500, and not a 400 | mended |  |
 | [H532](h532-large-gbnf-is-too-costly.md) | A valid GBNF grammar that recurs and lists thousands of names is `too_costly` | **open** |  |
-| [H540](h540-one-machine-cannot-fetch.md) | A change that one machine cannot fetch stops the only ring for seven minutes | **open** |  |
-| [H541](h541-stage-lost-in-a-change.md) | A stage that is lost during a change of model may have no spare | **open** |  |
+| [H540](h540-one-machine-cannot-fetch.md) | A change that one machine cannot fetch stops the only ring for seven minutes | mended |  |
+| [H541](h541-stage-lost-in-a-change.md) | A stage that is lost during a change of model may have no spare | mended |  |
 | [H542](h542-old-disk-restarts-every-worker.md) | A gateway that returned on a disk of 0.3 or 0.4 made every worker restart twice | mended |  |
 | [H543](h543-interrupted-hub-update.md) | After an interrupted update from the Hub, an offline start failed | mended |  |
-| [H544](h544-front-keeps-old-arithmetic.md) | A front uses no core once every core's arithmetic has changed | **open** |  |
-| [H545](h545-two-slow-stages.md) | Two slow stages both stay, and one gateway's bad path replaces a sound one | **open** |  |
+| [H544](h544-front-keeps-old-arithmetic.md) | A front uses no core once every core's arithmetic has changed | mended |  |
+| [H545](h545-two-slow-stages.md) | Two slow stages both stay, and one gateway's bad path replaces a sound one | **partly mended** |  |
 | [H546](h546-tight-fit-is-missed.md) | Many unlike machines that only just hold the model may form no ring | **partly mended** |  |
 | [H547](h547-unnamed-sites-found-no-cell.md) | Machines at sites that `--sites` does not name never found a cell | mended |  |
-| [H548](h548-replacement-never-loads.md) | A replacement that never finishes loading keeps its stage from a sound spare | **open** |  |
-| [H549](h549-gateways-restart-on-full-disks.md) | If most gateways restart on full disks, no ring is formed or mended | **open** |  |
+| [H548](h548-replacement-never-loads.md) | A replacement that never finishes loading keeps its stage from a sound spare | mended |  |
+| [H549](h549-gateways-restart-on-full-disks.md) | If most gateways restart on full disks, no ring is formed or mended | mended |  |
 | [H590](h590-built-in-calls-opened-invalid.md) | A streamed call of a built-in tool opened with an invalid item | mended |  |
 | [H592](h592-valid-file-and-choice-refused.md) | A file with a whole `<parameter name=...>` element failed under MiniMax, and a `choice` with DEL got a 400 | mended |  |
 | [H593](h593-plain-enum-failed.md) | An `enum` of labels such as `technical_support` failed with small models | mended |  |
@@ -375,6 +375,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H735](h735-agent-holds-every-hang-up.md) | A gateway's agent held every hang-up of the last days in memory | **partly mended** |  |
 | [H736](h736-nginx-and-a-paused-front.md) | Nginx goes on giving requests to a front that is paused | **open** |  |
 | [H752](h752-damaged-weights-of-a-commands-model.md) | A new flag proposed damaged weights of a model that a command chose | mended |  |
+| [H751](h751-waiting-behind-every-turn.md) | A request waited for as long as its tenant's long stream kept being preempted | mended |  |
+| [H764](h764-resume-waits-for-an-empty-pool.md) | A resume waited for a replaced model that had no machine left | mended |  |
+| [H800](h800-smaller-cache-fails-a-stream.md) | A smaller KV cache on the only ring failed an open stream | mended |  |
+| [H801](h801-setting-with-a-workers-full-disk.md) | A setting stopped the only ring if a worker's disk was full | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -431,6 +435,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F160](f160-wire-too-short.md) | The floor held back streams that ran at 1.7 times off | mended |  |
 | [F300](f300-under-the-floor.md) | Speculation falls under 0.95 of off | **partly mended** |  |
 | [F301](f301-easy-streams-on-a-busy-ring.md) | On a busy ring, streams that accept well lose over half their speed beside those that do not | **open** |  |
+| [F740](f740-small-batches-overfill-a-link.md) | On a thin link that prompts nearly fill, one draft could cost a tenth of the speed | mended |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | mended | yes |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | **partly mended** |  |
@@ -468,7 +473,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T50](t50-two-losses-as-twins-form.md) | Two stages lost just as twins form stall streams for 3 s | mended |  |
 | [T170](t170-carried-request-waits-afresh.md) | A queued request whose core was lost could wait over 30 s for its 200 | mended |  |
 | [T393](t393-request-with-no-core-was-silent.md) | A request that no core would take was silent for over 25 s | mended |  |
-| [T415](t415-no-share-of-the-draft-budget.md) | A tenant whose output is perfectly predictable takes most of the draft budget | **open** |  |
+| [T415](t415-no-share-of-the-draft-budget.md) | A tenant whose output is perfectly predictable takes most of the draft budget | mended |  |
 | [T450](t450-hybrid-recomputes-from-its-last-state.md) | After a restart, a hybrid model's next turn computes all that follows its last saved state | **open** |  |
 | [T304](t304-requests-served-after-sigterm.md) | New requests got a 200 after SIGTERM | mended |  |
 | [T354](t354-drafter-ignored-after-a-setting.md) | A new drafter was never taken up after a `relay config set` on another gateway | mended |  |
@@ -482,10 +487,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T560](t560-stall-limit-starts-afresh.md) | A stream's limits on waiting started afresh when its core was lost | mended |  |
 | [T561](t561-metric-showed-half-the-work.md) | On a busy machine, `relay:stage_recompute_seconds` showed half the work | mended |  |
 | [T562](t562-weights-under-one.md) | On a ring that was full of streams, a weight under 1 counted as 1 | mended |  |
-| [T563](t563-short-conversations-leave-their-pages.md) | With several rings, a short conversation may be computed again | **partly mended** |  |
+| [T563](t563-short-conversations-leave-their-pages.md) | With several rings, a short conversation may be computed again | mended |  |
 | [T564](t564-slower-repair-after-a-false-alarm.md) | After a false alarm, a lost stage is replaced later | **partly mended** |  |
 | [T565](t565-straggler-with-only-smaller-spares.md) | A straggler that limits the context is kept if every spare is smaller | **open** |  |
-| [T566](t566-chats-wait-out-a-slow-prefill.md) | Chats wait out the prefill of a prompt that needs nearly all of the KV cache | **open** |  |
+| [T566](t566-chats-wait-out-a-slow-prefill.md) | Chats wait out the prefill of a prompt that needs nearly all of the KV cache | mended |  |
 | [T567](t567-a-flood-of-new-names.md) | A flood of new names can have a quiet tenant refused | **open** |  |
 | [T568](t568-late-refusals-on-full-cores.md) | On full cores, refusals came late | mended |  |
 | [T303](t303-silent-during-a-trial.md) | Under a schema, a stream has no token for as long as a trial lasts | **open** |  |
@@ -493,6 +498,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T569](t569-times-on-too-few-cores.md) | Where nodes wait for cores, promises of time are missed | **open** |  |
 | [T711](t711-search-for-a-lost-model.md) | A gateway that had lost one model read all the others every few seconds | mended |  |
 | [T782](t782-drafters-compared-on-one-sample.md) | A short run of `relay distill --url` took the name of a far better drafter | mended |  |
+| [T701](t701-silence-after-a-resumes-check.md) | A stream could be silent for 10 s after its resume had been checked | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
