@@ -1,6 +1,6 @@
 # H365: a message with a word that is always a control token gets a 400
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A client's text must never become a control token, so Relay breaks such a text w
 
 ## Fix
 
-A single character that only pads no longer counts as a control token. A whole word is still refused: it needs its pieces tokenized apart.
+A single character that only pads no longer counts as a control token. A word that the vocabulary would join again is cut by a second mark, which stays until words are split, so that its pieces are tokenized apart.
 
 ## Test
 
-`tests/known_issues/test_spelling.py` has both. The word is expected to fail.
+`tests/gateway/test_spelling.py` has both.
 
 ## Cost
 
-None.
+A text that has no other spelling is still refused: a control token of one character, or such a word if its tokenizer would put a space at the cut.

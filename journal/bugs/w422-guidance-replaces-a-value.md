@@ -7,6 +7,7 @@ State: partly mended. A number, free text, and any value that the model finished
 Found while fixing [W335](w335-finished-value-was-lengthened.md). 450 became 45 under `maximum: 100`, and a file was cut at its `maxLength`.
 
 These are still steered: an unlisted word becomes a listed one, a character that breaks a pattern or a format is replaced, a string with one of those or a `maxLength` under 100 stops at that, and an array stops at its `maxItems`.
+So is a value of another type, such as `False` for a boolean, and a wrong number that more wrong text follows, as in `450%` or `[450, null]`.
 
 ## Cause
 

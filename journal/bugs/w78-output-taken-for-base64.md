@@ -20,4 +20,4 @@ Only the encoded run is replaced.
 
 ## Cost
 
-That first run is still hidden, and named.
+None since [W336](w336-left-out-of-the-prompt.md), after which a command's output is shown whole.

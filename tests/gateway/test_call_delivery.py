@@ -97,7 +97,7 @@ def test_a_value_that_holds_its_calls_closing_marks_is_never_run_in_part(gateway
 
     reply = gateway.http.post("/v1/messages", json=body | THINKING).text
 
-    assert "invalid_tool_call" in reply and '"finished":false' in reply and "content_block_stop" not in reply
+    assert "invalid_tool_call" in reply and "toolu_" not in reply and "content_block_stop" not in reply
 
 
 @pytest.mark.parametrize("rest", ["if (x) {{", 'a \\" {{', 'a " b'])
@@ -238,7 +238,30 @@ def test_messages_offers_no_call_to_run_that_max_tokens_cut(gateway_for):
     whole, streamed = (gateway.http.post("/v1/messages", json=body | {"stream": s}) for s in (False, True))
 
     assert (whole.json()["stop_reason"], whole.json()["content"]) == ("max_tokens", [])
-    assert "rm" in streamed.text and "content_block_stop" not in streamed.text
+    assert "content_block" not in streamed.text
+    with gateway.claude.messages.stream(model="toy", **body) as stream:
+        message = stream.get_final_message()
+    assert (message.stop_reason, message.content) == ("max_tokens", [])
+
+
+@pytest.mark.parametrize(
+    ("route", "tool", "listed"),
+    [
+        ("chat/completions", {"type": "custom", "custom": {"name": "sh"}}, []),
+        ("responses", {"type": "custom", "name": "sh"}, [""]),
+        ("messages", {"name": "sh", "input_schema": {}}, []),
+    ],
+)
+def test_an_error_lists_no_arguments_that_were_not_streamed(gateway_for, route, tool, listed):
+    (gateway := gateway_for(TAGGED)).says(tagged('{"input": "rm -rf /srv/app', end=""))
+    ask = {"input": "hi"} if route == "responses" else {"messages": HELLO, "max_tokens": MOST_TOKENS}
+
+    reply = gateway.http.post(f"/v1/{route}", json=ask | {"tools": [tool], "stream": True})
+
+    last = next(line for line in reply.text.splitlines() if '"committed"' in line)
+    committed = json.loads(last.removeprefix("data: "))["error"]["committed"]
+    assert [each["arguments"] for each in committed.get("tool_calls", ())] == listed
+    assert "srv" not in reply.text
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ The toy chooses no tool by itself. So a call is either forced, or scripted by al
 """
 
 import json
+from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import partial
 from typing import Literal
@@ -266,15 +267,20 @@ def forced(gpt, claude):
     return [partial(call, gpt, claude) for call in (chat_call, responses_call, messages_call)]
 
 
+def begun(forced) -> tuple[list[Iterator[str]], list[list[str]]]:
+    """Streams inside their calls, and what each has sent. Messages shows nothing, so it starts first."""
+    chat, response, message = reversed([call(SLOWLY) for call in reversed(forced)])
+    return [chat, response, message], [[next(chat), next(chat)], [next(response), next(response)], []]
+
+
 def test_a_stage_killed_inside_a_call_changes_no_argument(coder, forced, http):
     unbroken = ["".join(call(UNTHINKING)) for call in forced]
     last_stage, recoveries = coder.stage(1), metric(http, "relay:recoveries_total")
-    streams = [call(SLOWLY) for call in forced]
-    begun = [next(pieces) + next(pieces) for pieces in streams]
+    streams, received = begun(forced)
 
     coder.kill(last_stage)
 
-    assert [start + "".join(pieces) for start, pieces in zip(begun, streams, strict=True)] == unbroken
+    assert ["".join([*start, *pieces]) for start, pieces in zip(received, streams, strict=True)] == unbroken
     assert all(300 <= len(json.loads(arguments)["text"]) <= 320 for arguments in unbroken)
     assert metric(http, "relay:recoveries_total") >= recoveries + 3, "a call had ended before the fault"
 
@@ -282,8 +288,7 @@ def test_a_stage_killed_inside_a_call_changes_no_argument(coder, forced, http):
 def test_each_dialect_ends_a_broken_stream_with_its_own_error_and_resumes_inside_the_call(coder, forced):
     unbroken = ["".join(call(UNTHINKING)) for call in forced]
     workers = [node.name for node in coder.nodes() if node.kind == "worker"]
-    streams, errors = [call(SLOWLY) for call in forced], []
-    received = [[next(pieces), next(pieces)] for pieces in streams]
+    (streams, received), errors = begun(forced), []
     with ExitStack() as outage:
         for worker in workers:
             coder.stop(worker)
@@ -297,6 +302,7 @@ def test_each_dialect_ends_a_broken_stream_with_its_own_error_and_resumes_inside
     resumes = [UNTHINKING | {"resume": error["committed"]} for error in errors]
     chat, *others = ("".join(call(resume)) for call, resume in zip(forced, resumes, strict=True))
     assert [error["code"] for error in errors] == ["stalled"] * 3
+    assert all("=write" in TOKENIZER.decode(error["committed"]["token_ids"]) for error in errors)
     assert ["".join(received[0]) + chat, *others] == unbroken
 
 

@@ -27,6 +27,7 @@ def test_a_string_of_digits_in_tags_stays_a_string(gateway_for):
         (TEXT | {"maxLength": 5}, "one two three"),
         ({"enum": ["warning", "error"]}, "notice"),
         ({"type": "array", "maxItems": 2}, [1, 2, 3]),
+        ({"type": "array", "items": {"type": "integer", "maximum": 9}}, [450, None]),
     ],
 )
 def test_a_value_that_its_schema_does_not_allow_is_not_replaced(gateway_for, schema, value):

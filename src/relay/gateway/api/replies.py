@@ -8,7 +8,7 @@ from typing import Any, ClassVar
 
 import msgspec
 
-from relay.gateway.api.blocks import Blocks
+from relay.gateway.api.blocks import Block, Blocks
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.fingerprints import fingerprint_with_cut, without_cut
@@ -106,6 +106,10 @@ class Reply(ABC):
         """Those of a reply that was not streamed. They stay out of `committed`, which is sent back to us."""
         return {}
 
+    def _streamed_arguments(self, call: Block) -> str | None:
+        """None if a stream has had nothing of that call."""
+        return call.content
+
     def _committed(self, choice: Choice) -> Json:
         """All that a stream would have had by now. What is being held back comes with the resumed reply."""
         blocks = choice.committed_blocks
@@ -113,10 +117,11 @@ class Reply(ABC):
             {
                 "id": self.call_prefix + choice.call_id(block.call),
                 "name": block.name,
-                "arguments": block.content,
+                "arguments": arguments,
                 "finished": block.is_finished,
             }
             for block in blocks.of("call")
+            if (arguments := self._streamed_arguments(block)) is not None
         ]
         reasoning = self._request.options.include_reasoning and blocks.joined("reasoning")
         tokens = choice.output.tokens[: choice.committed_tokens]

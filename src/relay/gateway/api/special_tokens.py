@@ -10,12 +10,13 @@ import unicodedata
 from collections.abc import Iterable, Iterator
 from itertools import groupby, pairwise
 
-from tokenizers import AddedToken, Tokenizer, normalizers
+from tokenizers import AddedToken, Tokenizer, normalizers, pre_tokenizers
 
 from relay.gateway.api.authorship import plain, shadow_of
 from relay.gateway.errors import ApiError
 
 _BREAK = "\ufdd0\ufdd1"  # Noncharacters, which Unicode keeps for a program's own use.
+_CUT = "\ufdd2\ufdd3"  # It stays until words are split, for a vocabulary that would join the pieces again.
 UNBREAKING = normalizers.Replace(_BREAK, "")
 _SPACE_MARK = "\N{LOWER ONE EIGHTH BLOCK}"
 _IN_TERMS = "-\u2010\u2011\u2013'\u2019.,/+&#@%$\u00b7\u00b0"
@@ -74,6 +75,12 @@ class SpecialTokens:
         own = [tokenizer.normalizer] if tokenizer.normalizer is not None else []
         tokenizer.normalizer = normalizers.Sequence([UNBREAKING, *own])
         self._tokenizer, self._ids = tokenizer, {entry.content: token for token, entry in control.items()}
+        self._rejoined = {mark for mark in self._ids if len(mark) > 1 and self._survives_break(mark)}
+        if self._rejoined:
+            splits = [tokenizer.pre_tokenizer] if tokenizer.pre_tokenizer is not None else []
+            tokenizer.pre_tokenizer = pre_tokenizers.Sequence(
+                [pre_tokenizers.Split(_CUT, "removed"), *splits]
+            )
         self._lengths = sorted({*map(len, self._ids)})
         by_first = groupby(sorted(self._ids), lambda text: text[0])
         firsts = (
@@ -84,16 +91,19 @@ class SpecialTokens:
     def escaped(self, text: str) -> str:
         """With no control token but those that the template wrote whole: none, in an ordinary `str`."""
         shadow, text = shadow_of(text), plain(text)
-        cuts, broken = {found.start() + 1 for found in re.finditer(_BREAK, text)}, set()
+        ours = f"{_BREAK}|{_CUT}" if self._rejoined else _BREAK
+        cuts, broken = {found.start() + 1: found[0] for found in re.finditer(ours, text)}, set()
         for start, mark in self._marks_in(text):
             if not shadow.startswith(mark, start):
                 # Beside a character of the client's, so never inside a token of the template's.
                 foreign = next(at for at, char in enumerate(mark) if shadow[start + at] != char)
-                cuts.add(start + max(foreign, 1))
+                place = start + max(foreign, 1)
+                cuts[place] = _CUT if mark in self._rejoined else cuts.get(place, _BREAK)
                 broken.add(mark)
         for mark in broken:
             self._check_spelling(mark)
-        return _BREAK.join(text[start:stop] for start, stop in pairwise([0, *sorted(cuts), len(text)]))
+        pieces = pairwise([0, *sorted(cuts), len(text)])
+        return "".join(cuts.get(start, "") + text[start:stop] for start, stop in pieces)
 
     def _marks_in(self, text: str) -> Iterator[tuple[int, str]]:
         """Each control token's text, and where it starts. They may overlap."""
@@ -103,12 +113,20 @@ class SpecialTokens:
                 (start, mark) for n in self._lengths if (mark := text[start : start + n]) in self._ids
             )
 
+    def _spelled(self, mark: str, gap: str) -> list[int]:
+        return list(self._tokenizer.encode(mark[0] + gap + mark[1:], add_special_tokens=False).ids)
+
+    def _survives_break(self, mark: str) -> bool:
+        return self._ids[mark] in self._spelled(mark, _BREAK)
+
     def _check_spelling(self, mark: str) -> None:
-        """One of a single character cannot be broken, and some vocabularies put the pieces together again."""
-        if (
-            self._ids[mark]
-            in self._tokenizer.encode(mark[0] + _BREAK + mark[1:], add_special_tokens=False).ids
-        ):
+        """One of a single character cannot be broken, and some tokenizers put a space at a cut."""
+        if mark in self._rejoined:
+            cut, whole = (self._tokenizer.decode(self._spelled(mark, each), False) for each in (_CUT, _BREAK))
+            is_text = cut == whole
+        else:
+            is_text = not self._survives_break(mark)
+        if not is_text:
             problem = f"This model cannot read {mark!r} as text: it is always a control token."
             raise ApiError(400, "invalid_value", problem)
 

@@ -212,6 +212,11 @@ class ChatReply(ChunkedReply):
                 calls.setdefault(call, {"index": call, "function": {}})["function"]["arguments"] = text
         return [*calls.values()]
 
+    def _streamed_arguments(self, call: Block) -> str | None:
+        if call.name not in self._request.options.tool_aliases:
+            return call.content
+        return custom_input(call) if call.is_finished else None
+
     def _whole_call(self, choice: Choice, block: Block) -> Json:
         call = _call(choice, block.call, block.name, block.content)
         if block.name not in self._request.options.tool_aliases:

@@ -346,17 +346,27 @@ class MessageReply(BlockReply):
     def _keep_alive(self) -> Json:
         return {"type": "ping"}
 
+    def _streamed_arguments(self, call: Block) -> str | None:
+        """A call is sent only once it is whole. Anthropic's SDKs would make an input of any part of one."""
+        return call.content if call.is_finished else None
+
     def _opened(self, block: Block) -> Iterator[Json]:
-        empty = self._block(block) | ({"signature": ""} if block.kind == "reasoning" else {})
+        if block.is_cut_call:
+            return
+        empty = self._block(block) | _EMPTY.get(block.kind, {})
         yield {"type": "content_block_start", "index": block.index, "content_block": empty}
 
     def _grown(self, block: Block, text: str) -> Iterator[Json]:
+        if block.is_cut_call:
+            return
         kind, field = _DELTAS[block.kind]
         yield {"type": "content_block_delta", "index": block.index, "delta": {"type": kind, field: text}}
 
     def _closed(self, block: Block) -> Iterator[Json]:
-        if block.is_cut_call:  # Clients run a call when its block stops.
+        if block.is_cut_call:
             return
+        if block.kind == "call":
+            yield from (*self._opened(block), *self._grown(block, block.content))
         if block.kind == "reasoning":
             delta = {"type": "signature_delta", "signature": _SIGNATURE}
             yield {"type": "content_block_delta", "index": block.index, "delta": delta}
@@ -401,6 +411,7 @@ class MessageReply(BlockReply):
         }
 
 
+_EMPTY: dict[str, Json] = {"reasoning": {"signature": ""}, "call": {"input": {}}}
 _DELTAS = {
     "text": ("text_delta", "text"),
     "reasoning": ("thinking_delta", "thinking"),

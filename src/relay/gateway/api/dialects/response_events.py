@@ -83,6 +83,11 @@ class ResponseReply(BlockReply):
         elif self._alias(block).type == "function":
             yield self._event(block, "function_call_arguments.delta", delta=text)
 
+    def _streamed_arguments(self, call: Block) -> str:
+        if (kind := self._alias(call).type) == "custom":
+            return custom_input(call)
+        return call.content if kind == "function" or call.is_finished else ""
+
     def _next_logprobs(self, chars: int) -> list[bytes]:
         found = self._choice.text_tokens.take(chars) if self._choice.text_tokens else ()
         return [
