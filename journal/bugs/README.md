@@ -521,3 +521,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D303](d303-the-audit-saw-none-of-the-new-bugs.md) | The audit showed none of the bugs that were found in 0.5 | mended |  |
 | [D623](d623-a-killed-process-kept-its-locks.md) | A test of damaged accounts failed now and then | mended |  |
 | [D624](d624-a-name-was-asked-too-soon.md) | Tests asked for a machine's name before it had joined | mended |  |
+| [D753](d753-healing-missed-a-late-drain.md) | The simulator's healing missed a worker that had yet to hear that it must drain | mended |  |

@@ -81,6 +81,10 @@ def test_a_stream_whose_trial_outgrows_the_smaller_of_two_rings_goes_on():
     assert not isinstance(outcome := try_seed(41962, "windowed"), str), outcome
 
 
+def test_a_drain_that_is_asked_for_just_before_the_healing_is_healed_too():
+    assert not isinstance(outcome := try_seed(30001072), str), outcome
+
+
 @pytest.mark.parametrize("seed", [640023, 30000343])
 def test_a_flood_that_hung_up_after_its_rings_were_lost_leaves_no_page_in_use(seed):
     assert not isinstance(outcome := try_seed(seed), str), outcome

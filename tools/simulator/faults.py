@@ -8,6 +8,8 @@ from random import Random
 from msgspec.structs import replace
 
 from relay.backend.interface import Floats, Layers, Rows, Sampling
+from relay.control.keys import drain_key
+from relay.control.plan import Member
 from relay.ring.messages import Job
 from relay.testbed.emulator.network import Impairment
 from tools.simulator.client import Stream
@@ -301,6 +303,11 @@ def heal(sim: Simulation) -> None:
     for name in sim.names:
         node = sim.node(name)
         node.process.resume()
-        if node.refuses if isinstance(node, Front) else node.membership.member.draining:
+        if node.refuses if isinstance(node, Front) else _is_to_drain(sim, node.membership.member):
             sim.crash(name)
         sim.restart(name)
+
+
+def _is_to_drain(sim: Simulation, member: Member) -> bool:
+    """It may have been asked, and have yet to hear."""
+    return member.draining or (key := drain_key(member.peer)) in sim.etcd.snapshot(key).entries
