@@ -17,7 +17,7 @@ from relay.control.changes import precedence
 from relay.control.changes.config import OF_POOL, dashed, typed
 from relay.control.changes.precedence import OF_MODEL
 from relay.control.changes.recipes import Recipe, note_recipe
-from relay.control.joining.catalog import TOKENS_DIGITS, Catalog, Phase, Pool
+from relay.control.joining.catalog import Catalog, Phase, Pool, give_same_tokens
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster
 from relay.control.joining.settings import MOST
@@ -113,14 +113,9 @@ class Planner:
             names = replica.names(replica.open())
         except (UserError, CheckpointError, OSError) as error:
             return plan._replace(remarks=(*plan.remarks, self._going_on_despite(error, base, roster)))
-        has_same_tokens = base and replica.spec.id[:TOKENS_DIGITS] == base.spec[:TOKENS_DIGITS]
-        has_other_copies = len(roster.current_gateways) > 1
-        if (
-            recipe
-            and has_other_copies
-            and not has_same_tokens
-            and self._may_be_damaged(replica, held, recipe)
-        ):
+        has_same_tokens = base and give_same_tokens(replica.spec.id, base.spec)
+        may_replace_copies = len(roster.current_gateways) > 1 and not has_same_tokens
+        if recipe and may_replace_copies and self._may_be_damaged(replica, held, recipe):
             return plan._replace(remarks=(*plan.remarks, _about_other_weights(recipe_for(replica), recipe)))
         namesakes = [pool.lineage for pool in catalog.wanted.values() if set(names) & set(pool.names)]
         if may_move and namesakes and lineage not in namesakes:

@@ -12,7 +12,7 @@ from typing import Any
 
 from relay.control.changes.config import OF_POOL
 from relay.control.changes.recipes import recipe_of
-from relay.control.joining.catalog import TOKENS_DIGITS, Catalog, Phase, Pool
+from relay.control.joining.catalog import Catalog, Phase, Pool, give_same_tokens
 from relay.control.joining.settings import DEFAULTS, MOST, Settings, check_timeouts, choice_of, noting
 from relay.options import LiveOptions, ServingOptions
 
@@ -111,7 +111,7 @@ def _differences(one: Pool, other: Pool | None, catalog: Catalog) -> set[str]:
         return set(FLAGS)
     ours, theirs = ({name: getattr(x, "name", x) for name, x in each.flags.items()} for each in recipes)
     names = {name for name in FLAGS if ours[name] != theirs[name]}
-    is_other_model = one.spec[:TOKENS_DIGITS] != other.spec[:TOKENS_DIGITS] or names.intersection(OF_MODEL)
+    is_other_model = not give_same_tokens(one.spec, other.spec) or names.intersection(OF_MODEL)
     return names.union(OF_MODEL) if is_other_model else names
 
 
