@@ -61,6 +61,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L681](l681-damage-spreads-from-an-old-disk.md) | Damaged weights still spread from a restored gateway | mended |  |
 | [L683](l683-lone-machine-loses-a-commands-model.md) | A lone machine still lost a command's model to one that did not fit | mended |  |
 | [L783](l783-damaged-gguf-header-spread.md) | A damaged header of a GGUF file replaced every sound copy | mended |  |
+| [L830](l830-damaged-first-part-spread.md) | A damaged first part of a split GGUF model still spread | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -206,6 +207,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W760](w760-quote-and-line-break-cut-a-file.md) | A bare quote and then a raw line break cut a guided file | mended |  |
 | [W761](w761-broken-escape-changed-text.md) | A broken `\u` changed free text | mended |  |
 | [W762](w762-number-cut-at-a-comma.md) | A number was cut at a comma or a leading zero | mended |  |
+| [W721](w721-cut-call-in-a-streamed-message.md) | A cut call stayed in a streamed Message | mended |  |
+| [W722](w722-committed-had-unstreamed-arguments.md) | An error's `committed` had arguments that were never streamed | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -306,7 +309,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H325](h325-silence-after-the-last-token.md) | A stream had no keep-alive for 15 s after its last token | mended |  |
 | [H330](h330-what-others-defaults-do.md) | What systemd, the proxies, the SDKs and `fsync` do by default | mended |  |
 | [H351](h351-restarted-worker-fetched-other-layers.md) | A restarted worker fetched layers that were not its own | mended |  |
-| [H365](h365-a-word-that-is-always-a-control-token.md) | A message with a word that is always a control token gets a 400 | **partly mended** |  |
+| [H365](h365-a-word-that-is-always-a-control-token.md) | A message with a word that is always a control token gets a 400 | mended |  |
 | [H369](h369-three-small-breaches.md) | A failed reply lacked its log-probabilities, two tracebacks, and too many bytes of headers | mended |  |
 | [H376](h376-drain-beside-a-stopping-gateway.md) | `relay drain` took the last gateway that served, if the other had had SIGTERM | mended |  |
 | [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that is still being read when its front must exit has no ending | **open** |  |
@@ -379,6 +382,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H764](h764-resume-waits-for-an-empty-pool.md) | A resume waited for a replaced model that had no machine left | mended |  |
 | [H800](h800-smaller-cache-fails-a-stream.md) | A smaller KV cache on the only ring failed an open stream | mended |  |
 | [H801](h801-setting-with-a-workers-full-disk.md) | A setting stopped the only ring if a worker's disk was full | mended |  |
+| [H832](h832-distill-took-the-first-name.md) | `relay distill --url` gave up at the first name that had those weights | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

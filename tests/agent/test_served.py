@@ -373,9 +373,10 @@ def test_damaged_weights_do_not_spread_from_an_old_disk_either(site: Site) -> No
 
 
 @pytest.mark.parametrize("site", [3], indirect=True)
-def test_a_damaged_header_of_a_gguf_file_does_not_spread(site: Site) -> None:
-    write_gguf(file := site.path / "small.gguf", random_model("llama"), fields=PLAIN_TOKENIZER)
-    site.serve(model=file)
+@pytest.mark.parametrize("split", [{}, {"parts": 2, "small_first_shard": True}])
+def test_a_damaged_header_of_a_gguf_file_does_not_spread(site: Site, split: dict) -> None:
+    write_gguf(site.path / "small.gguf", random_model("llama"), fields=PLAIN_TOKENIZER, **split)
+    site.serve(model=(file := min(site.path.glob("small*.gguf"))))
     pools, content, field = site.sealed.catalog.pools, bytearray(file.read_bytes()), b"rope.freq_base"
     content[content.index(field) + len(field) + 7] ^= 4
     file.write_bytes(content)

@@ -24,13 +24,13 @@ PLAIN_TOKENIZER = {
 }
 
 
-def write_gguf(path, model, kinds=("F32",), parts=1, fields=None):
+def write_gguf(path, model, kinds=("F32",), parts=1, fields=None, **options):
     """Its matrices take the `kinds` in turn. The model is left with the weights that were stored."""
     known_as, is_permuted = ARCHITECTURES[model.config.model_type]
     config, architecture = model.config, gguf.MODEL_ARCH[known_as]
     tensors, turns = list(_tensors(model, architecture)), itertools.cycle(kinds)
     most = -(-len(tensors) // parts) if parts > 1 else 0
-    writer = gguf.GGUFWriter(path, gguf.MODEL_ARCH_NAMES[architecture], split_max_tensors=most)
+    writer = gguf.GGUFWriter(path, gguf.MODEL_ARCH_NAMES[architecture], split_max_tensors=most, **options)
     head_width = model.model.layers[0].self_attn.head_dim
     _describe(writer, config, head_width)
     add_fields(writer, fields or {})

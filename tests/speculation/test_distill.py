@@ -192,12 +192,13 @@ def has_loaded(process: psutil.Process) -> bool:
 
 def test_a_cluster_teaches_through_whichever_of_its_models_has_those_weights(monkeypatch) -> None:
     def status(name: str, weights: str, edge: int) -> dict:
-        nodes = [{"ring": 0, "layers": layers} for layers in ([0, edge], [edge, 8])]
-        pools = [{"id": each, "model": each, "is_named": True} for each in "ab"]
+        nodes = [{"ring": 0, "layers": layers} for layers in ([0, edge], [edge, 8]) if layers[0] < 8]
+        pools = [{"id": each, "model": each, "is_named": True} for each in "abc"]
         return {"model": name, "fingerprint": f"weights={weights}", "nodes": nodes, "pools": pools}
 
     toy = open_checkpoint()
-    statuses = {"a": status("older", "other", 2), "b": status("newer", toy.digest(), 5)}
+    statuses = {"a": status("older", "other", 2), "b": status("whole", toy.digest(), 8)}
+    statuses["c"] = status("newer", toy.digest(), 5)
     monkeypatch.setattr(command, "fetch_status", lambda _url, _key, pool="a": json.dumps(statuses[pool]))
 
     assert command._served_at("http://relay", None, toy) == ("newer", [range(5), range(5, 8)])

@@ -146,15 +146,15 @@ def _served_at(url: str, api_key: str | None, checkpoint: "Checkpoint") -> tuple
     whole = json.loads(fetch_status(url, api_key))
     named = {pool["id"]: pool["model"] for pool in whole["pools"] if pool["is_named"]}
     models = (json.loads(fetch_status(url, api_key, id)) for id in named) if len(named) > 1 else [whole]
-    status = next((each for each in models if f"weights={checkpoint.digest()}" in each["fingerprint"]), None)
-    if status is None:
-        names = " and ".join(sorted({whole["model"], *named.values()}))
-        raise UserError(f"the cluster at {url} serves {names}, with other weights than --model")
-    stages = [node for node in status["nodes"] if node["layers"]]
-    split = [range(*node["layers"]) for node in stages if node["ring"] == stages[0]["ring"]]
-    if len(split) < 2:
-        raise UserError(f"the cluster at {url} has no ring of two stages or more, which alone use a drafter")
-    return status["model"], split
+    names = " and ".join(sorted({whole["model"], *named.values()}))
+    problem = f"serves {names}, with other weights than --model"
+    for status in (each for each in models if f"weights={checkpoint.digest()}" in each["fingerprint"]):
+        stages = [node for node in status["nodes"] if node["layers"]]
+        split = [range(*node["layers"]) for node in stages if node["ring"] == stages[0]["ring"]]
+        if len(split) > 1:
+            return status["model"], split
+        problem = "has no ring of two stages or more, which alone use a drafter"
+    raise UserError(f"the cluster at {url} {problem}")
 
 
 def _check_writable(out: Path) -> None:
