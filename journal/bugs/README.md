@@ -209,6 +209,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W762](w762-number-cut-at-a-comma.md) | A number was cut at a comma or a leading zero | mended |  |
 | [W721](w721-cut-call-in-a-streamed-message.md) | A cut call stayed in a streamed Message | mended |  |
 | [W722](w722-committed-had-unstreamed-arguments.md) | An error's `committed` had arguments that were never streamed | mended |  |
+| [W804](w804-two-missed-endings.md) | An answer whose ending is missed twice at the same token counts again | **open** |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
