@@ -36,6 +36,8 @@ The test's synthetic load shows that no share of drafts can reach its bound of 0
 
 So streams that accept badly cost the easy ones less than as many that accept well. The last change breaks the bound on first tokens, and was not kept.
 
+A share of the drafts for each tenant ([T415](t415-no-share-of-the-draft-budget.md)) changes nothing here, where each stream is its own tenant: they still keep 0.59.
+
 ## Test
 
 `tests/known_issues/test_speculation.py` has the same load with synthetic drafts, and is expected to fail: the easy streams keep 0.59, and it asks for 0.8.

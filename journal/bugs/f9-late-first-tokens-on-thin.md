@@ -74,3 +74,6 @@ So that cap now applies, but only while the link is thought to be over half busy
 | The worst run with speculation over the best without, before and now | 1.31, 1.21 | 1.34, **1.26** |
 
 Every pair keeps the bound of 1.25. The stall itself is left, and so the stricter measure can still just miss. `steady` on `thin` is as fast as it was.
+
+Since a step's pace counts its batch's own bytes ([F740](f740-small-batches-overfill-a-link.md)), seeds 12 to 23 give 1.14 for the worst pair, and 1.21 by the stricter measure. Seeds 0 to 7 keep the bound too.
+So no seed is known to miss. But the stall is still there, and no run on real processes has been repeated.

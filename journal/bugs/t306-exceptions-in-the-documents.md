@@ -15,7 +15,7 @@ An independent review listed 49 places where the documents had come to promise l
 | A weight under 1 counts as 1 (P114) | [T562](t562-weights-under-one.md), mended |
 | A stage goes home only after 160 s (P47) | [T46](t46-home-after-a-false-alarm.md), mended |
 | New requests are served after SIGTERM (P35) | [T304](t304-requests-served-after-sigterm.md) |
-| A short conversation may be computed again (P112) | [T563](t563-short-conversations-leave-their-pages.md), mended for chats |
+| A short conversation may be computed again (P112) | [T563](t563-short-conversations-leave-their-pages.md), mended |
 | A repair is later after a false alarm (P41) | [T564](t564-slower-repair-after-a-false-alarm.md), mended for a kill |
 | A straggler is kept if every spare is smaller (P45) | [T565](t565-straggler-with-only-smaller-spares.md): two promises conflict |
 | The other of two cells keeps 0.54 (P105) | [T305](t305-the-other-of-two-cells.md): likewise |
@@ -29,18 +29,30 @@ An independent review listed 49 places where the documents had come to promise l
 
 Those on keys, usage, answers and changes of model have their own files, in [the index](README.md). [Limits that have no fix](../limits.md) has the flipped bit, the old disk and the authority's key.
 
-## What is left, with no attempt made
+## A drained gateway counted as one of its cell's (P118, P307)
 
-- One tenant's stored pages can evict another's (P61). [A share for each](../limits.md#one-tenants-stored-pages-evict-anothers) would need files that show whose they are.
-- Texts that take under 150 ms are not stored, since reading one costs a trip. Those that ended five minutes before a move stay on the old disk, since a copy would outlive their expiry (P61, P65).
-- A drained gateway counts as its cell's until it stops (P118). A drain of the cell's last one is refused, so that fails no request.
-- The gain of speculation was 2.73, for 2.75 (P102). It needs 32 quiet cores to measure.
-- A gateway that is catching up says why only on its terminal (P32).
-- A resumed reply, but for a streamed chat, repeats the tool call in which it was cut (P26).
-- A lone front takes the keys of whichever gateway it uses, if their `--api-keys` differ (P80).
-- An upgrade with no failed request needs spares and a load balancer, and a replaced model's streams get an hour (P89, P90).
-- The Compose file and the systemd unit have never been run (P95).
+That is mended. Among several cells, the gateway that shares them out looks in etcd every 30 s. One that was draining at two looks keeps its cells, for its open streams, but no longer counts.
+`test_a_cell_gets_another_gateway_for_one_that_is_drained_which_keeps_its_streams` has the decision. It costs one read of each cell in that time, and has not been run on real processes.
+
+## What is left
+
+Each of these was reasoned through, and no fix was built.
+
+| exception | why it stays | expected failure |
+|---|---|---|
+| One tenant's stored pages evict another's (P61) | P65 bounds the disk, so once texts exceed it, somebody's next turn misses. [A share for each](../limits.md#one-tenants-stored-pages-evict-anothers) is possible, but needs files that show whose they are. It would also cut the longest context first, which is the one that P61 is for. | yes |
+| Texts that take under 150 ms are not stored (P61) | Loading one costs a trip, which is longer than computing it. P61 speaks of long contexts. | yes |
+| A text that ended five minutes before a new spare came stays on the old disk (P61) | A copy begins a new term, and would outlive P65's 24 hours. Sending each page's age would mend that, with a new message. But a move would then copy up to 20 GB within its 60 s. | yes |
+| A turn of a few tokens computes over 1.2 times those (P112) | The last turn's unfinished page has no key, so up to 15 rows are computed again. | yes |
+| A gateway with keys gives no 503 while it catches up (P32) | P294 says that its port stays closed. Both cannot hold, and we keep the one on security. | yes |
+| A resumed Message or Response repeats the call in which it was cut (P26) | P173 promises just that, since their clients cannot join two halves of a block. | yes |
+| A replaced model's streams get an hour (P90) | P267 promises the machines back after that hour. For a longer stream both cannot hold. | yes |
+| A lone front takes the keys of whichever gateway it uses (P80) | P80 says that a file holds on its own gateway. Where files differ, it asks for no one answer. | none: it is no miss |
+| An upgrade with no failed request needs spares and a load balancer (P89) | P89 is given machines for two rings. A client that knows one address cannot be answered while that process is down. | none |
+| Only a running worker deletes old pages (P65) | Nothing can delete a file on a machine that is off. | none |
+| The gain of speculation was 2.73, for 2.75 (P102) | It is 2.85 in virtual time, so only 32 quiet cores can show it. | none |
+| The Compose file and the systemd unit have never been run (P95) | That is a gap in testing. No miss is known. | none |
 
 ## Test
 
-`test_a_tenants_stored_text_outlasts_anothers_flood_of_long_texts` is expected to fail. The rest of that list has none.
+The first four are in `tests/known_issues/test_time.py`, and the next three in `tests/known_issues/test_exceptions.py`.

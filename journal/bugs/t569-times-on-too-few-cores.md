@@ -25,4 +25,6 @@ None. Give each node a core of its own.
 
 ## Test
 
-`test_a_handover_and_a_lost_stage_keep_their_bounds_on_machines_that_wait_for_a_core` is expected to fail, and passes with no pauses in `tests/simulator/test_partners.py`. No test shows the last three rows.
+`test_a_handover_and_a_lost_stage_keep_their_bounds_on_machines_that_wait_for_a_core` is expected to fail, and passes with no pauses in `tests/simulator/test_partners.py`.
+So is `test_a_stage_lost_in_a_flood_keeps_its_bound_on_machines_that_wait_for_a_core`: its gap is 5.0 s, and it keeps the bound with no pauses.
+No test shows the last two rows. They need a gateway's own work, which virtual time does not count, and a test in real time would fail only on a slow machine.

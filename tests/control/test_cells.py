@@ -8,6 +8,7 @@ import pytest
 
 from relay.control.changes.growth import (
     admission,
+    draining_gateways,
     may_regroup,
     opening,
     regrouping,
@@ -187,6 +188,22 @@ def test_every_gateway_holds_a_lone_pool_and_a_cell_whose_own_are_lost_gets_othe
     roster = roster.merge(Roster(catalog=staffing_with_gateways(roster, POOL.id, first)))
 
     assert all(len(own := gateways_of(roster, id)) == 2 and own <= first for id in cells(roster))
+
+
+def test_a_cell_gets_another_gateway_for_one_that_is_drained_which_keeps_its_streams():
+    live = set(names(4))
+    roster = FOUNDED.merge(Roster(gateways={each: Gateway(1, each, "") for each in live}))
+    roster = regrouped(roster.merge(Roster({each: each for each in names(150)})), Shape(4))
+    roster = roster.merge(Roster(catalog=staffing_with_gateways(roster, POOL.id, live)))
+    name = min(gateways_of(roster, POOL.id))
+    core = Member(Peer(f"{name}-gateway", 1, site_of(name), ""), "gateway", 0, "", draining=True)
+    drained = draining_gateways([View({core.peer.name: core})])
+
+    roster = roster.merge(Roster(catalog=staffing_with_gateways(roster, POOL.id, live, drained)))
+
+    assert [len(gateways_of(roster, id) - {name}) for id in cells(roster)] == [2, 2]
+    assert name in gateways_of(roster, POOL.id)
+    assert staffing_with_gateways(roster, POOL.id, live, drained) == Catalog()
 
 
 def test_a_new_cell_takes_gateways_from_the_others_and_changes_nothing_else():

@@ -3,15 +3,17 @@
 from statistics import median
 
 import pytest
+from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job
+from relay.store.page_store import OFFERED_FOR_S
 from tests.known_issues.marks import known_issue
 from tests.simulator import cells, stored_pages
-from tests.simulator.busy_machines import BOUNDS_S, gap_of_300_streams_s
+from tests.simulator.busy_machines import BOUNDS_S, gap_of_300_streams_s, keep_pausing
 from tests.simulator.false_alarms import after_false_alarms
 from tests.simulator.floods import audits_flood, cold_cluster
-from tests.simulator.load import cluster, job
+from tests.simulator.load import cluster, job, longest_gap_s
 from tests.simulator.prompts import cached_tokens, text
 from tests.simulator.stories import assert_unnoticed
 from tests.simulator.twins import slow_down, twins_gap_s
@@ -116,6 +118,58 @@ def test_a_tenants_stored_text_outlasts_anothers_flood_of_long_texts():
     assert cached_tokens(sim, own) > 700
 
 
+@known_issue("T306")
+def test_a_text_that_is_quick_to_compute_is_found_after_a_restart():
+    sim = cluster(40e-6, spares=0)
+    sim.submit_job(own := Job("tenant", text("own", 400), 1, Sampling(1)))
+    sim.finish()
+    sim.run_for(2)
+
+    stored_pages.restart(sim)
+
+    assert cached_tokens(sim, own) > 300
+
+
+@known_issue("T306")
+def test_a_text_that_ended_long_before_a_move_is_found_after_it():
+    sim = stored_pages.cluster(stages=2, spares=1)
+    sim.submit_job(own := Job("tenant", text("own", 400), 1, Sampling(1)))
+    sim.finish()
+    sim.run_for(OFFERED_FOR_S + 10)
+    for spare in sim.workers.keys() - {sim.stage(0), sim.stage(1)}:  # They had been sent its pages.
+        sim.crash(spare)
+        sim.disks[spare].files.clear()
+        sim.restart(spare)
+    sim.run_for(10)
+
+    sim.drain(name := sim.stage(0))
+    sim.run_until(lambda: sim.stage(0) != name and sim.is_whole)
+
+    assert cached_tokens(sim, own) > 300
+
+
+@known_issue("T306")
+def test_a_turn_of_a_few_tokens_computes_little_more_than_those():
+    sim = cluster(40e-6)
+    sim.submit(text("talk", 300), 1)
+    sim.finish()
+
+    assert 320 - cached_tokens(sim, replace(sim.streams[0].job, prompt=text("talk", 320))) <= 1.2 * 20
+
+
 @known_issue("T569")
 def test_a_handover_and_a_lost_stage_keep_their_bounds_on_machines_that_wait_for_a_core():
     assert all(gap_of_300_streams_s(fault, paused_share=0.7) <= bound_s for fault, bound_s in BOUNDS_S)
+
+
+@known_issue("T569")
+def test_a_stage_lost_in_a_flood_keeps_its_bound_on_machines_that_wait_for_a_core():
+    sim = audits_flood(seed=0, for_s=40, until_begun=False, spares=1)
+    sim.run_for(25)
+    keep_pausing(sim, paused_share=0.7, for_s=15)
+    sim.run_for(2)
+
+    sim.crash(sim.stage(2))
+    sim.run_for(15)
+
+    assert longest_gap_s(sim.streams) <= 3.5

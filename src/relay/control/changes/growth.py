@@ -1,6 +1,6 @@
 """The changes to the catalog by which a model grows into cells, and each cell keeps its gateways."""
 
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from functools import reduce
 
 from relay.control.changes.sight import Sight
@@ -17,7 +17,7 @@ from relay.control.joining.cells import (
     share_surplus,
     within_quota,
 )
-from relay.control.joining.roster import Roster
+from relay.control.joining.roster import Roster, machine_of
 from relay.control.plan import View
 
 
@@ -109,11 +109,23 @@ def regrouping(roster: Roster, pool: str, shape: Shape, views: Mapping[str, View
     return _moving(catalog, pool, moves).merge(catalog.advance(emptied, Phase.CLOSED))
 
 
-def staffing_with_gateways(roster: Roster, pool: str, live: Set[str]) -> Catalog:
-    """The first cell begins with them all, and a new one takes its few from the others."""
+def draining_gateways(views: Iterable[View]) -> set[str]:
+    members = (member for view in views for member in view.members.values())
+    return {machine_of(each.peer.name) for each in members if each.role == "gateway" and each.draining}
+
+
+def staffing_with_gateways(
+    roster: Roster, pool: str, live: Set[str], drained: Set[str] = frozenset()
+) -> Catalog:
+    """The first cell begins with them all, and a new one takes its few from the others.
+
+    Those that are `drained` keep their cells, for the streams that they still have, but do not count.
+    """
     catalog, cells = roster.catalog, roster.catalog.cells_of(pool)
     recorded = {id: set(catalog.holders[id].gateways) for id in cells if id in catalog.holders}
     if len(cells) == 1 and not recorded:
         return Catalog()
-    shared = share_out({id: recorded.get(id, live if id == pool else ()) for id in cells}, live)
+    held = {id: recorded.get(id, live if id == pool else set()) for id in cells}
+    serving = (live - drained) or live
+    shared = {id: own | (held[id] & (live - serving)) for id, own in share_out(held, serving).items()}
     return catalog.hold({id: own for id, own in shared.items() if own != recorded.get(id)})
