@@ -41,10 +41,27 @@ The link's meter alone gave 0.955 for 9042, and 0.961 for 9192.
 
 Misses were rare before, too, so the last row alone shows little.
 
-## What is left
+## A second fix
 
 In 9070, wrong drafts delay a token by 21 ms. It then waits behind a prompt, and its answer of eight tokens loses 13%. In 10125 a request's first token comes a tick of 0.1 s later, with a small KV cache.
-Any delay does that. With speculation off on both sides, making every cost and hop 2% longer gives 0.940 and 0.958. Only sending no unproven draft would rule it out.
+Any delay does that. With speculation off on both sides, making every cost and hop 2% longer gives 0.940 and 0.958.
+
+Each had a cause that could go. A new ring's price for drafts started high, but fell within 1.5 s, in which 9070 commits four tokens. So it drafted on a prior of one in five, where the truth is one in 64.
+That fall now also takes 64 tokens, of which an accepted draft counts for 17. And a request that lacks pages is now tried again as soon as one of its gateway's streams reaches its `max_tokens`, and not at the next tick.
+
+| the slowest stream, over off | 9070 | 10125 |
+|---|---|---|
+| Before | 0.948 | 0.948 |
+| With no wait for a tick | 0.948 | 0.968 |
+| With the longer slow start too | 1.000 | 0.991 |
+
+A least price of 1.5 over the shortest answer's tokens also mended both. But it cost short answers 3% of their speed and would never end, so it was not kept.
+Running the old seeds again also found a third miss, of 0.900: [F740](f740-small-batches-overfill-a-link.md).
+
+## What is left
+
+A drawn ring's figure is the mean of three pairs. A single pair with answers of eight tokens can still miss by luck: one of 10073's makes 0.909, though only one draft leaves while its link is full.
+The real run with a 360M sibling at 32 streams has not been repeated.
 
 ## Tried
 
@@ -58,7 +75,7 @@ Any delay does that. With speculation off on both sides, making every cost and h
 ## Test
 
 `tests/ring/test_cost_meter.py` has the links, `tests/simulator/test_floor_at_random.py` the seeds, and `tests/simulator/test_slowest_stream.py` the eight tokens.
-`tests/known_issues/test_speculation.py` has 9070 and 10125, and is expected to fail.
+`tests/known_issues/test_speculation.py` has the single pairs of 10073, and is expected to fail.
 
 ## Cost
 
@@ -72,3 +89,6 @@ All of this is in virtual time, and with the fixes for F9 and F13.
 
 A very short answer has little reserve, so on a ring of up to 100 streams it holds the others' drafts back while it runs. With one of 4 tokens every 3 s,
 32 streams of `steady` lose 12% of their speed, and with one of 16 tokens, 9%. Where all answers have eight tokens and one is never guessed, a gain of 1.45 fell to about 1.1.
+
+After the second fix, a lone stream on a new or repaired ring sends only its likelier drafts until about four have been accepted. With a slow start twice as long as was kept,
+the 155 drawn rings with answers of 8 or 16 tokens gained 1.07 times, for 1.09.

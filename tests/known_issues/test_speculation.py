@@ -12,8 +12,15 @@ from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
 from relay.testbed.traffic.workload import Request
 from tests.known_issues.marks import known_issue
+from tests.simulator.floor import FLOOR, draw, one_pair
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
+
+
+@known_issue("F300")
+def test_short_answers_on_a_full_link_keep_up_with_off_in_every_pair():
+    """Any change may spare one pair, so many count together."""
+    assert all(min(one_pair(draw(10073), arrivals)) >= FLOOR for arrivals in range(40))
 
 
 def traces(kind: str, seeds: range, prompt_tokens: int, hit_rate: float) -> list[Trace]:

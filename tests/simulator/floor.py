@@ -161,15 +161,17 @@ def _run(case: Case, mode: str, known: list[list[int]], arrivals: int) -> tuple[
     return Speeds(median(each), min(each), total), [stream.tokens for stream in streams]
 
 
+def one_pair(case: Case, arrivals: int) -> Speeds:
+    off, tokens = _run(case, "off", [[]] * case.streams, arrivals)
+    on, own_tokens = _run(case, "adaptive", tokens, arrivals)
+    if own_tokens != tokens:
+        raise RuntimeError(f"speculation changed the tokens of {case}")
+    return Speeds(*(ours / theirs for ours, theirs in zip(on, off, strict=True)))
+
+
 def on_over_off(case: Case) -> Speeds:
     """Each pair is on new rings. Which streams share a batch is luck, and moves one pair by up to a tenth."""
-    pairs = []
-    for arrivals in range(PAIRS):
-        off, tokens = _run(case, "off", [[]] * case.streams, arrivals)
-        on, own_tokens = _run(case, "adaptive", tokens, arrivals)
-        if own_tokens != tokens:
-            raise RuntimeError(f"speculation changed the tokens of {case}")
-        pairs.append([ours / theirs for ours, theirs in zip(on, off, strict=True)])
+    pairs = [one_pair(case, arrivals) for arrivals in range(PAIRS)]
     return Speeds(*map(mean, zip(*pairs, strict=True)))
 
 

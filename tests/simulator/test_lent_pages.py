@@ -36,7 +36,7 @@ def test_no_chat_waits_long_behind_a_prompt_that_fills_a_slow_rings_cache(kinds,
 
     assert_exact_and_freed(sim)
 
-    assert longest_wait_s(small) < PREFILL_S / 3
+    assert longest_wait_s(small) <= 15
     assert longest_wait_s([large]) < 1.5 * PREFILL_S
 
 
