@@ -1,6 +1,6 @@
 # H593: An `enum` of labels such as `technical_support` failed with small models
 
-State: mended. It was never released.
+State: mended as far as P124 allows: one request of the six still fails, and must. It was never released.
 
 ## How it showed
 

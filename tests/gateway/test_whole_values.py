@@ -190,9 +190,11 @@ TOO_SHORT = [
 @EACH_FORMAT
 @pytest.mark.parametrize("label", ["technical_support", "technical support", "technical2"])
 def test_a_label_that_the_model_was_driven_to_is_completed_wherever_it_stops(gateway_for, form, label):
-    call = call_of(form, {"p": "App"})
+    call, labels = call_of(form, {"p": "App"}), [label, label.replace("technical", "billing")]
 
-    assert delivered(gateway_for(form), call, {"enum": [label]}, "required") == [{"p": label}]
+    found = delivered(gateway_for(form), call, {"enum": labels}, "required")
+
+    assert found in ([{"p": each}] for each in labels)
 
 
 @EACH_FORMAT

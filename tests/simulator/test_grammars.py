@@ -131,6 +131,7 @@ def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim, engine, 
     sim.network.message_faults.chance = 0.05
     streams = [sim.submit_job(job_for(engine(draw(seed)), seed, 80)) for seed in range(6)]
     sim.run_until(lambda: all(len(stream.tokens) > 8 or stream.is_invalid for stream in streams))
+    assert sum(not stream.is_invalid for stream in streams) >= 3
     sim.crash("gateway-0" if victim == "gateway" else sim.stage(victim))
     sim.finish()
     assert_as_unsplit(sim)
