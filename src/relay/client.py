@@ -8,6 +8,7 @@ Output is a function of the request and its seed, so the tokens received so far 
 checkpoint. When a stream breaks, the client sends them to another gateway, which goes on from there.
 """
 
+import copy
 import itertools
 import json
 import random
@@ -19,6 +20,7 @@ from typing import Any, Self
 
 import httpx
 
+from relay.transport.bearer import bare_key
 from relay.transport.http_client import client_for
 
 CONNECT_S = 3.0
@@ -83,7 +85,7 @@ class Client:
         self._preferred = 0  # The gateway that last worked.
         connect = partial(
             client_for,
-            headers={"Authorization": f"Bearer {api_key}"} if api_key else {},
+            headers={"Authorization": f"Bearer {key}"} if (key := bare_key(api_key)) else {},
             timeout=httpx.Timeout(STATUS_S, connect=CONNECT_S),
             limits=httpx.Limits(max_connections=None),
             trust_env=trust_env,
@@ -105,14 +107,13 @@ class Client:
         """Stream one choice from /v1/completions. The options are that route's fields."""
         if not isinstance(prompt, str) and not all(isinstance(token, int) for token in prompt):
             raise ValueError("the client streams one prompt: text, or its token ids")
-        return self._stream("/v1/completions", {"prompt": prompt, **options})
+        return self._stream("/v1/completions", _streamed({"prompt": prompt, **options}))
 
     def chat(self, messages: Sequence[Mapping[str, object]], **options: object) -> Iterator[Chunk]:
         """Stream one choice from /v1/chat/completions. The options are that route's fields."""
-        return self._stream("/v1/chat/completions", {"messages": messages, **options})
+        return self._stream("/v1/chat/completions", _streamed({"messages": messages, **options}))
 
-    def _stream(self, path: str, fields: Mapping[str, Any]) -> Iterator[Chunk]:
-        body = _streamed(fields)
+    def _stream(self, path: str, body: dict[str, Any]) -> Iterator[Chunk]:
         received: list[int] = []
         give_up_s: float | None = None
         with_other_models: set[int] = set()
@@ -145,7 +146,12 @@ class Client:
                     time.sleep(RETRY_PAUSE_S)
 
     def _read(self, url: str, path: str, body: Mapping[str, object]) -> Iterator[Chunk]:
-        with self._http[url].stream("POST", url + path, json=body) as response:
+        # UTF-8 cannot carry half a character, but Python's escape for one is also JSON's.
+        content = json.dumps(body, ensure_ascii=False, separators=(",", ":")).encode(
+            errors="backslashreplace"
+        )
+        headers = {"Content-Type": "application/json"}
+        with self._http[url].stream("POST", url + path, content=content, headers=headers) as response:
             if response.status_code != 200:
                 raise _refusal(response)
             response.request.extensions["timeout"]["read"] = SILENCE_S
@@ -178,12 +184,13 @@ def _chunk(event: Mapping[str, Any], choice: Mapping[str, Any]) -> Chunk:
 
 
 def _streamed(fields: Mapping[str, Any]) -> dict[str, Any]:
+    """It shares nothing with the caller, who may add to a conversation while its reply is being resumed."""
     if fields.get("n") not in (None, 1) or fields.get("resume") is not None:
         raise ValueError("the client streams one choice, and resumes it by itself")
     body = {**fields, "stream": True, "return_token_ids": True}
     if _asks_for_usage(fields):
         body["stream_options"] = {**fields["stream_options"], "continuous_usage_stats": True}
-    return body
+    return copy.deepcopy(body)
 
 
 def _asks_for_usage(body: Mapping[str, Any]) -> bool:

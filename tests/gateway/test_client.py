@@ -72,6 +72,19 @@ def test_predicted_tokens_are_counted_once_the_output_is_whole(client):
     assert {count for each in others for count in each.usage["completion_tokens_details"].values()} == {0}
 
 
+def test_half_a_character_is_sent_for_the_gateway_to_replace(client):
+    def answer(text: str) -> list[int]:
+        chunks = client.chat([{"role": "user", "content": text}], max_tokens=8, seed=1)
+        return [token for chunk in chunks for token in chunk.token_ids]
+
+    assert answer("caf\xe9\\\ud83d") == answer("caf\xe9\\\ufffd")
+
+
+def test_a_number_that_json_lacks_is_refused_like_any_bad_request(client):
+    with pytest.raises(RelayError):
+        list(client.complete(PROMPT, temperature=float("inf")))
+
+
 def test_a_null_counts_as_absent(client):
     assert list(client.complete(PROMPT, max_tokens=1, n=None, resume=None))[-1].finish_reason
 

@@ -116,3 +116,49 @@ def test_a_stream_is_given_up_only_if_every_gateway_has_another_model(monkeypatc
             with pytest.raises(RelayError, match="another model's"):
                 list(client.complete("a"))
     assert sorted(asked) == [1, 2, 3]
+
+
+def test_every_try_sends_the_request_as_it_was_when_the_caller_made_it(monkeypatch):
+    bodies = []
+
+    def reply(_, request: httpx.Request) -> httpx.Response:
+        bodies.append(json.loads(request.content))
+        choice = CHOICE if "resume" in bodies[-1] else CHOICE | {"finish_reason": None}
+        return httpx.Response(200, content=event(ENDING | {"choices": [choice]}))
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", reply)
+    history, stops = [{"role": "user", "content": "hi"}], ["."]
+
+    with Client(["http://127.0.0.1:1", "http://127.0.0.1:2"]) as client:
+        chunks = client.chat(history, stop=stops)
+        history[0]["content"] = "another question"
+        for chunk in chunks:
+            history.append({"role": "assistant", "content": chunk.text})
+            stops.clear()
+
+    asked = [{"role": "user", "content": "hi"}], ["."]
+    assert [(each["messages"], each["stop"]) for each in bodies] == [asked, asked]
+
+
+@pytest.mark.parametrize("key", ["secret\n", "\ufeffsecret\r\n"])
+def test_a_key_is_sent_without_what_its_file_left_on_it(monkeypatch, key):
+    sent = []
+
+    def reply(_, request: httpx.Request) -> httpx.Response:
+        sent.append(request.headers["authorization"])
+        return httpx.Response(200, content=event(ENDING))
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", reply)
+
+    with Client("http://127.0.0.1:1", key) as client:
+        list(client.complete("a"))
+
+    assert sent == ["Bearer secret"]
+
+
+@pytest.mark.parametrize("key", ["secret\nsecret", "secret\u2026"])
+def test_a_key_that_no_header_can_carry_is_refused_at_once_and_not_shown(key):
+    with pytest.raises(ValueError, match="one line of plain ASCII") as refusal:
+        Client("http://127.0.0.1:1", key)
+
+    assert "secret" not in str(refusal.value)

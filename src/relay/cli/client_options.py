@@ -1,12 +1,12 @@
 """The options of every command that talks to a running gateway."""
 
-import string
 from typing import Annotated
 from urllib.parse import urlsplit
 
 from typer import BadParameter, Option
 
 from relay.options import listed
+from relay.transport.bearer import bare_key
 
 DEFAULT_URL = "http://127.0.0.1:8000"
 
@@ -31,10 +31,10 @@ def _first(urls: str) -> str:
 
 
 def checked_key(key: str | None) -> str | None:
-    """A file of variables may leave a line's end or a byte order mark on it, which no header can carry."""
-    if (key := key and key.strip(f"{string.whitespace}\ufeff")) and not (key.isascii() and key.isprintable()):
-        raise BadParameter("an API key is one line of plain ASCII; copy it again")
-    return key
+    try:
+        return bare_key(key)
+    except ValueError as error:
+        raise BadParameter(str(error)) from None
 
 
 Url = Annotated[str, Option(envvar="RELAY_URL", callback=_first, help="Any gateway of the cluster.")]
