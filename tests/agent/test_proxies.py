@@ -121,8 +121,44 @@ def test_nginx_passes_over_a_dead_machine_for_a_command_too(tmp_path):
         assert wait_until(lambda: all_are_answered(f"{url}/admin/keys", 50), 120)  # nginx's own limit is 60.
 
 
+@pytest.mark.parametrize("method", ["DELETE", "PUT", "POST"])
+def test_nginx_gives_no_other_front_a_command_that_one_has_dropped(tmp_path, method):
+    with (
+        ThreadingHTTPServer((LOOPBACK, 0), Dropping) as dropping,
+        proxy_before("nginx.conf", dropping.socket, tmp_path) as url,
+    ):
+        Thread(target=dropping.serve_forever, daemon=True).start()
+        try:
+            assert wait_until(lambda: all_are_answered(f"{url}/admin/keys"), 120)  # A question goes on.
+            assert wait_until(lambda: command(method, url).status_code == 502, 60)
+        finally:
+            dropping.shutdown()
+
+
+def test_nginx_gives_another_front_a_command_that_the_first_never_got(tmp_path):
+    with socket.socket() as closed:
+        closed.bind((LOOPBACK, 0))
+        with proxy_before("nginx.conf", closed, tmp_path) as url:
+            assert wait_until(lambda: all_are_answered(f"{url}/admin/keys"), 120)
+
+            assert [command("DELETE", url).status_code for _ in range(4)] == [503] * 4
+
+
+def command(method: str, url: str) -> httpx.Response:
+    return httpx.request(method, f"{url}/admin/keys/1", timeout=60, trust_env=False)
+
+
+class Dropping(BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        self.close_connection = True
+
+    do_DELETE = do_PUT = do_POST = do_GET
+
+
 class Unhealthy(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.send_response(503)
         self.send_header("Retry-After", "1")
         self.end_headers()
+
+    do_DELETE = do_PUT = do_POST = do_GET
