@@ -81,3 +81,25 @@ def test_a_shorter_request_with_the_same_prompt_does_not_say_where_this_ones_was
     reply = gateway.http.post("/v1/completions", json=BODY | {"resume": {"token_ids": [7]}})
 
     assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]
+
+
+@pytest.mark.parametrize("began_under", [64, 128])
+def test_a_stream_that_broke_before_its_first_token_is_told_to_wait_for_a_larger_cache(gateway, began_under):
+    gateway.cache_slots = [began_under]
+    fingerprint = gateway.http.post("/v1/completions", json=BODY).json()["system_fingerprint"]
+    gateway.cache_slots = [48]
+
+    resume = {"token_ids": [], "system_fingerprint": fingerprint}
+    reply = gateway.http.post("/v1/completions", json=BODY | {"resume": resume})
+
+    assert (reply.status_code, reply.json()["error"]["code"]) == (503, "cache_too_small")
+
+
+def test_such_a_stream_goes_on_with_its_first_room_if_its_prompt_fits(gateway):
+    fingerprint = gateway.http.post("/v1/completions", json=BODY).json()["system_fingerprint"]
+    gateway.cache_slots = [62]
+
+    resume = {"token_ids": [], "system_fingerprint": fingerprint}
+    reply = gateway.http.post("/v1/completions", json=BODY | {"resume": resume})
+
+    assert (reply.status_code, gateway.terms.room_slots) == (200, 64)

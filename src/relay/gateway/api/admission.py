@@ -58,7 +58,7 @@ class AdmissionControl:
         needed = self._needed_slots(request)
         if request.is_by_tokens_alone and request.must_fit:
             return replace(request, room_slots=_longest(request))
-        if request.has_fingerprint or request.resumed:
+        if request.has_begun:
             return replace(request, room_slots=min(needed, request.began_under or needed))
         if not (request.cut_to or self.cluster.cache_slots):
             # We cannot tell. Unless all of it had to fit, the core that accepts it is to say.
@@ -86,10 +86,12 @@ class AdmissionControl:
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse one whose choices could never all fit, each with its whole prompt."""
         longest = max(len(prompt.job.prompt) for prompt in request.prompts)
-        if request.resumed and self.context <= longest < self._most_context:
+        if request.has_begun and self.context <= longest < self._most_context:
             raise error_for(Reason.CACHE_TOO_SMALL)
         must_fit = (
-            request.prompts[0].stop_criteria.max_tokens if request.must_fit and not request.resumed else None
+            request.prompts[0].stop_criteria.max_tokens
+            if request.must_fit and not request.has_begun
+            else None
         )
         room_for_output("prompt", longest, must_fit, self.context)
         slots = sum(self.cluster.cache_slots)

@@ -93,6 +93,11 @@ class ParsedRequest(Struct, frozen=True, tag=True):
         return self.prompts[0].job.tenant
 
     @property
+    def has_begun(self) -> bool:
+        """It resumes an answer that was admitted once, even if that has no token yet."""
+        return bool(self.resumed) or self.has_fingerprint
+
+    @property
     def is_by_tokens_alone(self) -> bool:
         """It resumes an answer, and does not say on which model or under what KV cache that began."""
         return bool(self.resumed) and not self.has_fingerprint

@@ -146,7 +146,7 @@ class RequestHandler(Response):
         if isinstance(failure, StreamError):
             if failure.reason is Reason.UNAVAILABLE and failure.problem:
                 return not_serving(failure.problem, to_operator=False)
-            if failure.reason is Reason.TOO_LARGE and self._request.resumed:  # It once had room.
+            if failure.reason is Reason.TOO_LARGE and self._request.has_begun:  # It once had room.
                 return error_for(Reason.CACHE_TOO_SMALL)
             return error_for(failure.reason, failure.retry_after_s)
         # Even after a mistake of ours, the client is owed its prefix.
