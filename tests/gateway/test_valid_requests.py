@@ -11,6 +11,7 @@ from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from tests.gateway.conversations import CHECKPOINT, HELLO, prompt
 from tests.gateway.conversations import served as served
+from tests.gateway.readings import connect
 from tests.gateway.scripted import ScriptedGateway
 
 MODEL = ServedModel(CHECKPOINT)
@@ -96,6 +97,9 @@ def test_a_field_that_may_change_the_answer_is_still_refused(fields):
         ({"reasoning": {"max_tokens": 99}}, "True,"),
         ({"think": "low"}, "True,low"),
         ({"reasoning": {"effort": "none"}}, "False,none"),
+        ({"reasoning": {"effort": "none"}, "reasoning_effort": "high"}, "False,none"),
+        ({"reasoning": {"effort": "high"}, "think": "none"}, "False,none"),
+        ({"thinking": {"type": "enabled", "budget_tokens": 0}}, "False,"),
         ({"reasoning": {"enabled": True}}, "True,"),
         ({"think": False, "chat_template_kwargs": {"enable_thinking": True}}, "True,"),
     ],
@@ -286,3 +290,11 @@ def test_a_required_value_that_no_listed_uri_fits_is_refused_at_once():
     reply = ScriptedGateway(MODEL).http.post("/v1/completions", json={"prompt": "a", "guided_json": schema})
 
     assert reply.status_code == 400 and "allows no value" in reply.text
+
+
+@pytest.mark.parametrize("route", ["/props", "/tokenizer_info"])
+def test_the_only_model_is_not_described_under_anothers_name(cluster, route):
+    with connect(cluster.url) as http:
+        own = http.get("/v1/models").json()["data"][0]["id"]
+
+        assert [http.get(route, params={"model": name}).status_code for name in (own, "x")] == [200, 404]

@@ -186,6 +186,10 @@ class Thinking(Body):
     budget_tokens: int | None = None
     clear_thinking: bool | None = None  # For GLM's template.
 
+    @property
+    def is_on(self) -> bool:
+        return self.type != "disabled" and self.budget_tokens != 0
+
 
 class ReasoningOptions(Body):
     """Those of Responses, and OpenRouter's."""
@@ -229,16 +233,14 @@ class Conversation(ModelBody):
 
     @property
     def effort(self) -> str | None:
-        return (
-            self.reasoning_effort
-            or self.reasoning.effort
-            or (self.think if isinstance(self.think, str) else None)
-        )
+        given = (self.reasoning_effort, self.reasoning.effort, self.think)
+        efforts = [each for each in given if each and isinstance(each, str)]
+        return "none" if "none" in efforts else next(iter(efforts), None)
 
     @property
     def thinks(self) -> bool | None:
         """None leaves it to the template. A switch that is off outweighs an effort, and any that is on."""
-        thinking = self.thinking.type != "disabled" if isinstance(self.thinking, Thinking) else self.thinking
+        thinking = self.thinking.is_on if isinstance(self.thinking, Thinking) else self.thinking
         by_effort = self.effort and self.effort != "none"
         budgets = (self.reasoning.max_tokens, *(getattr(self, name) for name in THINKING_BUDGETS))
         by_budgets = (each != 0 for each in budgets if each not in (None, -1))

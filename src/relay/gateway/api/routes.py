@@ -118,13 +118,18 @@ class Api:
         return JSONResponse(_card(name, await self._models.named(name)))
 
     async def properties(self, model: str | None = None) -> Response:
-        chosen = await self._models.choose(Addressee(model))
+        chosen = await self._described(model)
         return JSONResponse(llama_cpp.properties(chosen.facts, chosen.admissions.context))
 
     async def tokenizer_info(self, model: str | None = None) -> Response:
-        facts = (chosen := await self._models.choose(Addressee(model))).facts
+        facts = (chosen := await self._described(model)).facts
         limits = {"model_max_length": chosen.admissions.context, "chat_template": facts.template_source}
         return JSONResponse({"eos_token": None} | facts.special_tokens | limits)
+
+    async def _described(self, name: str | None) -> OpenModel:
+        chosen = await self._models.choose(Addressee(name))
+        chosen.facts.check_name(name or None)
+        return chosen
 
     def _handler(self, path: str, route: Route) -> Callable[[Request], Awaitable[Response]]:
         async def handle(request: Request) -> Response:

@@ -51,6 +51,10 @@ class ModelFacts:
     def name(self) -> str:
         return self.names[0]
 
+    def check_name(self, name: str | None) -> None:
+        if name not in (None, *self.names):
+            raise model_not_found([self.name])
+
 
 class ServedModel(ModelFacts):
     def __init__(
@@ -97,10 +101,6 @@ class ServedModel(ModelFacts):
                     503, "unavailable", "This front's files of the model have changed. Restart it."
                 )
             self.fingerprint, self.system_fingerprint = fingerprint, system_fingerprint(fingerprint)
-
-    def check_name(self, name: str | None) -> None:
-        if name not in (None, *self.names):
-            raise model_not_found([self.name])
 
     def check_tokens(self, field: str, tokens: Iterable[int]) -> None:
         if max(tokens, default=0) >= len(self.token_bytes):
