@@ -39,6 +39,7 @@ Shares are still for each front, as `docs/api.md` says. A tenant's limits are fo
 | A front reports usage that never was, under a key that it has seen | **It is billed** | [S385](bugs/s385-a-front-can-misreport.md) |
 | A front never reads, on eight links | The core grows by under 300 MB | [S306](bugs/s306-costs-with-no-bound.md) |
 | Bodies of 31 MiB on six connections | The whole gateway peaks at 485 MB, and another tenant waits 0.3 s | S306 |
+| 100 streams of predictable output, on `harbourline` | Another tenant falls from 20.5 tokens a second to 11.5, where speculation off gives 4.7. This was after the fix, on a crowded machine. | [T415](bugs/t415-no-share-of-the-draft-budget.md) |
 | Kill each worker that runs one job, among 22 in two cells | It ends `harmful` after 4, 5 and 4 kills, all in one cell. It spreads only from a cell with no ring left. | [H414](bugs/h414-each-cell-convicts-alone.md) |
 | Guess `sk-1234` from its id | **Found** | [S413](bugs/s413-short-keys-can-be-guessed.md) |
 
