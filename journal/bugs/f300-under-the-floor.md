@@ -72,6 +72,8 @@ The real run with a 360M sibling at 32 streams has not been repeated.
 | The last trip's cost is taken from the funds too | No miss fewer, and 18% lost beside answers of 16 tokens, where now 9% is. |
 | Sparing fewer streams the charge, or sharing a row's delay over fewer steps | 9136 reached 0.941 at best. |
 
+An independent audit's `speed`, with the toy on eight cores and seed 8301, gave at least 1.13 on `lan` and 1.72 on `harbourline`.
+
 ## Test
 
 `tests/ring/test_cost_meter.py` has the links, `tests/simulator/test_floor_at_random.py` the seeds, and `tests/simulator/test_slowest_stream.py` the eight tokens.

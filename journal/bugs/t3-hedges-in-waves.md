@@ -57,6 +57,8 @@ some 1,500 rows of unfinished pages, which is 0.8 s, beside its own streams and 
 After [T302](t302-stage-lost-in-a-flood-is-late.md) it is 1.45 s. The audit's `twins-300`, with seed 612 on four cores that were 98% busy, saw 0.83 s for a pause, 1.10 for a kill and 1.62 for a cut.
 The toy in virtual time has 0.54 s for that kill and 0.70 for that cut, so the rest is probably [waiting for cores](t569-times-on-too-few-cores.md).
 
+On eight cores that were 86% busy, an independent audit's `twins-300` with seed 8301 kept the bound: 0.58 s for a kill, 0.65 for a pause and 0.67 for a cut.
+
 ## Test
 
 `tests/simulator/test_gaps.py`, `tests/ring/test_time_floor.py` and `tests/ring/test_reading_between_steps.py`.

@@ -17,6 +17,8 @@ The drill makes a move every 3.4 s there, and keeps 0.81. One every 7 s would ke
 None. With no slow start for drafts a move cost 0.60 s, and with no price for a takeover either, 0.58. Both protect something, so both stay.
 Handing over open sequences, with no new generation, would be a new protocol, and was not tried. Leave ten seconds between machines.
 
+An independent audit's `rolling`, on eight cores with seed 8301, saw gaps of 0.28 to 0.86 s. It did not run this drill.
+
 ## Test
 
 `test_a_ring_keeps_nine_tenths_of_its_output_while_a_stage_is_moved_every_three_seconds` is expected to fail.

@@ -139,3 +139,18 @@ def test_a_stage_that_is_killed_is_replaced_as_soon_as_ever_though_it_has_caused
 
 def test_deaf_spares_are_not_tried_in_turn_for_ever_while_another_ring_serves():
     assert LivenessRun(20007).play().answers
+
+
+@pytest.mark.parametrize("power_loss", [False, True])
+def test_a_stage_that_is_lost_just_after_a_false_alarm_goes_back_to_the_partner_with_its_pages(power_loss):
+    sim = cluster(40e-6)
+    sim.run_for(5)
+    sim.submit_job(job(sim.rng, "a", 200, 80))
+    pause(sim, partner := sim.stage(0), 2)
+    sim.run_for(5)
+    assert sim.stage(0) != partner
+
+    sim.crash(lost := sim.stage(0), power_loss=power_loss)
+    sim.run_until(lambda: sim.stage(0) != lost)
+
+    assert sim.stage(0) == partner

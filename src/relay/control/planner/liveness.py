@@ -185,7 +185,10 @@ class Liveness:
         """A sort key that puts the worker likeliest to work first. A partner is worth a try after its ban."""
         blame = self._history.get(peer)
         is_forgiven = has_the_pages and self.hindsight.may_return(peer)
-        held_against = blame and ((blame.was_heard and not is_forgiven) or not self.is_trusted(peer))
+        if blame and blame.was_heard:
+            held_against = not (is_forgiven and self.is_trusted(peer))
+        else:  # It was only silent, and a partner has since been heard taking the pages.
+            held_against = not ((has_the_pages and peer not in self.seen.unheard_s) or self.is_trusted(peer))
         blamed_s = blame.at_s if blame and held_against else -math.inf
         may_never_load = peer.name in self._died_loading_s
         is_unheard = peer in self.seen.unheard_s or peer in self.seen.unmet
