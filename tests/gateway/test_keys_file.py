@@ -297,6 +297,16 @@ def test_a_secret_that_never_had_a_line_break_can_be_rotated(tmp_path: Path) -> 
     assert gateway.tenants("sk-first", "sk-second") == [None, "alice"]
 
 
+def test_so_it_can_after_whole_lines_were_appended(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, "sk-first alice")
+    gateway.save("sk-first alice\n")
+    gateway.save("sk-first alice\nsk-third carol\n")
+
+    gateway.save("sk-second alice")
+
+    assert gateway.tenants("sk-second") == ["alice"]
+
+
 def test_a_backup_that_is_copied_back_deletes_no_key(tmp_path: Path, word: AgentsWord) -> None:
     word.keys = Keyring.of({digest_of("sk-third"): Issue(1, "carol")})
     gateway = Gateway(tmp_path, BOTH + "sk-third carol\n", word)

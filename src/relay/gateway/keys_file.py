@@ -201,7 +201,7 @@ class KeysFile:
 def _finishes_a_line(text: str, *, of: str) -> bool:
     """Whether it shows that the earlier text was cut in the middle of a line."""
     rest, line_break, _ = text[len(of) :].partition("\n")
-    return bool(of and text.startswith(of) and rest and line_break)
+    return bool(of and not of.endswith("\n") and text.startswith(of) and rest and line_break)
 
 
 def _text_of(path: Path) -> str:
