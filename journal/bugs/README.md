@@ -210,6 +210,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W721](w721-cut-call-in-a-streamed-message.md) | A cut call stayed in a streamed Message | mended |  |
 | [W722](w722-committed-had-unstreamed-arguments.md) | An error's `committed` had arguments that were never streamed | mended |  |
 | [W804](w804-two-missed-endings.md) | An answer whose ending is missed twice at the same token counts again | **open** |  |
+| [W763](w763-client-resumes-another-prompt.md) | Relay's own client resumed with another prompt | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -384,6 +385,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H800](h800-smaller-cache-fails-a-stream.md) | A smaller KV cache on the only ring failed an open stream | mended |  |
 | [H801](h801-setting-with-a-workers-full-disk.md) | A setting stopped the only ring if a worker's disk was full | mended |  |
 | [H832](h832-distill-took-the-first-name.md) | `relay distill --url` gave up at the first name that had those weights | mended |  |
+| [H765](h765-effort-none-and-half-a-character.md) | A switch for thinking that was off lost, and the client raised for half a character | mended |  |
+| [H820](h820-nginx-repeats-a-delete.md) | Nginx sent an operator's `DELETE` twice | mended |  |
+| [H821](h821-resume-with-no-token-gets-a-400.md) | A resume with no token yet got a final 400 on a smaller cache | mended |  |
+| [H822](h822-clients-error-shows-its-key.md) | The client's error showed a key that ended with a line break | mended |  |
+| [H823](h823-props-of-an-unknown-model.md) | `/props` and `/tokenizer_info` answered for a model that is not served | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -504,6 +510,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T711](t711-search-for-a-lost-model.md) | A gateway that had lost one model read all the others every few seconds | mended |  |
 | [T782](t782-drafters-compared-on-one-sample.md) | A short run of `relay distill --url` took the name of a far better drafter | mended |  |
 | [T701](t701-silence-after-a-resumes-check.md) | A stream could be silent for 10 s after its resume had been checked | mended |  |
+| [T805](t805-blamed-partner-is-passed-over.md) | A partner with every page was passed over for 10 s after it had paused | mended |  |
+| [T846](t846-append-was-taken-for-a-cut-line.md) | A line that was appended to a keys file was taken for the end of a cut one | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
