@@ -126,6 +126,8 @@ class Machines:
     def close(self) -> None:
         self._group.close()
         self._ports.close()
+        for path in self._folder.glob("*/"):
+            StateFolder(path).overflow.clear()
 
     def _start(self, label: str, arguments: list[str], *, has_api: bool) -> Machine:
         folder, log, port = self._folder / label, self._folder / f"{label}.log", self._ports.reserve()

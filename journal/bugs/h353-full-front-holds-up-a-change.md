@@ -1,6 +1,6 @@
 # H353: A front on a full disk served a replaced model, and held the command up
 
-State: mended
+State: partly mended
 
 ## How it showed
 
@@ -21,3 +21,7 @@ A front with no room for a model's tokenizer and template keeps them in `/dev/sh
 ## Cost
 
 Those files' size in memory.
+
+## Still open
+
+A front that cannot write in `/dev/shm` either, as under `ulimit -f 0`, answers 503 for the new model. `tests/known_issues/test_full_disks.py` shows it.

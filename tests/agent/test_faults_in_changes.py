@@ -61,10 +61,13 @@ def test_a_front_that_slept_through_a_replacement_does_not_answer_with_the_old_m
 
 def test_a_cancel_gives_back_the_only_ring_while_its_last_stream_goes_on(machines: Machines) -> None:
     first = machines.serve("toy", "--speculation=off", SLOW)
-    machines.wait_until(first.is_serving)
+    front = machines.join("front", first.token("--front"), "--front", "--front-processes=1")
+    machines.wait_until(lambda: first.is_serving() and front.is_serving())
     worker = first.child("worker")
+    # Its front never hears of the change. So the worker is posted away before the stream has ended.
+    hung_agent = paused([psutil.Process(front.process.pid)])
 
-    with long_stream(first), ThreadPoolExecutor() as threads:
+    with long_stream(first), ThreadPoolExecutor() as threads, hung_agent:
         threads.submit(first.operate, "model", "replace", "toy", str(SIBLING), "--yes")
         machines.wait_until(lambda: first.has_said("hands over its stage"))
         change(first, "cancel", "toy")

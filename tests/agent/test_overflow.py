@@ -6,9 +6,11 @@ A limit on files' size binds memory too, so here a file stands in the way of eac
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from relay.agent.etcd_member import ROOM_BYTES, place_for_etcd
 from relay.agent.overflow import MEMORY
 from relay.agent.state_folder import Identity, StateFolder
 from tests.agent.changing import SIBLING, change, serves
@@ -68,15 +70,33 @@ def test_a_gateway_has_a_model_only_once_that_is_on_its_disk(
         join(folder, gateway.serve_next(tmp_path, "old"))
 
 
+@pytest.mark.parametrize(
+    ("disk_mb", "memory_mb", "is_in_memory"), [(200, 200, False), (1, 200, True), (100, 64, False)]
+)
+def test_etcd_goes_into_memory_if_only_that_has_room(
+    folder: StateFolder, monkeypatch: pytest.MonkeyPatch, disk_mb: int, memory_mb: int, is_in_memory: bool
+) -> None:
+    def disk_usage(path: Path) -> SimpleNamespace:
+        return SimpleNamespace(free=10**6 * (disk_mb if path == folder.etcd else memory_mb))
+
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
+
+    place = place_for_etcd(folder)
+    folder.overflow.clear()
+
+    assert place.parent == (folder.overflow.path if is_in_memory else folder.path)
+
+
 @pytest.mark.long
 def test_a_model_is_replaced_with_no_room_for_etcd_nor_for_a_fronts_files(machines: Machines) -> None:
-    has_room_for_etcd = shutil.disk_usage(MEMORY).free > 10**9  # A container may have only 64 MB.
+    if shutil.disk_usage(MEMORY).free < 2 * ROOM_BYTES:
+        pytest.skip("There is no room for etcd in memory.")
     first = machines.serve("toy", "--front-processes=1")
     front = machines.join("front", first.token("--front"), "--front", "--front-processes=1")
     machines.wait_until(front.is_serving)
     for machine in first, front:
         power_off(machines, machine)
-    obstruct(front.folder.files, front.folder.specs, *[first.folder.etcd] * has_room_for_etcd)
+    obstruct(front.folder.files, front.folder.specs, first.folder.etcd)
 
     for machine in first, front:
         machines.reboot(machine)

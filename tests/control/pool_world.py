@@ -72,6 +72,7 @@ class World:
         }
         self.rings = defaultdict[str, list[list[Peer]]](list)
         self.refused = self.cut = 0
+        self.are_streams_computed = False  # They only await their readers.
         self.said: dict[str, Step] = {}
         for _ in memories_gb:
             self._form_rings()
@@ -208,7 +209,8 @@ class World:
                     any(at == id for at, _ in gateway.streams),
                 )
                 core = Member(Peer(f"{name}-gateway", 0, "g", ""), "gateway", 0, "", is_unnamed=is_unnamed)
-                core = replace(core, idle=tuple(range(2, 9)))  # All streams are on the first ring.
+                first_idle = 1 if self.are_streams_computed else 2  # All streams are on the first ring.
+                core = replace(core, idle=tuple(range(first_idle, 9)))
                 members.append(
                     replace(
                         core,

@@ -305,6 +305,21 @@ def test_streams_follow_the_only_ring_to_new_settings_only_if_its_cache_holds_an
     assert world.catalog.takes_over_streams(pool) == do_follow
 
 
+@pytest.mark.parametrize("are_computed", [False, True])
+def test_the_only_ring_stays_whole_while_it_has_a_stream_to_compute(are_computed):
+    """Once its workers drain, it takes no stream that is resumed, or that has lost its core."""
+    world = World(0, [2] * 2, needs(2))
+    world.gateways["g-0"].streams.append((FIRST.id, 200))
+    world.are_streams_computed = are_computed
+
+    world.ask("g-0", "b", needs(2), may_interrupt=True)
+    world.run_for(190)
+    assert bool(world.catalog.postings) == are_computed
+
+    world.run_for(40)
+    assert world.served() == {"main": "b"}
+
+
 def run_with_faults(world: World, seconds: float, *, kills_stages: bool) -> None:
     """Most faults come just as the catalog changes, so that each step meets some."""
     rng, version = world.rng, 0

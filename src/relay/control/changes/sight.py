@@ -58,6 +58,11 @@ class Sight:
         plans = (plan for _, plan in sorted(view.plans.items()) if plan.generation not in doubted)
         return [plan for plan in plans if plan.stages and all(each.worker in ready for each in plan.stages)]
 
+    def busy_rings(self, pool: str) -> list[Plan]:
+        """Those of the sound ones that have a stream, or may get one."""
+        gateways = self.views[pool].gateways
+        return [x for x in self.sound_rings(pool) if not all(x.generation in each.idle for each in gateways)]
+
     def may_get_requests(self, pool: str) -> bool:
         return any(each.is_partly_named or not each.is_unnamed for each in self.views[pool].gateways)
 

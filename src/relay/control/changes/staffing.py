@@ -98,8 +98,7 @@ def release(id: str, sight: Sight) -> Catalog:
     may_get_requests, heir = sight.may_get_requests(id), catalog.heir_of(id)
     if may_get_requests or sight.missing_cores(id) or not (heir and rings) or len(rings) < len(plans):
         return Catalog()
-    busy = [plan for plan in rings if not all(plan.generation in each.idle for each in view.gateways)]
-    stages = [spec for plan in busy or rings[:1] for spec in plan.stages]
+    stages = [spec for plan in sight.busy_rings(id) or rings[:1] for spec in plan.stages]
     staged, partners = {spec.worker for spec in stages}, {spec.partner for spec in stages}
     # The heir has all the new requests, so until it has spares of its own, it needs these more.
     shape = sight.shape_of(heir)

@@ -38,6 +38,7 @@ Condition = Literal[
     "unfetched",
     "ringless",
     "in use",
+    "computing",
     "quiet",
     "vanished",
     "restless",
@@ -57,6 +58,7 @@ LIMITS_S: dict[Condition, float] = {
     "unfetched": 420,  # A machine of the only ring lacks its next tokenizer or drafter. It serves meanwhile.
     "ringless": 25,  # A model has no ring, and the pool that took its spares does not serve either.
     "in use": 30,  # A ring that is to be taken still has streams. Its workers then wait for those themselves.
+    "computing": 600,  # Likewise, if it is working on its last ones. Once it drains, it resumes none.
     "quiet": 5,  # No stream is on a retiring pool. A front whose core has restarted is back by then.
     "vanished": 10,  # A worker that was in its pool has gone, and is no longer counted on.
     "absent": 60,  # Likewise one that has yet to arrive.
@@ -178,7 +180,7 @@ class Steps:
         return Step(found.lack, is_stuck=True) if is_settled else Step("waiting for the workers to start")
 
     def _take_last_ring(self, id: str, pool: Pool, own: list[Member], cheapest: list[str]) -> Step | None:
-        sight, replaced, has = self._sight, self._sight.replaced_by(id), [each.peer.name for each in own]
+        sight, has = self._sight, [each.peer.name for each in own]
         late = {name for name, each in sight.present.items() if each.fetched_spec != pool.spec} - set(has)
         recruits = staff(id, pool, own, sight, Loss.SERVICE, barring=late).recruits or cheapest
         if pool.phase is Phase.STARTING:
@@ -190,13 +192,19 @@ class Steps:
                 return self._unless_idle(id, "the gateways are opening it")
             pause = "it needs the only ring's machines, so new requests wait until it serves"
             return Step(pause, interrupting(pool, has + recruits, sight))
-        if sight.catalog.takes_over_streams(id):
-            is_in_use = any(map(sight.may_get_requests, replaced))
-        else:
-            is_in_use = any(map(sight.gateways_using, replaced))
-        if is_in_use and not self._has_lasted("in use", id):
+        if self._awaits_streams(id):
             return Step("the last model is finishing its streams")
         return self._post(recruits, id)
+
+    def _awaits_streams(self, id: str) -> bool:
+        sight, replaced = self._sight, self._sight.replaced_by(id)
+        if any(map(sight.may_get_requests, replaced)):
+            return not self._has_lasted("in use", id)
+        if sight.catalog.takes_over_streams(id) or not any(map(sight.gateways_using, replaced)):
+            return False
+        is_computing = any(map(sight.busy_rings, replaced))
+        is_late, is_very_late = self._has_lasted("in use", id), self._has_lasted("computing", id)
+        return not (is_very_late if is_computing else is_late)
 
     def _post(self, machines: list[str], id: str) -> Step | None:
         return (
