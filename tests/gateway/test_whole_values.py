@@ -168,6 +168,14 @@ def test_nor_is_one_that_json_cannot_spell(gateway_for, form, number):
         driven(gateway_for(form).model, Grammar(json_form(schema)), f'{{"p": {number}, "q": 1}}')
 
 
+@EACH_FORMAT
+@pytest.mark.parametrize("array", ['["a", "b",]', '["a",\n]', "[1, ]", "[[true,], 1]"])
+def test_a_trailing_comma_adds_no_item(gateway_for, form, array):
+    call = call_of(form, {"p": 777}).replace("777", array)
+
+    assert delivered(gateway_for(form), call, {"type": "array"}, "strict") == FAILS
+
+
 TOO_SHORT = [
     (NUMBER | {"minimum": 10}, 4),
     (NUMBER | {"minimum": 10}, 4.5),

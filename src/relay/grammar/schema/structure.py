@@ -134,6 +134,15 @@ def _after(value: Sequence[Shape], state: State) -> State:
     return AfterQuote(state, isinstance(state, _InArray)) if is_free_text else state
 
 
+class _BeforeItem(BeforeValue):
+    """After a comma. If that was the model's own and it closes the array, any item would be invented."""
+
+    __slots__ = ()
+
+    def finished(self, byte: int) -> State | None:
+        return TooShort(lambda text: text.rstrip().endswith(b",")) if byte == CLOSE_ARRAY else None
+
+
 class _InArray(_Between):
     """After `[`, or after an item."""
 
@@ -148,7 +157,7 @@ class _InArray(_Between):
         is_first, then = not self._items.length, self._then
         if not (is_first or byte == COMMA) or (slot := self._items.slot()) is None:
             return None
-        value = BeforeValue(slot.wanted, lambda kept: _after(kept, _InArray(slot.filled(kept), then)))
+        value = _BeforeItem(slot.wanted, lambda kept: _after(kept, _InArray(slot.filled(kept), then)))
         return value.mark(byte, usual) if is_first else value
 
     def next_mark(self) -> bytes:

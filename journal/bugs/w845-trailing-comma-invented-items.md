@@ -1,0 +1,23 @@
+# W845: A trailing comma made Relay invent an array's items
+
+State: mended. The request ends with `invalid_output`.
+
+## How it showed
+
+Found by an independent test of the fixes. A strict call's `["read",]` arrived as `["read","admin","admin"]`.
+
+## Cause
+
+The comma had been sent, so the bracket was refused, and replaced by another item.
+
+## Fix
+
+A bracket after the model's own comma is a dead end, as in [W720](w720-own-value-was-lengthened.md).
+
+## Test
+
+`test_a_trailing_comma_adds_no_item`, in `tests/gateway/test_whole_values.py`.
+
+## Cost
+
+Such requests fail. Putting each comma on trial would save them, and delay every item.
