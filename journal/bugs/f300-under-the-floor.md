@@ -60,6 +60,9 @@ Running the old seeds again also found a third miss, of 0.900: [F740](f740-small
 
 ## What is left
 
+All of `9000:9200` now keep the floor, the lowest at 0.962. But of 195 new rings from seed 12000, two miss it for the median: 12057 makes 0.945, and 12064 makes 0.946.
+Both have answers of 8 or 16 tokens. Neither was traced, or run without the second fix. So misses on new seeds are no rarer than they were.
+
 A drawn ring's figure is the mean of three pairs. A single pair with answers of eight tokens can still miss by luck: one of 10073's makes 0.909, though only one draft leaves while its link is full.
 The real run with a 360M sibling at 32 streams has not been repeated.
 
@@ -77,7 +80,7 @@ An independent audit's `speed`, with the toy on eight cores and seed 8301, gave 
 ## Test
 
 `tests/ring/test_cost_meter.py` has the links, `tests/simulator/test_floor_at_random.py` the seeds, and `tests/simulator/test_slowest_stream.py` the eight tokens.
-`tests/known_issues/test_speculation.py` has the single pairs of 10073, and is expected to fail.
+`tests/known_issues/test_speculation.py` has 12057, 12064 and the single pairs of 10073, and is expected to fail.
 
 ## Cost
 

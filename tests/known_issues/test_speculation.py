@@ -12,14 +12,15 @@ from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
 from relay.testbed.traffic.workload import Request
 from tests.known_issues.marks import known_issue
-from tests.simulator.floor import FLOOR, draw, one_pair
+from tests.simulator.floor import FLOOR, draw, on_over_off, one_pair
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
 
 @known_issue("F300")
-def test_short_answers_on_a_full_link_keep_up_with_off_in_every_pair():
-    """Any change may spare one pair, so many count together."""
+def test_short_answers_keep_up_with_off_on_every_ring_and_in_every_pair():
+    """Any change may spare one of these, so they count together."""
+    assert all(min(on_over_off(draw(seed))) >= FLOOR for seed in (12057, 12064))
     assert all(min(one_pair(draw(10073), arrivals)) >= FLOOR for arrivals in range(40))
 
 
