@@ -46,3 +46,17 @@ One was in the product: [H650](../bugs/h650-new-accounts-were-locked.md). The ot
 - `test_company.py` gave up its ports between two starts.
 - `test_damaged_accounts.py` did not wait for a notice.
 - `power_off` could ask for the state of a process that had just gone.
+
+## From `721317df` on
+
+Another independent reader went through the changes up to `56561a41`. The last two rows were read by a developer who did not write them.
+
+| test | verdict |
+|---|---|
+| Valid documents in `test_grammars.py` | Its schemas bound numbers again, so some answers are dead ends, which must be the unsplit model's. Over 40 must be valid, of 60 and not 50, and 0.8 of those with no dead end. Accepted. |
+| The failover under a schema | Every stream could be dead before the crash. Now three must be open. |
+| T566 | Its limit had become 20 s. It is 15 s again. |
+| H593 | Its case became easier, since its `"bug"` for `"bug report"` is what P124 forbids. |
+| H300, H541, H544 | Each expected failure was replaced by a test with more real parts. Accepted. |
+| H353, H549 | Their new tests leave memory writable. The old cases are back, as expected failures. |
+| A cancel that gives back the only ring | It gained a front whose agent hangs, so that the worker still begins to drain. The same assertions. Accepted. |

@@ -211,6 +211,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W722](w722-committed-had-unstreamed-arguments.md) | An error's `committed` had arguments that were never streamed | mended |  |
 | [W804](w804-two-missed-endings.md) | An answer whose ending is missed twice at the same token counts again | **open** |  |
 | [W763](w763-client-resumes-another-prompt.md) | Relay's own client resumed with another prompt | mended |  |
+| [W834](w834-spare-undoes-going-back.md) | A worker that was off undoes going back to 0.5 | **open** |  |
+| [W845](w845-trailing-comma-invented-items.md) | A trailing comma made Relay invent an array's items | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -320,7 +322,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H430](h430-overflow-blamed-on-the-worker.md) | A prompt on which the model overflowed ended its worker, four times | mended |  |
 | [H472](h472-haproxy-turned-to-a-hung-front.md) | With no front healthy, HAProxy sent requests to one that hung | mended |  |
 | [H352](h352-full-disk-misses-orders.md) | Nodes on a full disk learned of no new gateway or setting | mended |  |
-| [H353](h353-full-front-holds-up-a-change.md) | A front on a full disk served a replaced model, and held the command up | mended |  |
+| [H353](h353-full-front-holds-up-a-change.md) | A front on a full disk served a replaced model, and held the command up | **partly mended** |  |
 | [H356](h356-model-waits-for-a-full-spare.md) | A model that had lost its only machine waited for a spare with a full disk | mended |  |
 | [H373](h373-busy-port-moved-the-registrar.md) | A busy port moved the only gateway's registrar for good | mended |  |
 | [H374](h374-removed-workers-folder-shadowed-another.md) | A removed worker's folder kept its neighbour from starting | mended |  |
@@ -357,7 +359,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H546](h546-tight-fit-is-missed.md) | Many unlike machines that only just hold the model may form no ring | **partly mended** |  |
 | [H547](h547-unnamed-sites-found-no-cell.md) | Machines at sites that `--sites` does not name never found a cell | mended |  |
 | [H548](h548-replacement-never-loads.md) | A replacement that never finishes loading keeps its stage from a sound spare | mended |  |
-| [H549](h549-gateways-restart-on-full-disks.md) | If most gateways restart on full disks, no ring is formed or mended | mended |  |
+| [H549](h549-gateways-restart-on-full-disks.md) | If most gateways restart on full disks, no ring is formed or mended | **partly mended** |  |
 | [H590](h590-built-in-calls-opened-invalid.md) | A streamed call of a built-in tool opened with an invalid item | mended |  |
 | [H592](h592-valid-file-and-choice-refused.md) | A file with a whole `<parameter name=...>` element failed under MiniMax, and a `choice` with DEL got a 400 | mended |  |
 | [H593](h593-plain-enum-failed.md) | An `enum` of labels such as `technical_support` failed with small models | mended |  |
@@ -390,6 +392,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H821](h821-resume-with-no-token-gets-a-400.md) | A resume with no token yet got a final 400 on a smaller cache | mended |  |
 | [H822](h822-clients-error-shows-its-key.md) | The client's error showed a key that ended with a line break | mended |  |
 | [H823](h823-props-of-an-unknown-model.md) | `/props` and `/tokenizer_info` answered for a model that is not served | mended |  |
+| [H831](h831-resume-refused-while-the-old-model-finishes.md) | A resume was refused while its model was still finishing its streams | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
