@@ -60,8 +60,9 @@ Running the old seeds again also found a third miss, of 0.900: [F740](f740-small
 
 ## What is left
 
-All of `9000:9200` now keep the floor, the lowest at 0.962. But of 195 new rings from seed 12000, two miss it for the median: 12057 makes 0.945, and 12064 makes 0.946.
-Both have answers of 8 or 16 tokens. Neither was traced, or run without the second fix. So misses on new seeds are no rarer than they were.
+All of `9000:9200` now keep the floor, the lowest at 0.962. But of 200 new rings from seed 12000, two miss it for the median: 12057 makes 0.945, and 12064 makes 0.946.
+Both have answers of 8 or 16 tokens. Neither was traced. 12064 missed as much before the second fix.
+But 12057 then made 0.970, so that miss is new: its median went from 1.82 to 1.82 tokens a second without speculation, and from 1.77 to 1.72 with it. So misses on new seeds are no rarer than they were.
 
 A drawn ring's figure is the mean of three pairs. A single pair with answers of eight tokens can still miss by luck: one of 10073's makes 0.909, though only one draft leaves while its link is full.
 The real run with a 360M sibling at 32 streams has not been repeated.
