@@ -197,6 +197,8 @@ By the same method, they too cost nothing that three runs can show. All streams 
 | `df50ad1e` | 13.76, 13.68, 14.11 | **13.76** | 10.67, 10.51, 10.82 | 2,515, 2,517, 2,557 | 0.63, 0.62, 0.61 |
 | `b231d692` | 13.51, 14.07, 13.95 | **13.95** | 10.45, 10.84, 10.74 | 2,504, 2,560, 2,556 | 0.72, 0.72, 0.61 |
 
+So did the later fixes to guided values, lent pages and tenants' drafts. `ca6bf287` made 13.78, 13.59 and 13.64, in turn with 13.34, 13.76 and 13.69 for `df50ad1e`, and took 1% more CPU time.
+
 ## The first real model
 
 At commit 9911cd2, SmolLM2 with the drafters of that time answered 21 HumanEval problems, on an overloaded machine. With 8 streams, completing a function
