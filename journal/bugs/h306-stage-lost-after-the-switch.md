@@ -12,11 +12,12 @@ The new ring's spares were still restarting, and a front refuses at once for a r
 
 ## Fix
 
-During a change, and for 15 s after it, a front holds new requests for such a ring, as it does for one that is coming up.
+During a change, and for `--stall-s` after it, a front holds new requests for such a ring, as it does for one that is coming up.
+At first that was 15 s, and on one core, where spares took longer, 140 of 146 requests still failed.
 
 ## Test
 
-`test_requests_wait_for_a_new_ring_that_loses_a_stage_before_it_has_spares`.
+`test_requests_wait_for_a_new_ring_that_loses_a_stage_before_it_has_spares`, and the next.
 
 ## Cost
 

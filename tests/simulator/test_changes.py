@@ -9,7 +9,7 @@ from relay.control.joining.catalog import Catalog, Phase
 from relay.control.joining.roster import Roster
 from relay.worker.watchdog import Activity
 from tools.simulator import SimulationError
-from tools.simulator.changes.machines import GatewayMachine, WorkerMachine
+from tools.simulator.changes.machines import GatewayMachine, Machine, WorkerMachine
 from tools.simulator.changes.run import MAIN, ChangeRun
 from tools.simulator.models import tiny_checkpoint
 
@@ -45,6 +45,18 @@ class LossAfterTheSwitch(ChangeRun):
 @pytest.mark.parametrize("seed", [0, 2, 4])  # With an even one, a run raises if any request fails.
 def test_requests_wait_for_a_new_ring_that_loses_a_stage_before_it_has_spares(seed: int) -> None:
     assert LossAfterTheSwitch(seed).play().faults > 0
+
+
+class SlowSpares(LossAfterTheSwitch):
+    """From the first loss on, every worker takes 40 s to restart."""
+
+    def crash(self, machine: Machine, for_s: float, *, power_loss: bool = False) -> None:
+        super().crash(machine, 40 if self.faults else for_s, power_loss=power_loss)
+
+
+@pytest.mark.parametrize("seed", [0, 2, 4])
+def test_they_wait_for_spares_that_are_slow_to_restart(seed: int) -> None:
+    assert SlowSpares(seed).play().faults > 0
 
 
 class SlowLoader(WorkerMachine):

@@ -69,7 +69,7 @@ class CellTable:
                     cell.named_s = now_s
                 if all(each.names for each in pools):
                     cell.lacks_spares_until_s = min(
-                        cell.lacks_spares_until_s, now_s + self.home.timing.hold_s
+                        cell.lacks_spares_until_s, now_s + self.home.timing.stall_s
                     )
                 else:
                     cell.lacks_spares_until_s = math.inf
