@@ -393,6 +393,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H822](h822-clients-error-shows-its-key.md) | The client's error showed a key that ended with a line break | mended |  |
 | [H823](h823-props-of-an-unknown-model.md) | `/props` and `/tokenizer_info` answered for a model that is not served | mended |  |
 | [H831](h831-resume-refused-while-the-old-model-finishes.md) | A resume was refused while its model was still finishing its streams | mended |  |
+| [H833](h833-finishing-stream-failed-with-its-core.md) | A stream that was finishing on a replaced model failed with its core | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
