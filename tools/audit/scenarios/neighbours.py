@@ -5,6 +5,7 @@ import collections
 import contextlib
 import functools
 import itertools
+import re
 import resource
 
 from clusters import Machines, Up
@@ -15,6 +16,11 @@ from workload import SCHEMA, excerpt, plain
 
 LARGE_S, ATTACK_S = 60, 60
 FIRST_TOKEN_S, ATTACKED_FIRST_TOKEN_S = 15, 2  # docs/overload.md, and docs/measuring.md, Attacks
+# docs/api.md, JSON: a string that the model ends too soon is never lengthened, whatever its schema costs.
+CLOSED_TOO_SOON = "invalid_output, where the model closed its string too soon"
+NOT_TOO_COSTLY = {"200", "429", CLOSED_TOO_SOON}
+ALLOWED_ENDS = NOT_TOO_COSTLY | {"400", "grammar_too_costly"}
+WHOLE_STRING = re.compile(r'\s*"((?:[^"\\]|\\.)*)"')
 
 
 @contextlib.asynccontextmanager
@@ -107,6 +113,30 @@ async def grammars(run: Run) -> None:
             for what, make, lure in ("grammars", costly, "-" * 32), ("schemas", costly_schemas, "["):
                 (token,) = (await up.call("/tokenize", {"prompt": lure}))[1]["tokens"]
                 await attacked(run, up, what, functools.partial(make, token))
+            # Beside its tenant's other grammars, this one seldom ends within the attack.
+            alone = {await ending_of(up, costly(token, number)["huge"]) for number in range(3)}
+            print(f"  huge schemas alone ended so: {alone}", flush=True)
+            run.saw("P97", "other ends of huge schemas alone", sorted(alone - ALLOWED_ENDS), [])
+
+
+async def ending_of(up: Up, fields: dict) -> str:
+    body = {"prompt": "#", "max_tokens": 300, "user": "attacker", **fields}
+    status, answer, _ = await up.call(COMPLETIONS, body, limit_s=2 * ATTACK_S)
+    code = answer.get("error", {}).get("code")
+    if code == "invalid_output" and await is_closed_too_soon(up, body, answer["error"]):
+        return CLOSED_TOO_SOON
+    return str(status) if status in (200, 400, 429) else code or str(status)
+
+
+async def is_closed_too_soon(up: Up, body: dict, error: dict) -> bool:
+    """Whether the model, asked with no schema, closes its string just there, short of `minLength`."""
+    tokens, text = error["committed"]["token_ids"], error["committed"]["text"]
+    free = {name: value for name, value in body.items() if name != "guided_json"}
+    free |= {"seed": error["seed"], "max_tokens": len(tokens) + 1}
+    free["resume"] = {"token_ids": tokens, "system_fingerprint": error["system_fingerprint"]}
+    status, answer, _ = await up.call(COMPLETIONS, free, limit_s=2 * ATTACK_S)
+    closed = status == 200 and WHOLE_STRING.match(text + answer["choices"][0]["text"])
+    return bool(closed) and len(closed[1]) < body.get("guided_json", {}).get("minLength", 0)
 
 
 async def attacked(run: Run, up: Up, what: str, make) -> None:
@@ -123,10 +153,8 @@ async def attacked(run: Run, up: Up, what: str, make) -> None:
 
     async def attack(kind: str) -> None:
         for number in itertools.count():
-            body = {"prompt": "#", "max_tokens": 300, "user": "attacker", **make(number)[kind]}
-            status, answer, _ = await up.call(COMPLETIONS, body, limit_s=2 * ATTACK_S)
-            code = answer.get("error", {}).get("code")
-            endings[kind].add(str(status) if status in (200, 400, 429) else code or str(status))
+            ending = await ending_of(up, make(number)[kind])
+            endings[kind].add(ending)
             await asyncio.sleep(0.5)
 
     async with (
@@ -140,6 +168,6 @@ async def attacked(run: Run, up: Up, what: str, make) -> None:
             each.cancel()
     run.saw("P96", f"costly {what}: another's longest first token, s", max(waits_s), at_most=ATTACKED_FIRST_TOKEN_S)
     print(f"  they ended so: {dict(endings)}", flush=True)
-    run.saw("", f"{what} that were found too costly", any(each - {"200", "429"} for each in endings.values()))
+    run.saw("", f"{what} that were found too costly", any(each - NOT_TOO_COSTLY for each in endings.values()))
     for kind, found in endings.items():
-        run.saw("P97", f"other ends of {kind} {what}", sorted(found - {"200", "400", "429", "grammar_too_costly"}), [])
+        run.saw("P97", f"other ends of {kind} {what}", sorted(found - ALLOWED_ENDS), [])
