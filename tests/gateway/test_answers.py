@@ -147,6 +147,36 @@ def test_a_whole_answer_is_checked_though_a_stop_string_follows_it(gateway):
         chat(gateway, stop="\n")
 
 
+THOUSANDS = {"type": "integer", "minimum": 1000, "not": {"const": 4000}}
+
+
+def stopped_number(gateway: ScriptedGateway, text: str, **fields) -> tuple[str, str] | str:
+    gateway.says(text)
+    body = {"prompt": "x = ", "max_tokens": 99, "guided_json": THOUSANDS, **fields}
+    reply = gateway.http.post("/v1/completions", json=body).json()
+    if "error" in reply:
+        return reply["error"]["code"]
+    return reply["choices"][0]["text"], reply["choices"][0]["finish_reason"]
+
+
+def test_a_number_that_a_stop_cuts_out_of_its_schema_is_incomplete_and_no_error(gateway):
+    exponent = CHECKPOINT.tokenizer().token_to_id("e")
+
+    assert stopped_number(gateway, "3e3", stop="e3") == ("3", "length")
+    assert stopped_number(gateway, " 3500", stop="5") == (" 3", "length")
+    assert stopped_number(gateway, "3500", stop="5", include_stop_str_in_output=True) == ("35", "length")
+    assert stopped_number(gateway, "3e3", stop_token_ids=[exponent]) == ("3", "length")
+    body = {"prompt": "x = ", "n_predict": 99, "json_schema": THOUSANDS, "stop": ["e3"]}
+    assert gateway.http.post("/completion", json=body).json()["stop_type"] == "limit"
+
+
+def test_a_number_that_the_model_finished_is_checked_though_a_stop_follows_it(gateway):
+    assert stopped_number(gateway, "3000\n", stop="\n") == ("3000", "stop")
+    assert stopped_number(gateway, "4000") == "invalid_output"
+    assert stopped_number(gateway, "4000\n", stop="\n") == "invalid_output"
+    assert stopped_number(gateway, "4000\n", stop="0\n", include_stop_str_in_output=True) == "invalid_output"
+
+
 def test_every_choice_of_a_stream_is_opened_in_order_before_any_has_a_token(gateway):
     gateway.says("Hello there")
     reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, "n": 3, "stream": True})

@@ -7,6 +7,7 @@ its JSON, is whole and passed its checks, or if a limit that the request set cut
 
 import codecs
 import hashlib
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice, product, takewhile, zip_longest
 from typing import NamedTuple
@@ -28,6 +29,7 @@ from relay.gateway.interface import Progress
 from relay.ring.messages import TraceEvent
 
 PIECE_TOKENS = 16  # With twenty log-probabilities each, about a millisecond of work.
+_IN_A_NUMBER = re.compile(r"\s*+[-+.0-9eE]++")
 
 
 class Piece(NamedTuple):
@@ -66,7 +68,7 @@ class Choice:
         self._declined: Piece | None = None  # It has been read, and has yet to be taken.
         self._answer_schema = request.answer_schema  # Until the answer has been held to it.
         self._end_tokens = model.end_tokens
-        self._is_call_cut = False  # By a stop string.
+        self._is_cut = False  # One of the request's own stops left a part of a call, or of a number.
         self._syntax = request.syntax or Syntax()
         self._parser = OutputParser(request.syntax) if request.syntax else None
         self.text_tokens = TextTokens() if request.options.scores_text else None
@@ -80,7 +82,7 @@ class Choice:
     def finish_reason(self) -> FinishReason | None:
         if self.error:
             return None
-        if self._is_call_cut:
+        if self._is_cut:
             return "length"  # The only word for an incomplete output that every dialect has.
         return self.output.finish_reason or ("stop" if self._parser and self._parser.is_done else None)
 
@@ -131,9 +133,14 @@ class Choice:
             answer = self.committed_blocks.joined("text") + piece.text
             question = schema_question(answer, self._answer_schema, may_be_cut=not self._is_end_of_turn)
             if flaw := await check(question):
-                self.error = invalid_output(flaw)
+                self._is_cut = self._has_stopped_in_a_number(answer)
+                self.error = None if self._is_cut else invalid_output(flaw)
             self._answer_schema = None
         return self._commit(piece)
+
+    def _has_stopped_in_a_number(self, answer: str) -> bool:
+        """A bare number is the one document whose beginning reads as a whole one."""
+        return not self._is_end_of_turn and bool(_IN_A_NUMBER.fullmatch(answer + self.output.cut_off[:1]))
 
     @property
     def _needs_check(self) -> bool:
@@ -230,8 +237,8 @@ class Choice:
             if call.name in self._syntax.schemas:
                 self._unchecked.append(number)
         if self.finish_reason == "stop" and len(parts.finished) < max(parts.calls, self._syntax.must_call):
-            self._is_call_cut = self.output.stop_string is not None
-            if not self._is_call_cut:
+            self._is_cut = self.output.stop_string is not None
+            if not self._is_cut:
                 self.error = invalid_tool_call(len(parts.finished), "is unfinished or malformed")
         return deltas
 

@@ -55,6 +55,13 @@ class Detokenizer:
         """The client's own stop that ended the choice, if any did."""
         return self._stop_token if self.stop_string is None else self.stop_string
 
+    @property
+    def cut_off(self) -> str:
+        """The text of that stop, unless it was released."""
+        if self._stop_criteria.keep_stop or (stop := self.stop_reason) is None:
+            return ""
+        return stop if isinstance(stop, str) else self._unskipped[stop].decode(errors="replace")
+
     def take_one(self, token: int) -> str:
         self.tokens.append(token)
         token_bytes = self._token_bytes[token]

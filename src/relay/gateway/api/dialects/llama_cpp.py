@@ -169,10 +169,10 @@ class PlainReply(Reply):
     def _summary(self) -> Json:
         word, now_s = self._choice.output.stop_string, time.monotonic()
         first_s = self._first_token_s or now_s
-        is_end_of_text = self._choice.output.finish_reason == "stop"
+        is_whole = self._choice.finish_reason == "stop"
         return {
             "stop": True,
-            "stop_type": "word" if word is not None else "eos" if is_end_of_text else "limit",
+            "stop_type": ("eos" if word is None else "word") if is_whole else "limit",
             "stopping_word": word or "",
             "model": self._model.name,
             "truncated": False,
