@@ -20,4 +20,4 @@ The last of `tests/agent/test_lost_specs.py`. With the real 0.5, going back afte
 
 ## Cost
 
-Going back undoes the changes of pools since the copy, as the manual says. During an upgrade, a gateway of 0.5 learns of pools only from other gateways, and from copies that one of 0.5 sealed.
+Going back undoes the changes of pools since the copy, as the manual says. It also hid pools from a gateway of 0.5 during an upgrade, which was [L870](l870-old-gateway-learns-no-pool.md).

@@ -1,6 +1,6 @@
 # W834: A worker that was off undoes going back to 0.5
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -8,16 +8,18 @@ An independent test of the operator's tools found it. A cluster was upgraded, ha
 
 ## Cause
 
-The spare's sealed roster has the pools that [going back](h710-going-back-serves-nothing.md) undid. Relay 0.5 records nothing of that, so it looks just like a restore from a backup, after which the workers' word must hold.
+The spare's sealed roster has the pools that [going back](h710-going-back-serves-nothing.md) undid. Nothing recorded that, so it looked just like a restore from a backup, after which the workers' word must hold.
 
 ## Fix
 
-None was tried. An upgrade could note when 0.5 last started, and close the earlier pools that only a worker knows. That would trust clocks, and could undo a confirmed change after a real restore.
+The two differ in which release starts on the old disks, and every start leaves a stamped record of its gateway. A roster that 0.5 wrote has no checksum. On reading one, 0.6 notes its gateways' stamps, and the notes spread like any others. If each is later than that gateway's record in a copy that 0.6 sealed, the cluster has gone back since. Only what 0.5 would have read is then taken from that copy: keys, removals and live settings.
+
+Giving each upgrade a lineage of its own was rejected. A restore of a backup from before the upgrade would start one too, and so undo confirmed changes.
 
 ## Test
 
-`tests/known_issues/test_going_back.py` has an expected failure.
+`tests/agent/test_going_back.py`. With the real 0.5, the spare brought the undone model back before the fix and not after. The same copy, restored under 0.6, still got the later model.
 
 ## Cost
 
-None.
+Two notes for each gateway. Starting every gateway on 0.5 now counts as going back for workers that are off, as it did for those that are up. If no worker is up meanwhile, the order of a gateway's two starts rests on its own clock.

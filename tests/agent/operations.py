@@ -4,6 +4,7 @@ What they would say to each other arrives at once, and a pool serves as soon as 
 """
 
 import asyncio
+import json
 import math
 import resource
 import shutil
@@ -14,7 +15,9 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
+import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from relay.agent import config, model_files, served
 from relay.agent.config import Config
@@ -48,6 +51,16 @@ NAME = "coder"
 def write_template(path: Path, words: str) -> Path:
     path.write_text(words + "{% for m in messages %}{{ m.content }}{% endfor %}")
     return path
+
+
+def add_unused_shard(model: Path) -> Path:
+    """It has only a part of an MTP head, which no layer reads."""
+    (model / "model.safetensors").rename(model / "used.safetensors")
+    head, shard = "model.layers.2.eh_proj.weight", model / "unused.safetensors"
+    save_file({head: np.ones((64, 64), np.float32)}, shard)
+    shards = {"model.norm.weight": "used.safetensors", head: shard.name}
+    (model / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
+    return shard
 
 
 @contextmanager

@@ -12,7 +12,7 @@ from relay.agent.lost_specs import LostSpecs
 from relay.control.joining.messages import ROSTER, HandedBack
 from relay.control.joining.roster import Roster
 from relay.control.joining.sealing import SealedCopy, decrypt, unseal
-from tests.agent.operations import Site, write_template
+from tests.agent.operations import Site, add_unused_shard, write_template
 from tests.agent.operations import site as site
 
 pytestmark = [pytest.mark.untimed, pytest.mark.parametrize("site", [1], indirect=True)]
@@ -45,6 +45,17 @@ def test_a_restored_gateway_serves_a_model_whose_files_have_since_been_edited(si
 
     assert (site.state["model"], site.state["chat_template"]) == ("b", "one")
     assert not lost.asked_for
+
+
+def test_no_weights_are_handed_back_though_no_layer_reads_them(site: Site) -> None:
+    """A real shard is far more than a gateway takes from a worker."""
+    shard = add_unused_shard(site.model("b"))
+    lost, handed = lose_the_spec(site)
+
+    lost.take(*lost.asked_for, handed)
+    look(lost, 50)
+
+    assert site.state["model"] == "b" and shard.read_bytes() not in handed.contents.values()
 
 
 def test_a_worker_cannot_hand_back_other_files(site: Site) -> None:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.control.joining.catalog import Phase
 from relay.errors import UserError
-from tests.agent.operations import NAME, Site, write_template
+from tests.agent.operations import NAME, Site, add_unused_shard, write_template
 from tests.agent.operations import site as site
 from tests.model.checkpoints import random_model
 from tests.model.gguf_writer import PLAIN_TOKENIZER, write_gguf
@@ -380,6 +380,18 @@ def test_a_damaged_header_of_a_gguf_file_does_not_spread(site: Site, split: dict
     pools, content, field = site.sealed.catalog.pools, bytearray(file.read_bytes()), b"rope.freq_base"
     content[content.index(field) + len(field) + 7] ^= 4
     file.write_bytes(content)
+
+    site.serve()
+
+    assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
+
+
+@pytest.mark.parametrize("site", [3], indirect=True)
+def test_a_damaged_shard_that_no_layer_reads_does_not_spread(site: Site) -> None:
+    shard = add_unused_shard(site.model("a"))
+    site.serve()
+    pools = site.sealed.catalog.pools
+    shard.write_bytes(shard.read_bytes()[:-64] + bytes(64))
 
     site.serve()
 

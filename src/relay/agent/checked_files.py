@@ -5,6 +5,7 @@ A file with no checksum, from an earlier release or a repair by hand, is taken a
 """
 
 import hashlib
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -24,15 +25,18 @@ def with_checksum(record: Struct) -> bytes:
     return msgspec.json.encode({CHECKSUM: _checksum_of(fields)} | fields)
 
 
-def read_checked(path: Path, kind: type[Record]) -> Record | None:
-    """None if it is missing or damaged."""
+def read_checked(
+    path: Path, kind: type[Record], convert: Callable[[Record], Record] | None = None
+) -> Record | None:
+    """None if it is missing or damaged. `convert` is for one with no checksum."""
     try:
         fields = msgspec.json.decode(content := path.read_bytes(), type=dict[str, Any])
-        if CHECKSUM in fields and fields.pop(CHECKSUM) != _checksum_of(fields):
+        if (is_checked := CHECKSUM in fields) and fields.pop(CHECKSUM) != _checksum_of(fields):
             return None
-        return msgspec.json.decode(content, type=kind)
+        record = msgspec.json.decode(content, type=kind)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return None
+    return convert(record) if convert and not is_checked else record
 
 
 def _checksum_of(fields: dict[str, Any]) -> str:

@@ -33,7 +33,7 @@ def is_genuine(handed: HandedBack, id: str) -> bool:
 def take_back(folder: StateFolder, handed: HandedBack, recipe: Recipe) -> Replica:
     """Blocks. For one that is genuine. Raises UserError, CheckpointError or OSError."""
     spec = replace(handed.spec, files=handed.spec.lasting_files, drafter="drafter/unknown")
-    weights = {name: _weights(folder, spec, name, recipe) for name, x in spec.files.items() if x.has_tensors}
+    weights = {name: _weights(folder, spec, name, recipe) for name, x in spec.files.items() if x.has_weights}
     paths = paths_in(folder, spec)
     for name in _copied(spec):
         link(paths[name], None)
@@ -51,7 +51,7 @@ def take_back(folder: StateFolder, handed: HandedBack, recipe: Recipe) -> Replic
 
 
 def _copied(spec: ClusterSpec) -> list[str]:
-    return [name for name, file in spec.files.items() if not (file.has_tensors or spec.only_drafts(name))]
+    return [name for name, file in spec.files.items() if not (file.has_weights or spec.only_drafts(name))]
 
 
 def _place(name: str, recipe: Recipe) -> Path:

@@ -14,11 +14,9 @@ from relay.control.changes.recipes import note_recipe, recipe_of
 from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster
-from relay.control.joining.settings import DEFAULTS, Settings, choice_of
+from relay.control.joining.settings import DEFAULTS, LONG_AGO, Settings, choice_of
 from relay.disk import write_whole
 from relay.model.checkpoint import CheckpointError, open_checkpoint
-
-LONG_AGO = 1  # A stamp before any command's.
 
 
 def migrate_record(folder: StateFolder, *, is_serve: bool) -> None:

@@ -212,7 +212,8 @@ class Registrar:
         name, shown = machine_of(self._identify(request).name), await self._testimony(request)
         known, is_old, is_all = Roster(), False, shown.whole == self._seal().digest
         if shown.parts is not None:
-            known, keys, is_old = await asyncio.to_thread(unseal, shown.parts, self._seal_secret)
+            roster = self._gossiper.roster
+            known, keys, is_old = await asyncio.to_thread(unseal, shown.parts, self._seal_secret, roster)
             await self._gossiper.hear_keys(keys)
             is_all = self._seal().covers(shown.parts)
         if name not in self._gossiper.roster.machines:

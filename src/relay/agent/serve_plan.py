@@ -218,7 +218,7 @@ def must_keep_its_spec(roster: Roster) -> bool:
 
 def _has_the_weights_of(last: Replica, made: Replica) -> bool:
     """By their whole files: digests may be inherited, and a GGUF file's header has its config."""
-    weights = (name for name, file in last.spec.files.items() if file.has_tensors or name.endswith(".gguf"))
+    weights = (name for name, file in last.spec.files.items() if file.has_weights or name.endswith(".gguf"))
     shared = (name for name in weights if name in made.paths and not last.spec.only_drafts(name))
     return made.spec.digests == last.spec.digests and all(
         last.spec.files[name].is_still_at(made.path(name)) for name in shared

@@ -12,6 +12,7 @@ from relay.agent.overflow import Overflow
 from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, site_of
+from relay.control.joining.upgrades import upgraded
 from relay.control.orders import OrdersFile
 from relay.disk import FETCHED, LOCK, state_home, write_whole
 from relay.errors import UserError
@@ -135,7 +136,10 @@ class StateFolder:
     @property
     def roster(self) -> Roster:
         """One that is missing or damaged is merely the oldest of copies."""
-        return read_checked(self.roster_file, Roster) or Roster()
+        return read_checked(self.roster_file, Roster, self._upgraded) or Roster()
+
+    def _upgraded(self, roster: Roster) -> Roster:
+        return upgraded(roster, identity.name) if (identity := self.identity) else roster
 
     def save_roster(self, roster: Roster) -> None:
         write_whole(self.roster_file, msgspec.json.format(with_checksum(roster)))

@@ -56,6 +56,11 @@ class File(Struct, frozen=True, omit_defaults=True):
     def has_tensors(self) -> bool:
         return any(piece.is_tensor for piece in self.pieces)
 
+    @property
+    def has_weights(self) -> bool:
+        """Whether or not a layer reads them."""
+        return self.has_tensors or bool(self.other_weights)
+
     def matches(self, content: bytes) -> bool:
         pieces = (piece.matches(content[piece.start : piece.stop]) for piece in self.pieces)
         return len(content) == self.size_bytes and all(pieces)

@@ -22,7 +22,7 @@ from relay.control.joining.merging import canonical
 from relay.control.joining.messages import ROSTER, Sealed
 from relay.control.joining.migration import OldFile
 from relay.control.joining.roster import Roster
-from relay.control.joining.settings import DEFAULTS, Settings
+from relay.control.joining.upgrades import catalog_for_0_5, has_gone_back_since
 
 NONCE_BYTES = 12
 # Any holder of a token can add machines, and must not make this too large to hand back.
@@ -109,31 +109,28 @@ def digest_of_parts(digests: Mapping[str, bytes]) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode(digests, order="sorted")).digest()
 
 
-def unseal(parts: Mapping[str, Sealed], secret: bytes) -> Opened:
-    """A part that is damaged or forged tells nothing."""
+def unseal(parts: Mapping[str, Sealed], secret: bytes, ours: Roster | None = None) -> Opened:
+    """A part that is damaged or forged tells nothing. Nor do pools that going back undid, as `ours` shows."""
     plain = {name: text for name, part in parts.items() if (text := decrypt(name, part.content, secret))}
     roster = plain.pop(ROSTER, b"{}")
     old = msgspec.json.decode(roster, type=OldFile).keys
     shards = {name: msgspec.json.decode(text, type=Shard) for name, text in plain.items()}
     keys = old.converted().merge(shards) if old else Keyring(shards)
-    return Opened(_decode_roster(roster), keys, old is not None)
+    return Opened(_decode_roster(roster, ours or Roster()), keys, old is not None)
 
 
 def _encode_roster(roster: Roster) -> bytes:
-    """Of the catalog, Relay 0.5 finds only the live settings. It cannot make a pool's spec again.
-
-    So gateways that go back to it serve the pools on their own disks, and not none.
-    """
-    tables = roster.catalog.settings.chosen, roster.catalog.settings.notes
-    live = Settings(*({name: each[name] for name in each if name in DEFAULTS} for each in tables))
-    common = canonical(replace(roster, catalog=Catalog(settings=live)))
+    """The whole catalog has a name that Relay 0.5 does not read."""
+    common = canonical(replace(roster, catalog=catalog_for_0_5(roster)))
     fields = msgspec.json.decode(common, type=dict[str, msgspec.Raw])
     return msgspec.json.encode(fields | {"whole_catalog": msgspec.Raw(canonical(roster.catalog))})
 
 
-def _decode_roster(plain: bytes) -> Roster:
+def _decode_roster(plain: bytes, ours: Roster) -> Roster:
     roster, apart = msgspec.json.decode(plain, type=Roster), msgspec.json.decode(plain, type=_Apart)
-    return replace(roster, catalog=apart.whole_catalog or roster.catalog)
+    if apart.whole_catalog is None or has_gone_back_since(roster, ours):
+        return roster
+    return replace(roster, catalog=apart.whole_catalog)
 
 
 def encrypt(name: str, plain: bytes, secret: bytes) -> bytes:

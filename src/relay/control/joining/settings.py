@@ -16,6 +16,7 @@ from relay.options import LiveOptions
 
 DEFAULTS: Mapping[str, float] = asdict(LiveOptions())
 MOST = 1e9  # It stands for infinity, which JSON lacks.
+LONG_AGO = 1  # A stamp before any command's.
 _AWAITS = "awaits "  # Followed by a pool's id, and then the name that an entry gets once that pool opens.
 
 
