@@ -77,7 +77,9 @@ class Cluster:
     def choose(self, spec: str) -> None:
         catalog = self.first.roster.catalog
         pool = Pool(Phase.OPEN, catalog.last_stamp + 1, spec, ("main",))
-        self.tell(Roster(catalog=catalog.advance(catalog.pools, Phase.CLOSED).merge(Catalog({pool.id: pool}))))
+        self.tell(
+            Roster(catalog=catalog.advance(catalog.pools, Phase.CLOSED).merge(Catalog({pool.id: pool})))
+        )
 
     def back_up(self) -> dict[Gateway, bytes]:
         return {each: each.file.read_bytes() for each in self.gateways}
@@ -123,7 +125,9 @@ def test_a_restore_from_before_the_upgrade_undoes_nothing(tmp_path: Path, size: 
 
 
 @of_any_size
-def test_a_restore_after_the_second_upgrade_takes_only_what_was_chosen_since(tmp_path: Path, size: int) -> None:
+def test_a_restore_after_the_second_upgrade_takes_only_what_was_chosen_since(
+    tmp_path: Path, size: int
+) -> None:
     backup = (cluster := Cluster(tmp_path, size)).back_up()
     on_the_spare = cluster.upgrade_and_choose("b")
     cluster.restore(backup, "0.5")

@@ -410,6 +410,20 @@ def test_a_new_flag_does_not_spread_damaged_weights_that_a_command_chose(site: S
     assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
 
 
+@pytest.mark.parametrize("site", [3], indirect=True)
+@pytest.mark.parametrize("model", ["a", "b"], ids=["its own copy", "a fetched copy"])
+def test_nor_those_that_a_command_chose_on_another_gateway(site: Site, model: str) -> None:
+    site.serve()
+    there = shutil.copytree(site.model(model), site.path / "there" / model)
+    site.do(site.last.models.replace(ServeModel(name=NAME, model=str(there), max_model_len=64, wait=False)))
+    pools, weights = site.sealed.catalog.pools, site.first.replica.path(f"model/{model}/model.safetensors")
+    weights.write_bytes(weights.read_bytes()[:-64] + bytes(64))
+
+    site.start(kv_disk_gb=5.0)
+
+    assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
+
+
 @on_one_gateway
 def test_a_flag_that_moved_with_its_model_can_still_be_left_out(site: Site) -> None:
     site.serve()

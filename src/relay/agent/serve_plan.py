@@ -134,7 +134,11 @@ class Planner:
             x for x in reversed(self._folder.replicas()) if place_of(x.original(x.spec.model)) == place
         )
         last = held or next(earlier, made)  # An old disk may lack the spec that is served.
-        return place == place_of(recipe.places["model"]) and not _has_the_weights_of(last, made)
+        # The recipe has the place on the gateway that took the command, which may be another.
+        is_old_place = any(
+            place == place_of(x.places["model"]) for x in (recipe, held and recipe_for(held)) if x
+        )
+        return is_old_place and not _has_the_weights_of(last, made)
 
     def _going_on_despite(self, error: Exception, base: Pool | None, roster: Roster) -> str:
         """A reboot serves whatever it still can, but a new command that is wrong stops the start."""
@@ -251,7 +255,7 @@ def _lacks_only_a_sibling(made: Recipe, recipe: Recipe) -> bool:
 
 def _about_other_weights(made: Recipe, served: Recipe) -> str:
     unused = " and ".join(f"--{dashed(name)}" for name in changed_flags(made, served))
-    return OTHER_WEIGHTS.format(served.places["model"]) + f" It keeps its {unused} too." * bool(unused)
+    return OTHER_WEIGHTS.format(made.places["model"]) + f" It keeps its {unused} too." * bool(unused)
 
 
 def _unused(recipe: Recipe) -> list[str]:

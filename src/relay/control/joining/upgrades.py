@@ -42,7 +42,9 @@ def catalog_for_0_5(roster: Roster) -> Catalog:
     catalog, upgrades = roster.catalog, _noted(_UPGRADED, roster.catalog)
     tables = catalog.settings.chosen, catalog.settings.notes
     live = Settings(*({name: each[name] for name in each if name in DEFAULTS} for each in tables))
-    is_under_way = bool(roster.current_gateways.keys() - upgrades.keys())
+    is_under_way = any(
+        name in roster.current_gateways for name in _noted(_STARTED, catalog).keys() - upgrades
+    )
     is_as_found = _progress(catalog) == min(upgrades.values(), default=None)
     return replace(catalog if is_under_way and is_as_found else Catalog(), settings=live)
 
