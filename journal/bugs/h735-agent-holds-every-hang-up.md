@@ -1,6 +1,6 @@
 # H735: A gateway's agent held every hang-up of the last days in memory
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -14,12 +14,14 @@ Each total, and each pass, read all the lines of unfinished choices at once. The
 
 Requests that nothing resumes or retries are added up one at a time (`gateway/accounts/lines.py`). The same 100,000 take under 1 MB, and a pass takes 6 s, where it took 11. The pass that closes a day still holds the names of that day's lines.
 
-Resumes, and the requests with their prompts and seeds, are still held together, since any may take over any other. Splitting those into their own groups was not tried.
+Resumes are read in groups, each with the requests that share a prompt and seed with it, by an index of their own. On 200 random books, the totals are those of the earlier reader.
+
+Still held together are one group, the whole replies that got a 503 with their retries, and the lines of a tenant whose day 0.5 has closed. Groups are batched at about one line for every 100 finished choices, since each batch reads all their stubs.
 
 ## Test
 
-`tests/gateway/test_large_books.py`. Resumes are expected to fail in `tests/known_issues/test_many_resumes.py`.
+`tests/gateway/test_large_books.py`.
 
 ## Cost
 
-None.
+If nearly every request shares its prompt with a resume, a total takes about half as long again. `accounts.sqlite` has a third format, for the index.

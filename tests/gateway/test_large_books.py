@@ -1,4 +1,4 @@
-"""Adding up the books takes memory for the streams that were resumed, and none for plain hang-ups."""
+"""Adding up the books takes no more memory for more hang-ups or resumes."""
 
 from contextlib import closing
 from pathlib import Path
@@ -20,6 +20,16 @@ def test_memory_does_not_grow_with_hang_ups(tmp_path: Path) -> None:
     few, many = (peak_bytes(tmp_path / str(count), map(line, range(count))) for count in (1000, 5000))
 
     assert many - few < 4000 * 50
+
+
+@pytest.mark.long
+def test_memory_does_not_grow_with_resumes(tmp_path: Path) -> None:
+    few, many = (
+        peak_bytes(tmp_path / str(count), (line(number, number, resumed=4) for number in range(count)))
+        for count in (500, 2500)
+    )
+
+    assert many - few < 2000 * 50
 
 
 @pytest.mark.parametrize("seed", range(5))

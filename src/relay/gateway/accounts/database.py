@@ -176,7 +176,7 @@ class Database:
         with self._transaction("DEFERRED"):
             lines = Lines(self._sql)
             answers = add_up(answer[:2] for answer in lines.answers())
-            of_lines = (row[:2] for row in with_closings(answers, lines.linked, self._closings(since, until)))
+            of_lines = (row[:2] for row in with_closings(answers, lines.held, self._closings(since, until)))
             totals = add_up(
                 (heading if by_day else Heading("", heading.tenant, heading.model), counts)
                 for rows in (self._sums(since, until), of_lines)
@@ -197,7 +197,7 @@ class Database:
             for heading, counts, names in (each for each in lines.answers() if each.heading.day <= until):
                 totals[heading] = totals[heading].plus(counts)
                 old.append(names)
-        if news := set(with_closings(totals, lines.linked, known)) - known:
+        if news := set(with_closings(totals, lines.held, known)) - known:
             with self._transaction():
                 self._put(new_book(), 1, [(1, row) for row in news])
         for start in range(0, len(old), PAGE_ROWS):

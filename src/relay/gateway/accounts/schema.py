@@ -15,11 +15,12 @@ import msgspec
 from relay.gateway.accounts.totals import OLD_LINES, Counts, Entry, Heading, Row
 from relay.gateway.protocol.details import Detail, Ending
 
-FORMAT = 2
+FORMAT = 3
 # The latest are kept. Refusals are apart, so that no stranger's flood can push out the others.
 MAX_RECORDS = {"served": 200_000, "refused": 50_000}
 SEALED = "books", "counts", "plain"
 IS_LINE = f"line > '{OLD_LINES}'"
+MAY_PAIR = "NOT is_summed AND (resumed_tokens OR body IS NOT NULL)"  # A resume, or what may be retried.
 ROWS_A_STATEMENT = 50  # Each step of one waits for the GIL, and an old SQLite takes only 999 values.
 
 _FIRST_FORMAT = [
@@ -44,7 +45,10 @@ _SEALS = [
     "CREATE TABLE seals AS SELECT 0 AS total",
 ]
 _PLAIN = "CREATE TABLE plain (book TEXT PRIMARY KEY, version INTEGER, seal) WITHOUT ROWID"  # As in `Books`.
-_BY_DIGEST = "CREATE INDEX IF NOT EXISTS by_digest ON counts (digest)"
+_BY_DIGEST = [
+    "CREATE INDEX IF NOT EXISTS by_digest ON counts (digest)",
+    f"CREATE INDEX IF NOT EXISTS pairing ON counts (digest) WHERE {MAY_PAIR}",
+]
 _TRIGGERS = [
     f"""CREATE TRIGGER IF NOT EXISTS {table}_{event} AFTER {event} ON {table}
     BEGIN UPDATE seals SET total = total {change}; END"""
@@ -73,13 +77,19 @@ def migrate(sql: sqlite3.Connection) -> None:
     """In a transaction. A new file goes the same way as one of Relay 0.5, which had no seals."""
     if (found := format_of(sql)) >= FORMAT:
         return
-    for statement in (*(() if found else (*_FIRST_FORMAT, *_SEALS)), _PLAIN, _BY_DIGEST, *_TRIGGERS):
+    if found < 2:
+        _to_second_format(sql, found)
+    for statement in (*_BY_DIGEST, f"PRAGMA user_version = {FORMAT}"):
+        sql.execute(statement)
+
+
+def _to_second_format(sql: sqlite3.Connection, found: int) -> None:
+    for statement in (*(() if found else (*_FIRST_FORMAT, *_SEALS)), _PLAIN, *_TRIGGERS):
         sql.execute(statement)
     for table in () if found else SEALED:
         put(sql, table, [row[:-1] for row in sql.execute(f"SELECT * FROM {table}")])
     whole = f"SELECT book FROM counts WHERE {IS_LINE} GROUP BY book HAVING count(detail) = count(*)"
     put(sql, "plain", sql.execute(f"SELECT book, 0 FROM books WHERE book NOT IN ({whole})").fetchall())
-    sql.execute(f"PRAGMA user_version = {FORMAT}")
 
 
 def put(sql: sqlite3.Connection, table: str, rows: Iterable[Sequence[object]]) -> None:
