@@ -1,6 +1,6 @@
 # W804: an answer whose ending is missed twice at the same token counts again
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -12,11 +12,16 @@ An independent test of the core had every token of an answer, missed its ending 
 
 ## Fix
 
-None. To the server, these are the same requests as those of a caller who has a finished answer's prompt read again and again at no charge. Any limit on that bills some unlucky client, and a higher one only makes it rarer.
+A resume that names its answer's `id` need not have got further.
+
+That rule was kept so that no caller could have a finished answer's prompt read again and again at no charge. But one that hangs up before the ending always could ([W382](w382-a-resumes-reading-is-not-billed.md)), so it stopped only honest clients.
+Tokens that are sent again beyond the answer's length are still billed, and every resume counts against limits.
+
+With no `id`, nothing says that a further resume of a finished answer is the same client's. It still counts again, as P206 says.
 
 ## Test
 
-`tests/known_issues/test_usage.py` is expected to fail.
+`test_a_named_answer_whose_ending_is_missed_at_one_token_pays_only_for_repeats_beyond_its_length` in `tests/gateway/test_billing.py`. On a real gateway, an answer and five such resumes count once.
 
 ## Cost
 

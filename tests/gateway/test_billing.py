@@ -86,6 +86,20 @@ def test_an_answer_whose_ending_is_missed_again_and_again_counts_once_while_its_
     assert bill(story) == Counts(1, 10, 0, 100)
 
 
+@pytest.mark.parametrize(
+    ("had", "misses", "output_tokens"), [(90, 2, 100), (100, 5, 100), (90, 10, 100), (20, 10, 800)]
+)
+def test_a_named_answer_whose_ending_is_missed_at_one_token_pays_only_for_repeats_beyond_its_length(
+    bill, had, misses, output_tokens
+):
+    async def story(cluster):
+        last = await cluster.answer()
+        for _ in range(misses):
+            last = await cluster.answer(resume=last.named(had))
+
+    assert bill(story) == Counts(1, 10, 0, output_tokens)
+
+
 @pytest.mark.parametrize("breaks_again", [False, True])
 def test_a_finished_answer_counts_once_with_its_resume_however_many_came_between(bill, breaks_again):
     async def story(cluster):

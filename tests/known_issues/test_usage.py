@@ -36,16 +36,6 @@ def test_a_resume_with_no_id_is_not_taken_for_an_abandoned_twins(bill: Bill) -> 
     assert bill(story) == Counts(2, 20, 0, 130)
 
 
-@known_issue("W804")
-def test_an_answer_counts_once_though_its_ending_is_missed_twice_at_the_same_token(bill: Bill) -> None:
-    async def story(cluster: Gateways) -> None:
-        last = await cluster.answer()
-        for _ in range(2):
-            last = await cluster.answer(resume=last.named(90))
-
-    assert bill(story) == Counts(1, 10, 0, 100)
-
-
 @known_issue("W382")
 def test_a_prompt_is_not_read_again_and_again_for_nothing(bill: Bill) -> None:
     async def story(cluster: Gateways) -> None:

@@ -93,8 +93,8 @@ def choices_in(attempts: Iterable[Attempt]) -> list[list[Attempt]]:
     choices, going_on = list[list[Attempt]](), dict[Attempt | None, tuple[list[Attempt], list[int]]]()
     for attempt in in_order:
         choice, ended_from = going_on.get(taken_over.get(attempt), ([], []))
-        if len(ended_from) > 1 and attempt.row.resumed_tokens <= ended_from[-1]:
-            choice, ended_from = [], []  # A client that has missed two endings must have got further.
+        if len(ended_from) > 1 and attempt.row.resumed_tokens <= ended_from[-1] and not attempt.is_traced:
+            choice, ended_from = [], []  # After two missed endings, it must name its answer or get further.
         if not choice:
             choices.append(choice)
         choice.append(attempt)
