@@ -18,10 +18,18 @@ Plain pages are still taken, since a gateway of 0.5 may have the only copy.
 
 A closing by 0.5 is set aside if it is just what the lines come to without their details. The closing that replaces it says so.
 
-What is left needs every upgraded gateway that has some details to lose its disk. 0.5 stores seven fields of a row, and nothing can work out marks from those. Two ways round that were weighed, and neither was built:
+What is left needs every upgraded gateway that has some details to lose its disk. 0.5 stores seven fields of a row, and nothing can work out marks from those. Keeping new books from 0.5 would lose all of that usage with the disk, and not only its details.
 
-- Keeping new books from 0.5 would lose all of that usage with the disk, and not only its details.
-- Hiding the details in extra rows would give 0.5 a row for every finished choice. It cannot forget the oldest, so its disk would fill, or each of its totals would read them all.
+We built a prototype of the other way round: each row with details also goes to 0.5 as text, in a row that counts nothing. Through 0.5's own database code and back, the answer and its resume then counted once.
+But 0.5 then needs a row for every finished choice, and with 500,000 of them:
+
+| those rows are named so that 0.5 | its file | one total | closing a day |
+|---|---|---|---|
+| (there are none) | under 1 MB | 0.0 s, 25 MB of memory | 25 MB |
+| never reads them | 205 MB, and it never deletes them | 0.0 s, 41 MB | 41 MB |
+| takes them for lines | 205 MB, for four days | 9.0 s, 195 MB | 481 MB |
+
+That is 14 hours at ten requests a second. So every slow upgrade would risk the old gateways' disks or memory, for the sake of those that also lose a disk. It was dropped.
 
 No request is then missing from the totals. Resumes are joined as P206 promised for 0.5, whose gateways have the only copy.
 
