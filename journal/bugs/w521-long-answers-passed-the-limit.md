@@ -16,18 +16,29 @@ The next 512 tokens of an open stream always count. So it is charged at its real
 
 A tenant also has no tokens left while its last minute has had 1.05 times its limit. Before that, savings and one prompt of an eighth of the limit could pass 1.3. Now it takes over a quarter.
 
-What is left cannot be mended by refusing requests, without breaking another promise:
+Ten seconds' savings still start a set of long answers (P216), which passed 1.3 if each got over 66 tokens a second. So open streams are now *paced*:
 
-- A tenant with any tokens left may start a request of any size (P215), and no limit cuts it (P114). So an idle tenant's one prompt of twice its limit must be read. Smaller ones pass 1.3 if they come when it is just under its limit.
-- At most 512 tokens of a choice count at its start (P216), since it may end at once. So ten seconds' savings start a set of long answers, which pass 1.3 if each then gets over 66 tokens a second.
+- With each ruling, a core learns how fast each of a tenant's streams may be sent its tokens. That falls to one a second as what was sent in the last minute nears 1.2 times the limit.
+- The core holds the rest back. Only a front sees an answer end, so a ring would run on to `max_tokens`. A stream therefore leaves its ring while 512 tokens are held, and comes back as a lost one does.
 
-Holding tokens back from open streams would mend the second, but not the first. It was not tried: a limit would then slow requests that it has admitted, and today it only refuses new ones.
-In both cases the tenant waits off all of the debt, so it gains nothing over a longer time.
+Through three real gateways, two answers of 4,000 tokens made a minute of 2.00 times a limit of 4,000. Now it is 1.22, also if a core is killed meanwhile. Their tokens are exact, and no gap is over 1.0 s.
+In virtual time, the worst of 108 mixes of speed, length and prompt is 1.27.
+
+What is left is a request that costs over a quarter of the limit as it starts. A tenant with any tokens left may start one of any size (P215), and no limit cuts it (P114):
+
+- An idle tenant's one prompt of twice its limit must be read, so no mechanism keeps all three promises.
+- A smaller one could wait until the minute had room. That takes up to 52 s, and a stream must have its 200 within 25 s (P28). Refusing it breaks P215.
+
+Such a request is not paced either. The tenant waits off all of the debt, so it gains nothing over a longer time.
 
 ## Test
 
-`test_long_answers_that_start_together_keep_to_the_limit` and `test_prompts_of_up_to_a_quarter_of_the_limit_keep_to_it` in `tests/gateway/test_tenant_limits.py`. The rest is expected to fail in `tests/known_issues/test_usage.py`.
+In `tests/gateway/test_tenant_limits.py`: `test_long_answers_that_start_together_keep_to_the_limit` and the three after it, and `test_prompts_of_up_to_a_quarter_of_the_limit_keep_to_it`. Also `tests/simulator/test_pacing.py`.
+Large prompts are expected to fail in `tests/known_issues/test_usage.py`.
 
 ## Cost
 
 A tenant with long answers reaches its full number of streams more slowly. One that spends its savings and then its full rate is refused for the last seconds of that minute.
+
+Answers that would have passed the limit now take as long as it needs: 66 s for those above, where they took 3. A stream that has left its ring may have to be read again.
+If an answer ends among its held tokens, the rest of those count against the limit, though they are not billed.

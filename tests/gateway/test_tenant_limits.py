@@ -353,6 +353,64 @@ def test_long_answers_that_start_together_keep_to_the_limit(tokens_per_s):
     assert max(minutes) <= 1.3 and sum(by_second) >= 0.9 * 600_000
 
 
+def sent_by_second(
+    tokens_per_s: int, length: int, prompt: int = 1, every_s: float = 0, seconds: int = 300
+) -> tuple[Counter[int], float]:
+    """To a tenant with 60,000 a minute, through three cores. Also the longest that a ready token waited."""
+    arbiter, by_second, waits = Arbiter(tokens_per_minute=60_000), Counter[int](), Counter[Hold]()
+    start = Start(1, (), Job("acme", (1,) * prompt, 100_000, Sampling(1)), (), Label())
+    cores, longest_s = {name: list[Hold]() for name in "abc"}, 0.0
+    for tick in range(6 * seconds):
+        at_s, holds = tick / 6, cores[core := "abc"[tick % 3]]
+        for hold in (hold for each in cores.values() for hold in each if hold.is_open):
+            before, made = hold.pace.sent, hold.record.tokens
+            made += [1] * (min(len(made) + tokens_per_s // 6, before + 512, length) - len(made))
+            sent = hold.pace.let_through(len(made), at_s)
+            by_second[int(at_s)] += sent - before
+            hold.is_open, waits[hold] = sent < length, (waits[hold] + 1) * (sent == before)
+            longest_s = max(longest_s, (waits[hold] + (sent < len(made))) / 6)
+        ruling = arbiter.limiter.hear(Call(core, [hold.take_use() for hold in holds], True), at_s)
+        holds[:] = [hold for hold in holds if hold.is_open]
+        for _ in range(at_s % every_s == 0 if every_s else 100):
+            ruling = arbiter.limiter.hear(Call(core, [], False, [(new := Hold(start, 60_000)).claim]), at_s)
+            if ruling.denials != [None]:
+                break
+            new.on_told()
+            new.record = Record(start.job, [], 0, 0)
+            holds.append(new)
+            by_second[int(at_s)] += prompt
+        for hold in holds:
+            hold.set_pace(ruling.paces.get("acme"), 60_000)
+    return by_second, longest_s
+
+
+@pytest.mark.untimed
+@pytest.mark.parametrize(("tokens_per_s", "length"), [(90, 4000), (120, 30_000), (600, 9000), (3000, 9000)])
+def test_fast_long_answers_that_start_together_slow_down_to_the_limit_and_never_stop(tokens_per_s, length):
+    by_second, longest_s = sent_by_second(tokens_per_s, length)
+
+    minutes = [sum(by_second[start + second] for second in range(60)) for start in range(240)]
+    assert max(minutes) <= 1.3 * 60_000 and by_second.total() >= 0.9 * 300_000 and longest_s < 1.5
+
+
+@pytest.mark.untimed
+@pytest.mark.parametrize(("tokens_per_s", "length", "every_s"), [(18, 1000, 1), (600, 30_000, 30)])
+def test_a_tenant_that_takes_just_its_limit_is_neither_refused_nor_slowed(tokens_per_s, length, every_s):
+    by_second, longest_s = sent_by_second(tokens_per_s, length - 1, every_s=every_s)
+
+    assert longest_s == 0 and sum(by_second[second] for second in range(240, 300)) == 60_000
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "sent"), [(9000, 9000, 1), (9000, 8000, 4000), (None, 9000, 4000), (900, 900, 4000)]
+)
+def test_no_stream_is_slowed_for_a_later_limit_or_for_one_that_its_start_may_pass(first, later, sent):
+    hold = Hold(Start(1, (), Job("acme", (1,), 4000, Sampling(1)), (), Label()), first)
+    hold.set_pace(1, later)
+
+    assert hold.pace.let_through(4000, 0) == sent
+
+
 def test_a_first_limit_counts_the_streams_that_are_open():
     async def story(limits: Limits, held: ExitStack) -> list[bool]:
         assert await starts(limits, held)

@@ -133,6 +133,9 @@ class _Unmetered:
     def on_told(self, line: Line) -> None:
         """Likewise."""
 
+    def let_through(self, tokens: int) -> int:
+        return tokens
+
 
 class OpenDesk:
     """Implements `Desk`, for a cluster with no keys."""

@@ -65,6 +65,9 @@ class _Admitted:
         self.hold.record = record
         self.metered.on_accepted(record)
 
+    def let_through(self, tokens: int) -> int:
+        return self.hold.pace.let_through(tokens, time.monotonic())
+
     def on_told(self, line: Line) -> None:
         self.metered.on_told(line)
 

@@ -55,6 +55,7 @@ MAX_UPLOADING_BYTES = 2 * MAX_ADMIN_BYTES  # On one link.
 MAX_PLAIN_BODY_BYTES = 64  # Outside /admin, the only body is a number.
 MAX_PLAIN_PATH_CHARS = 64
 WAITS_TOLD = 16  # How often in `--max-queue-s` a front hears how long each of its streams has been queued.
+PACE_EVERY_S = 0.1  # For a stream whose tokens are being held back.
 MAX_REPLIES_BYTES = 128 * 2**20  # Waiting, for all fronts of all pools.
 
 _REPLIES = Backlog(MAX_REPLIES_BYTES)
@@ -73,6 +74,9 @@ class Admitted(Protocol):
     def on_accepted(self, record: Record) -> None: ...
 
     def on_told(self, line: Line) -> None: ...
+
+    def let_through(self, tokens: int) -> int:
+        """It has so many. Returns how many of those its tenant's limit lets its front have by now."""
 
 
 class Desk(Protocol):
@@ -109,12 +113,15 @@ class _Link:
     admitted: dict[int, Admitted] = field(default_factory=dict)
     uploads: dict[int, bytearray] = field(default_factory=dict)
     queued: dict[int, Record] = field(default_factory=dict)  # As far as the front knows.
+    paced: dict[int, asyncio.TimerHandle] = field(default_factory=dict)
 
     def end(self, ticket: int) -> None:
         self.readers.pop(ticket, None)
         self.admitted.pop(ticket, None)
         self.uploads.pop(ticket, None)
         self.queued.pop(ticket, None)
+        if timer := self.paced.pop(ticket, None):
+            timer.cancel()
         if stack := self.open.pop(ticket, None):
             stack.close()
 
@@ -288,8 +295,11 @@ class Fronts:
         reader = link.readers[ticket]
         if ticket in link.queued and self._rings.queued_s(reader.record) is None:
             self._tell_wait(link, ticket)
+        most = link.admitted[ticket].let_through(len(reader.record.tokens))
+        if most < len(reader.record.tokens) and ticket not in link.paced:
+            link.paced[ticket] = self._loop.call_later(PACE_EVERY_S, self._pace, link, ticket)
         try:
-            while progress := reader.take():
+            while progress := reader.take(most):
                 tokens, logprobs, trace, prompt_logprobs, is_out_of_room = progress
                 offset, cached = reader.taken - len(tokens), reader.cached_tokens
                 link.channel.send(
@@ -299,6 +309,12 @@ class Fronts:
                     break
         except StreamError as error:
             self._refuse(link, ticket, error)
+
+    def _pace(self, link: _Link, ticket: int) -> None:
+        del link.paced[ticket]
+        self._pass_on(link, ticket)
+        if reader := link.readers.get(ticket):
+            reader.keep_ring_near()
 
     async def _answer(self, link: _Link, ask: Ask, tenant: str | None) -> None:
         link.channel.send(await self._desk.answer(ask, tenant))

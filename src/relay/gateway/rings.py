@@ -31,6 +31,9 @@ from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
 from relay.ring.checks import check_commits
 from relay.ring.messages import Cached, Commits, Job, LinkReport, ProtocolError, RingStatus
 
+# Only a front sees an answer end. So a stream leaves its ring while so many of its tokens are untaken.
+MAX_UNTAKEN_TOKENS = 512
+
 log = structlog.get_logger()
 
 
@@ -41,6 +44,7 @@ class Reader:
         self.on_news = on_news  # It is called whenever there may be something to `take`.
         self._rings, self._record = rings, record
         self.taken = self._resumed = len(record.tokens)
+        self._is_paused = False
 
     @property
     def was_full(self) -> bool:
@@ -59,20 +63,28 @@ class Reader:
     def cached_tokens(self) -> int:
         return self._record.cached_tokens
 
-    def take(self) -> Progress | None:
-        """All that is new. Raises StreamError once every token has been taken."""
+    def take(self, most: int | None = None) -> Progress | None:
+        """All that is new, of the first `most` tokens. Raises StreamError once every token has been taken."""
         record = self._record
         if self.taken < len(record.tokens):
-            progress = Progress(
-                record.tokens[self.taken :], record.logprobs, record.trace, record.prompt_logprobs
-            )
-            self.taken, record.logprobs, record.trace, record.prompt_logprobs = len(record.tokens), [], [], ()
+            if not (tokens := record.tokens[self.taken : most]):
+                return None
+            progress = Progress(tokens, record.logprobs[: len(tokens)], record.trace, record.prompt_logprobs)
+            self.taken += len(tokens)
+            record.logprobs, record.trace, record.prompt_logprobs = record.logprobs[len(tokens) :], [], ()
             return progress
         if record.failure is Reason.TOO_LARGE and (self.taken > self._resumed or self.was_full):
             return Progress((), (), (), is_out_of_room=True)
         if record.failure:
             raise StreamError(record.failure)
         return None
+
+    def keep_ring_near(self) -> None:
+        """Call after taking only some, and until all are taken. Never call it from `on_news`."""
+        most = MAX_UNTAKEN_TOKENS // 2 if self._is_paused else MAX_UNTAKEN_TOKENS
+        if self._is_paused != (is_far := len(self._record.tokens) - self.taken > most):
+            self._is_paused = is_far
+            (self._rings.pause if is_far else self._rings.unpause)(self._record)
 
     def close(self) -> None:
         """Free the request on every stage. Must be called, however the stream ends."""
@@ -250,6 +262,12 @@ class Rings:
     def release(self, record: Record, *, is_answered: bool = False) -> None:
         self._readers.pop(record, None)
         self._perform(self._placer.cancel(record, self._now_s(), is_answered=is_answered))
+
+    def pause(self, record: Record) -> None:
+        self._perform(self._placer.pause(record))
+
+    def unpause(self, record: Record) -> None:
+        self._placer.unpause(record, self._now_s())
 
     def drain(self) -> None:
         self.membership.publish(draining=True)

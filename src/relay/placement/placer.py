@@ -22,7 +22,7 @@ from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
 from relay.placement.pool_load import PoolLoad
 from relay.placement.queue_bound import QueueBound
-from relay.placement.record import NEW, Placement, Reason, Record, Terms
+from relay.placement.record import NEW, Deadline, Placement, Reason, Record, Terms
 from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, rank, refuge
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import Route
@@ -167,6 +167,18 @@ class Placer:
             self.admission.on_given_up(record, now_s)
         return self.close(record)
 
+    def pause(self, record: Record) -> list[Effect]:
+        """One that has had tokens here is on no ring until `unpause`."""
+        record.was_paused, effects = True, self.placements.withdraw_all(record)
+        self.placements.lost.pop(record, None)
+        self._deadlines.forget(record)
+        return effects
+
+    def unpause(self, record: Record, now_s: float) -> None:
+        if record in self._records.get(record.job.tenant, ()):
+            record.advanced_s, record.deadline, self.placements.lost[record] = now_s, Deadline(now_s), None
+            self._deadlines.watch(record, now_s)
+
     def close(self, record: Record) -> list[Effect]:
         if record not in (own := self._records.get(record.job.tenant, {})):
             return []
@@ -305,10 +317,10 @@ class Placer:
     def _on_admission(self, placement: Placement, answer: Admission, now_s: float) -> list[Effect]:
         record, ring = placement.record, placement.ring
         if answer.outcome == "admitted":
-            if not placement.is_counted:
+            if not (placement.is_counted or record.was_paused):
                 self.admissions[purpose := placement.purpose if record.last else "start"] += 1
                 record.recoveries += purpose in ("recover", "hedge")
-            placement.is_counted = True
+            placement.is_counted, record.was_paused = True, False
             if not record.last:
                 record.cached_tokens = answer.cached_tokens
                 self.admission.charge(record, -min(answer.cached_tokens, record.length))

@@ -1,4 +1,4 @@
-"""Decides, for all the cores that ask it, whether a tenant may start a request. No I/O.
+"""Decides, for all the cores that ask it, whether a tenant may start a request, and how fast it goes. No I/O.
 
 What must always hold: a limit is looked up as it is applied, and a stream counts once, whichever cores have
 it. Cores name their streams and give whole counts, so a repeat does no harm. They say all that they have open
@@ -17,6 +17,9 @@ from relay.control.joining.tenants import Tenant
 
 BURST_S = 10.0  # A tenant saves up this long's tokens at most.
 MINUTES_SHARE = 1.05  # It has none left while the last minute has had so many times its limit.
+PACED_SHARE = 1.2  # Its open streams slow down as what it was sent in the last minute nears this.
+PACED_OVER_S = 3.0  # At their pace, they would take this long to get there. Cores ask much more often.
+SLOWEST_PER_S = 1.0  # No stream stops.
 FORGET_S = 2.0  # A core that is silent so long has lost its streams, or its fronts have moved them.
 KEPT_S = 20.0  # A request with no stream is remembered this long, since one may be on its way to a core.
 SWEEP_EVERY_S = 1.0
@@ -36,6 +39,7 @@ class Use(Struct, frozen=True, array_like=True, gc=False):
     paid_tokens: int | None = None  # Of its output, under this limiter or an earlier. None if it is new.
     choices: int = 1
     ticket: int = 0  # Its front's. A try with a lower one has been given up.
+    sent_tokens: int | None = None  # Of its output, those that its pace has let through.
 
 
 class Call(Struct, frozen=True):
@@ -59,6 +63,7 @@ class Denial(Struct, frozen=True):
 class Ruling(Struct, frozen=True):
     denials: list[Denial | None] | None  # None if this core must first tell all its streams and balances.
     balances: dict[str, float]  # Of the call's tenants, were all that is only reserved refunded.
+    paces: dict[str, float] = {}  # Of the same, the tokens a second that each stream may be sent.
 
 
 class _Balance(NamedTuple):
@@ -107,21 +112,24 @@ class _Request:
     prompt_tokens: int = 0
     outputs: dict[int, int] = field(default_factory=dict)  # By choice, once it is accepted.
     reserved: dict[int, dict[str, int]] = field(default_factory=dict)  # By open choice and core.
-    # These three are as its tenant's sums have them.
+    sent: dict[int, int] = field(default_factory=dict)  # By choice, as in `Use`.
+    # These four are as its tenant's sums have them.
     streams: int = 0
     charged: int = 0
     refundable: int = 0
+    unsent: int = 0
 
     @property
     def used(self) -> int:
         return self.prompt_tokens + sum(self.outputs.values()) if self.outputs else 0
 
     @property
-    def cost(self) -> int:
+    def counted(self) -> dict[int, int]:
+        """Each choice's output, with what it has reserved."""
         most = {
             choice: max(self.outputs.get(choice, 0), *by.values()) for choice, by in self.reserved.items()
         }
-        return self.prompt_tokens + sum((self.outputs | most).values()) if most else self.used
+        return self.outputs | most
 
     def release(self, choice: int, core: str) -> None:
         if (by_core := self.reserved.get(choice, {})).pop(core, None) is not None and not by_core:
@@ -142,6 +150,7 @@ class Limiter:
         self._streams, self._refundable = Counter[str](), Counter[str]()
         self._balances: dict[str, _Balance] = {}  # Of the tenants that have less than they may save up.
         self._minutes = defaultdict[str, _Minute](_Minute)
+        self._sent = defaultdict[str, _Minute](_Minute)  # The same tokens, each by when it was sent.
         self._swept_s, self._tick_due_s = -math.inf, math.inf
 
     def tick(self, now_s: float) -> None:
@@ -165,8 +174,16 @@ class Limiter:
         if is_first and not (call.is_whole and call.balances is not None):
             return Ruling(None, {})
         denials = [self._judge(call.core, claim, now_s) for claim in call.claims]
-        names = {use.tenant for use in (*call.uses, *call.claims)} & self._balances.keys()
-        return Ruling(denials, {name: self._unreserved(name, now_s) for name in names})
+        names = {use.tenant for use in (*call.uses, *call.claims)}
+        balances = {name: self._unreserved(name, now_s) for name in names & self._balances.keys()}
+        return Ruling(denials, balances, {name: pace for name in names if (pace := self._pace(name, now_s))})
+
+    def _pace(self, name: str, now_s: float) -> float | None:
+        if not (limit := self._look_up(name).tokens_per_minute):
+            return None
+        (sent := self._sent[name]).expire(now_s)
+        each = (PACED_SHARE * limit - sent.tokens) / max(self._streams[name], 1)
+        return max(each / PACED_OVER_S, SLOWEST_PER_S)
 
     def adopt(self, balances: Mapping[str, float], now_s: float) -> None:
         """No refund can lift a tenant above what another limiter has said, so the lower is right."""
@@ -188,6 +205,8 @@ class Limiter:
         request.prompt_tokens = max(request.prompt_tokens, use.prompt_tokens)
         if use.output_tokens is not None:
             outputs[choice] = max(outputs.get(choice, 0), use.output_tokens)
+        if use.sent_tokens is not None:
+            request.sent[choice] = max(request.sent.get(choice, 0), use.sent_tokens)
         if use.ticket < request.tickets.setdefault(choice, use.ticket):
             return request
         if use.ticket > request.tickets[choice]:  # It has been carried, perhaps from a core that is lost.
@@ -214,14 +233,18 @@ class Limiter:
             request.ended_s = now_s
 
     def _charge(self, request: _Request, now_s: float) -> None:
-        name, cost, streams = request.tenant, request.cost, len(request.reserved)
-        if cost != request.charged:
-            self._spend(name, cost - request.charged, now_s)
-            if self._look_up(name).tokens_per_minute:
-                self._minutes[name].add(cost - request.charged, now_s)
+        name, counted, streams = request.tenant, request.counted, len(request.reserved)
+        cost = request.prompt_tokens + sum(counted.values()) if counted else 0
+        unsent = sum(max(counted.get(choice, 0) - sent, 0) for choice, sent in request.sent.items())
+        if charge := cost - request.charged:
+            self._spend(name, charge, now_s)
+        for minutes, tokens in (self._minutes, charge), (self._sent, charge - unsent + request.unsent):
+            if tokens and self._look_up(name).tokens_per_minute:
+                minutes[name].add(tokens, now_s)
         self._streams[name] += streams - request.streams
         self._refundable[name] += (refundable := cost - request.used) - request.refundable
         request.streams, request.charged, request.refundable = streams, cost, refundable
+        request.unsent = unsent
 
     def _judge(self, core: str, claim: Use, now_s: float) -> Denial | None:
         """A request is judged once, for all its choices, by the first that comes."""
@@ -244,13 +267,15 @@ class Limiter:
         tenant, wanted = self._look_up(claim.tenant), 1 if known else claim.choices
         streams_left = (tenant.max_streams or 0) - self._streams[tenant.name]
         tokens, _, per_s = self._balance(tenant.name, now_s)
-        minute, most = self._minutes[tenant.name], MINUTES_SHARE * 60 * per_s
-        minute.expire(now_s)
-        tokens_left, has_passed = min(tokens, most - minute.tokens), known is not None and known.passes > 0
+        minutes, most = (self._minutes[tenant.name], self._sent[tenant.name]), MINUTES_SHARE * 60 * per_s
+        for each in minutes:
+            each.expire(now_s)
+        tokens_left = min(tokens, *(most - each.tokens for each in minutes))
+        has_passed = known is not None and known.passes > 0
         left = max(streams_left, 0), max(int(tokens_left), 0)
         debt_s = -tokens / per_s if per_s and not has_passed else -BURST_S
         if per_s and tokens_left <= 0 and not has_passed:
-            wait_s = max(debt_s, minute.wait_s(most, now_s))
+            wait_s = max(debt_s, *(each.wait_s(most, now_s) for each in minutes))
             return Denial(tenant, "tokens", *left, wait_s, wait_s + BURST_S)
         if tenant.max_streams and wanted > streams_left:
             return Denial(tenant, "requests", *left, 0, debt_s + BURST_S)
@@ -292,6 +317,7 @@ class Limiter:
                 self._recent.remove(self._requests.pop((request.tenant, request.serial)))
         for tenant in list(self._balances):
             self._spend(tenant, 0, now_s)
-        for tenant in [name for name, each in self._minutes.items() if not each.expire(now_s)]:
-            del self._minutes[tenant]
+        for minutes in (self._minutes, self._sent):
+            for tenant in [name for name, each in minutes.items() if not each.expire(now_s)]:
+                del minutes[tenant]
         self._streams, self._refundable = +self._streams, +self._refundable

@@ -2,7 +2,7 @@
 
 What must always hold: only a new request is ever refused, and a tenant with no limit waits for nothing. A new
 request waits for an arbiter that is slow, or new. Only while that is lost does this core hold its own
-requests to the whole of each limit.
+requests to the whole of each limit. A stream keeps its last pace until another comes, so it awaits no call.
 """
 
 import asyncio
@@ -22,6 +22,8 @@ from relay.placement.record import Record
 
 # Of each choice's output, the next so many always count against a limit. What it does not use is refunded.
 RESERVED_TOKENS = 512
+# A request that costs more of a minute's limit as it starts may pass that at any pace, and so is not slowed.
+LARGE_SHARE = 0.25
 CALL_EVERY_S = 0.5
 TIMEOUT_S = 3.5  # The agents take a gateway that is silent so long for lost, and have chosen another arbiter.
 SETTLE_S = 1.5  # For every core to hear of a new arbiter, and to tell it its streams.
@@ -36,10 +38,28 @@ assert 2 * CALL_EVERY_S < SETTLE_S < FORGET_S
 Arbiter = Callable[[Call], Awaitable[Ruling]]  # It raises OSError.
 
 
+class _Pace:
+    """How many of one stream's tokens may be sent by now."""
+
+    def __init__(self, sent: int) -> None:
+        self.sent = sent
+        self.per_s: float | None = None
+        self._saved, self._at_s = math.inf, 0.0
+
+    def let_through(self, tokens: int, now_s: float) -> int:
+        more = tokens - self.sent
+        if self.per_s is not None:
+            saved = min(self._saved + self.per_s * (now_s - self._at_s), 1 + self.per_s * CALL_EVERY_S)
+            more = min(more, int(saved))
+            self._saved, self._at_s = saved - more, now_s
+        self.sent += more
+        return self.sent
+
+
 class Hold:
     """One stream's part of its tenant's limits, whether or not that has any yet."""
 
-    def __init__(self, start: Start) -> None:
+    def __init__(self, start: Start, tokens_per_minute: int | None = None) -> None:
         job, label, committed = start.job, start.label, len(start.committed)
         self.record: Record | None = None  # Once a ring has accepted it.
         self.verdict: asyncio.Future[Denial | None] | None = None
@@ -56,8 +76,16 @@ class Hold:
             None,
             label.choices,
             start.ticket,
+            committed,
         )
         self._paid: int | None = None
+        self.pace, self._first_limit = _Pace(committed), tokens_per_minute or math.inf
+
+    def set_pace(self, per_s: float | None, tokens_per_minute: int) -> None:
+        """A limit that is new or lower holds only for new requests."""
+        cost = self.claim.prompt_tokens + self.claim.choices * (self.claim.reserved_tokens or 0)
+        is_large = cost > LARGE_SHARE * self._first_limit
+        self.pace.per_s = None if is_large or tokens_per_minute < self._first_limit else per_s
 
     async def check(self) -> None:
         """Raises ApiError."""
@@ -74,7 +102,13 @@ class Hold:
         self.on_told(output)
         ahead = min(self._max_tokens, (output or 0) + RESERVED_TOKENS)
         reserved = max(ahead, self.claim.reserved_tokens or 0) if self.is_open else None
-        return replace(self.claim, output_tokens=output, reserved_tokens=reserved, paid_tokens=paid)
+        return replace(
+            self.claim,
+            output_tokens=output,
+            reserved_tokens=reserved,
+            paid_tokens=paid,
+            sent_tokens=self.pace.sent,
+        )
 
 
 class Limits:
@@ -96,7 +130,8 @@ class Limits:
 
     @contextmanager
     def holding(self, start: Start) -> Iterator[Hold]:
-        hold, is_limited = Hold(start), self._look_up(start.job.tenant).is_limited
+        tenant = self._look_up(start.job.tenant)
+        hold, is_limited = Hold(start, tenant.tokens_per_minute), tenant.is_limited
         if is_limited and not start.is_carried:
             hold.verdict = asyncio.get_running_loop().create_future()
             self._claim(hold)
@@ -163,19 +198,22 @@ class Limits:
             limited = {
                 name for name in {each.claim.tenant for each in self._open} if self._look_up(name).is_limited
             }
-            told.update(hold for hold in self._open if hold.claim.tenant in limited)
+            told.update(hold for hold in self._open if hold.claim.tenant in limited or hold.pace.per_s)
         if not (claims or told or balances):  # With debts to remember, it watches for a new arbiter.
             return
         uses, asked = [hold.take_use() for hold in told], [hold.claim for hold in claims]
         self._whole_s = now_s + CALL_EVERY_S if is_whole else self._whole_s
         call = Call(self._name, uses, is_whole, asked, balances if self._is_unknown or not balances else None)
-        denials = (await self._ask(call)).denials
+        denials = (ruling := await self._ask(call)).denials
         self._is_unknown = denials is None
         if denials is None:
             self._claims[:0] = claims
             self._has_news.set()
         else:
             self._on_denials(claims, denials)
+            for hold in (*told, *claims):
+                tenant = self._look_up(hold.claim.tenant)
+                hold.set_pace(ruling.paces.get(hold.claim.tenant), tenant.tokens_per_minute or 0)
 
     def _on_denials(self, claims: list[Hold], denials: list[Denial | None]) -> None:
         for hold, denial in zip(claims, denials, strict=True):
