@@ -61,7 +61,9 @@ Running the old seeds again also found a third miss, of 0.900: [F740](f740-small
 ## What is left
 
 All of `9000:9200` now keep the floor, the lowest at 0.962. But of 200 new rings from seed 12000, two miss it for the median: 12057 makes 0.945, and 12064 makes 0.946.
-Both have answers of 8 or 16 tokens. Neither was traced. 12064 missed as much before the second fix.
+Both have answers of 8 or 16 tokens. In 12057, n-gram drafts seem to leave on a prior that fades too slowly. A right one lets queued prompts start sooner, and they delay the median stream's last tokens.
+In 12064 hardly a draft leaves. Noting shifts the stages' phases by milliseconds, and two streams that would share each step take turns instead.
+12064 missed as much before the second fix.
 But 12057 then made 0.970, so that miss is new: its median went from 1.82 to 1.82 tokens a second without speculation, and from 1.77 to 1.72 with it. So misses on new seeds are no rarer than they were.
 
 A drawn ring's figure is the mean of three pairs. A single pair with answers of eight tokens can still miss by luck: one of 10073's makes 0.909, though only one draft leaves while its link is full.
@@ -74,6 +76,8 @@ The real run with a 360M sibling at 32 streams has not been repeated.
 | The reserve is worked out from the ledger's costs, and not from the floor's lead | `steady` on `lan` fell from 1.35 to 1.18, and the eight tokens made 0.942. |
 | Drafts stop at the reserve, but with no rest | They start and stop over and over. The median of 9136 was 0.949. |
 | The last trip's cost is taken from the funds too | No miss fewer, and 18% lost beside answers of 16 tokens, where now 9% is. |
+| A ring's prior for n-gram matches weighs 1, and not 4 | 12057 makes 1.000. Time ran out before the other rings and its cost were measured. |
+| With that, no chunk is noted for an answer that will end before the queue of prompts does | 12064 makes 0.944. |
 | Sparing fewer streams the charge, or sharing a row's delay over fewer steps | 9136 reached 0.941 at best. |
 
 An independent audit's `speed`, with the toy on eight cores and seed 8301, gave at least 1.13 on `lan` and 1.72 on `harbourline`.
