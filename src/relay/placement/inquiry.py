@@ -8,6 +8,7 @@ as long as its prefill would cost.
 """
 
 from collections.abc import Iterable
+from typing import Literal
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Peer
@@ -58,7 +59,7 @@ class Inquiry:
         if len(able) < 2 or length < 2 * PAGE_SLOTS or not any(ring.is_open for ring in able.values()):
             return None
         is_slow = (ring.reading_s(length, length) > ring.status.idle_trip_s for ring in able.values())
-        is_worth_it = length >= LEAST_TOKENS or not _is_first_turn(job) or all(is_slow)
+        is_worth_it = length >= LEAST_TOKENS or _turn_of(job) != "first" or all(is_slow)
         return cls(job, able, now_s) if is_worth_it else None
 
     def begin_round(self) -> list[Peer]:
@@ -109,7 +110,7 @@ class Inquiry:
     def _may_be_elsewhere(self) -> bool:
         """Whether it may be a later turn, and no ring that answered seems to have served the last."""
         is_found = self._holders and 2 * self._missing_tokens < len(self.job.prompt)
-        return not (_is_first_turn(self.job) or is_found)
+        return _turn_of(self.job) != "first" and not is_found
 
     @property
     def _missing_tokens(self) -> int:
@@ -123,21 +124,18 @@ class Inquiry:
     @property
     def _is_lost(self) -> bool:
         """Whether it is a chat's later turn, and yet none of those asked has its opening."""
-        return _is_later_turn(self.job) and not self._holders
+        return _turn_of(self.job) == "later" and not self._holders
 
     @property
     def _holders(self) -> int:
         return sum(tokens >= self._opening_pages * PAGE_SLOTS for tokens in self.held_tokens.values())
 
 
-def _is_first_turn(job: Job) -> bool:
-    """Only a chat shows that."""
-    return 0 < job.opening >= len(job.prompt) - REPLY_HEADER_TOKENS
-
-
-def _is_later_turn(job: Job) -> bool:
-    """Only a chat shows that."""
-    return 0 < job.opening < len(job.prompt) - REPLY_HEADER_TOKENS
+def _turn_of(job: Job) -> Literal["first", "later", "unknown"]:
+    if not job.opening:  # Only a chat has one.
+        return "unknown"
+    tokens_after_opening = len(job.prompt) - job.opening
+    return "later" if tokens_after_opening > REPLY_HEADER_TOKENS else "first"
 
 
 def _sampled_lengths(pages: int) -> Iterable[int]:

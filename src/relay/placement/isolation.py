@@ -36,7 +36,7 @@ SOON = 2.0  # A failure is the same again if it comes within this many times as 
 AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as long without the accused.
 MIN_EXPOSURE_S = 0.5
 FAILING_S = 1.5  # A ring has failed this soon after its last answer. The outage that follows is no exposure.
-MAX_CLOSED_CASES, MAX_ANSWERED = 4096, 256
+MAX_CLOSED_CASES, MAX_ANSWERED, MAX_ABANDONED = 4096, 256, 256  # Beyond these, the oldest is forgotten.
 BARRED_S, BARRED_GROWTH = 20.0, 10  # The first time, and how many times longer for each time after.
 UNREAD_TOKENS = 32  # A trial with no reader runs this far. Drafts reach the fatal token before the output.
 MAX_UNREAD = 256  # Such trials run together, as their requests did, so that all soon free their pages.
@@ -213,7 +213,7 @@ class Isolation:
                 self._abandoned[_digest(record)] = record
         if len(self._closed) > MAX_CLOSED_CASES:
             del self._closed[next(iter(self._closed))]
-        if len(self._abandoned) > MAX_UNREAD:
+        if len(self._abandoned) > MAX_ABANDONED:
             del self._abandoned[next(iter(self._abandoned))]
         self._cases.pop(record, None)
         self.unread.pop(record, None)
