@@ -21,7 +21,7 @@ An independent review, by reading.
 
 `OOMPolicy=continue`; a second backend that takes a 503 for alive; a timeout; [`x-should-retry`](h321-own-client-starved-or-retried.md); both syncs; a checkpoint after a failed sync; a second read before an earlier revision is believed; and a sentence in the manual.
 
-That nginx goes on using a paused front is open, as [H736](h736-nginx-and-a-paused-front.md). That systemd starts a removed machine every 10 s is no fault of Relay's: it is what `Restart=on-failure` asks for, and each start is refused, with the reason in its log.
+That nginx went on using a paused front is [H736](h736-nginx-and-a-paused-front.md). That systemd starts a removed machine every 10 s is no fault of Relay's: it is what `Restart=on-failure` asks for, and each start is refused, with the reason in its log.
 
 ## Test
 

@@ -5,7 +5,9 @@ import shutil
 import socket
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -18,7 +20,6 @@ from experiments.fronts.proxies import command_for
 from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster.probes import is_healthy
 from tests.gateway.readings import Reading, connect, metric, reference, request
-from tests.known_issues.marks import known_issue
 from tools.machines import Machine, Machines
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("proxies")]
@@ -106,10 +107,28 @@ def test_but_haproxy_does_not_then_turn_to_a_front_that_hangs(tmp_path):
         assert wait_until(lambda: all_are_answered(url), 120)
 
 
-@known_issue("H736")
 def test_nor_does_nginx(tmp_path):
     with socket.create_server((LOOPBACK, 0)) as hung, proxy_before("nginx.conf", hung, tmp_path) as url:
         assert wait_until(lambda: all_are_answered(url), 15)
+
+
+@pytest.mark.parametrize("path", ["/v1/completions", "/admin/keys"])
+def test_a_front_that_wakes_behind_nginx_finds_no_request_to_run(tmp_path, path):
+    with socket.create_server((LOOPBACK, 0)) as hung, proxy_before("nginx.conf", hung, tmp_path) as url:
+        assert wait_until(lambda: all_are_answered(url + path, 60), 120)
+        post = partial(httpx.post, timeout=60, trust_env=False)
+        with ThreadPoolExecutor(4) as clients:
+            assert all("retry-after" in each.headers for each in clients.map(post, [url + path] * 12))
+
+        assert set(methods_waiting_at(hung)) <= {b"CONNECT"}
+
+
+def methods_waiting_at(listener: socket.socket) -> Iterator[bytes]:
+    listener.setblocking(False)
+    with suppress(BlockingIOError):
+        while True:
+            with listener.accept()[0] as connection:
+                yield from connection.recv(100).split()[:1]
 
 
 def test_nginx_passes_over_a_dead_machine_for_a_command_too(tmp_path):
@@ -141,7 +160,7 @@ def test_nginx_gives_another_front_a_command_that_the_first_never_got(tmp_path):
         with proxy_before("nginx.conf", closed, tmp_path) as url:
             assert wait_until(lambda: all_are_answered(f"{url}/admin/keys"), 120)
 
-            assert [command("DELETE", url).status_code for _ in range(4)] == [503] * 4
+            assert [command("DELETE", url).status_code for _ in range(30)] == [503] * 30
 
 
 def command(method: str, url: str) -> httpx.Response:
