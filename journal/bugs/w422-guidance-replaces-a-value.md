@@ -34,6 +34,18 @@ The numbers' rule was counted for short strings, by letting the toy go on freely
 Of 24 plain requests for a title or a line of 40 to 80 characters, SmolLM2 135M would fail 6 and 360M 7, at every retry with temperature 0.
 With half of the toy's forced calls failing, Relay would trade this bug for P30. `maxItems` is alike: without one, SmolLM2 135M ran on to `max_tokens` in 13 of 24 lists.
 
+The numbers' rule was then built for every value: an unlisted word, a string or an array past its limit, and a value of another type were read on trial as plain JSON, and were a dead end if the model finished them and went on.
+That passed all four cases of the expected failure, and was undone, since half of all plain requests failed. These asked for one field about a support ticket, at temperature 0, and half had the schema in their prompts:
+
+| requests that failed, before and after | SmolLM2 135M | 360M |
+|---|---|---|
+| Of 24 for one of three labels | 0, 20 | 0, 17 |
+| Of 24 for a boolean or an integer | 0, 9 | 0, 4 |
+| Of 12 for a title of 30 characters | 0, 7 | 0, 9 |
+| Of 12 for three tags at most | 1, 5 | 0, 6 |
+
+Most were of another type, as when the model copies its schema. But 14 of the 48 labels failed for an unlisted word alone, such as `"furious"` for `"negative"` or `"payment_refund"` for `"billing"`. No text tells those from a word that no label stands for.
+
 To fail at every refusal would be to check, and not to guide: that is `tool_choice: auto` without `strict`.
 
 ## Test

@@ -99,6 +99,8 @@ UNESCAPED = [
         'x = " "\ny = 1',
         'a "b\nc',
     ),
+    *('"""\nModule doc.\n"""\nimport os\n', 'q = """\n' + "SELECT 1\n" * 40 + '"""', 'x = "" + ""\ny'),
+    *('echo "\nfoo\n" > a', 'a 27" monitor\nand a mouse'),
 ]
 
 
@@ -124,6 +126,15 @@ def test_a_member_that_is_refused_does_not_fail_the_string_before_it(gateway_for
     grammar = Grammar(json_form({"properties": {"p": TEXT}, "additionalProperties": False}))
 
     assert driven(gateway_for(TAGGED).model, grammar, '{"p": "a"' + rest) == '{"p": "a"}'
+
+
+@pytest.mark.parametrize(
+    "rest", [', // c\n"q": "b"}', '\n"q": "b"}', ';\n}\n{"p": "b"}', ")" + "\nx = 1" * 40]
+)
+def test_nor_does_a_slip_with_more_lines_after_it(gateway_for, rest):
+    grammar = Grammar(json_form({"properties": {"p": TEXT}, "additionalProperties": False}))
+
+    assert json.loads(driven(gateway_for(TAGGED).model, grammar, '{"p": "a"' + rest)) == {"p": "a"}
 
 
 WHOLE = {"type": "integer"}
@@ -174,6 +185,16 @@ def test_a_trailing_comma_adds_no_item(gateway_for, form, array):
     call = call_of(form, {"p": 777}).replace("777", array)
 
     assert delivered(gateway_for(form), call, {"type": "array"}, "strict") == FAILS
+
+
+@EACH_FORMAT
+@pytest.mark.parametrize("items", [TEXT, {"enum": ["a", "b", "c"]}], ids=str)
+def test_nor_does_a_comment_and_a_missing_comma_drops_none(gateway_for, form, items):
+    comments = '["a",\n  // "b"\n]', "[\n // none\n]", '["a", # one\n "b"]', '["a", ...]', "[…]", '["a",'
+
+    for array in (*comments, '["a" "b"]', '["a"\n "b"]'):
+        call = call_of(form, {"p": 777}).replace("777", array)
+        assert delivered(gateway_for(form), call, {"type": "array", "items": items}, "strict") == FAILS, array
 
 
 TOO_SHORT = [

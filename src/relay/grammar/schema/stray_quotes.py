@@ -1,8 +1,8 @@
 """After a string's closing quote, which the model may have meant as a part of it, as in `"echo "hi""`.
 
-Text that JSON refuses there is on trial to the end of its line. If it closes the string once more, and the
-rest of the line is valid, the output is at a dead end. So it is if that quote opens a word, or is one of a
-pair on its line. Else half a command would pass for a whole one.
+Text that JSON refuses there is on trial. The output is at a dead end if the quote opens a word, if its line
+has another, or if a later one closes the string and the rest of its line is valid. Else half a command would
+pass for a whole one.
 """
 
 import re
@@ -17,6 +17,7 @@ MAX_WATCHED_BYTES = 128
 _STRING = rb'"(?:[^"\\]|\\.)*"'
 _NEXT_MEMBER = re.compile(rb' *(?:\}[^"]|, *(?:\}|%b *:))' % _STRING)
 _NEXT_ITEM = re.compile(rb' *(?:\][^"]|\}|, *(?:[\]\[{]|(?:%b|[-+.\w]+) *[,\]]))' % _STRING)
+_NEXT_LINE = re.compile(rb' *, *[\0-\x1f]|[^"]*\n\s*(?:[\]}]|%b *:)' % _STRING)
 
 
 class AfterQuote(State):
@@ -35,15 +36,18 @@ class AfterQuote(State):
     def may_end(self) -> bool:
         return self._state.may_end
 
+    @property
+    def is_stray(self) -> bool:
+        return isinstance(self._state, _Stray)
+
     def step(self, byte: int, usual: bool) -> State | None:
         state, text = self._state.step(byte, usual), self._text + bytes([byte])
-        is_stray = isinstance(self._state, _RestOfLine)
-        if (_NEXT_ITEM if self._is_item else _NEXT_MEMBER).match(text):
-            return None if is_stray else state
-        if byte < 0x20 or len(text) > MAX_WATCHED_BYTES or state is END or isinstance(state, AfterQuote):
+        if (_NEXT_ITEM if self._is_item else _NEXT_MEMBER).match(text) or _NEXT_LINE.match(text):
+            return None if self.is_stray else state
+        if not byte or len(text) > MAX_WATCHED_BYTES or state is END or isinstance(state, AfterQuote):
             return state
-        if state is None and not (usual or is_stray or self.finished(byte) is SPOILED):
-            state = read(_RestOfLine(self._after, ()), text)
+        if state is None and not (usual or self.is_stray or self.finished(byte) is SPOILED):
+            state = read(_Stray(self._after), text)
         return state and AfterQuote(self._after, self._is_item, state, text)
 
     def ahead(self) -> bytes:
@@ -59,37 +63,44 @@ class AfterQuote(State):
         return self._state.stopped()
 
 
-class _RestOfLine(State):
+class _Stray(State):
     """Each of the `readings` takes one of its quotes for the end of the string.
 
     It has a flag, which is set once it has gone on to a closing bracket, or past another key.
     """
 
-    __slots__ = ("_after", "_is_paired", "_readings")
+    __slots__ = ("_after", "_has_second_quote", "_is_first_line", "_readings", "must_be_decided")
 
-    is_settled, must_be_decided = False, True
+    is_settled = False
 
     def __init__(
-        self, after: State, readings: tuple[tuple[State, bool], ...], is_paired: bool = False
+        self,
+        after: State,
+        readings: tuple[tuple[State, bool], ...] = (),
+        is_first_line: bool = True,
+        has_second_quote: bool = False,
     ) -> None:
-        self._after, self._readings, self._is_paired = after, readings, is_paired
+        self._after, self._readings, self._has_second_quote = after, readings, has_second_quote
+        self._is_first_line = self.must_be_decided = is_first_line
 
     def step(self, byte: int, usual: bool) -> State | None:
-        if usual or self.finished(byte):
+        if usual or not byte or self.finished(byte):
             return None
         spend(len(self._readings))
         readings = tuple(
             (after, has_gone_on or byte in b":]}")
             for state, has_gone_on in self._readings
-            if (after := state.step(byte, False)) and not after.must_be_decided
+            if (after := state.step(byte, False)) and not (after.must_be_decided or _is_stray(after))
         )
-        if byte < 0x20 and not readings:
-            return None
-        is_quote = byte == QUOTE
-        return _RestOfLine(
-            self._after, readings + ((self._after, False),) * is_quote, self._is_paired != is_quote
-        )
+        is_quote, is_first_line = byte == QUOTE, self._is_first_line and byte >= 0x20
+        readings += ((self._after, False),) * is_quote
+        has_second_quote = self._has_second_quote or (is_quote and is_first_line)
+        return _Stray(self._after, readings, is_first_line, has_second_quote)
 
     def finished(self, byte: int) -> State | None:
-        is_cut = self._is_paired or any(has_gone_on for _, has_gone_on in self._readings)
+        is_cut = self._has_second_quote or any(has_gone_on for _, has_gone_on in self._readings)
         return SPOILED if byte < 0x20 and is_cut else None
+
+
+def _is_stray(state: State) -> bool:
+    return isinstance(state, _Stray) or (isinstance(state, AfterQuote) and state.is_stray)

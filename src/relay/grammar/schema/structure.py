@@ -25,6 +25,8 @@ SPACE, COMMA, COLON, OPEN_ARRAY, CLOSE_ARRAY, OPEN_OBJECT, CLOSE_OBJECT = b" ,:[
 _SPACES = frozenset(b" \t\r\n")
 _MARKS = b'",-0123456789:[]fnt{}'
 _BEGIN_NUMBERS = frozenset(b"-0123456789")
+# These begin a closing mark, a comment or an ellipsis, or end the turn. Others may begin a misspelled item.
+_NO_ITEM = frozenset(b"]}</#.\0" + "…".encode()[:1])
 _WORDS = {word[0]: word for word in (b"true", b"false", b"null")}
 _OPENINGS = {"string": b'"', "array": b"[", "object": b"{", "null": b"n"}
 _REVERSED_STRING = re.compile(rb'"(?:[^"]|"\\)*+"?')
@@ -135,12 +137,15 @@ def _after(value: Sequence[Shape], state: State) -> State:
 
 
 class _BeforeItem(BeforeValue):
-    """After a comma. If that was the model's own and it closes the array, any item would be invented."""
-
     __slots__ = ()
 
     def finished(self, byte: int) -> State | None:
-        return TooShort(lambda text: text.rstrip().endswith(b",")) if byte == CLOSE_ARRAY else None
+        return _without_item(byte)
+
+
+def _without_item(byte: int) -> TooShort | None:
+    """After `[` or a comma. If that was the model's own and it writes no item, any would be invented."""
+    return TooShort(lambda text: text.rstrip().endswith((b"[", b","))) if byte in _NO_ITEM else None
 
 
 class _InArray(_Between):
@@ -168,7 +173,9 @@ class _InArray(_Between):
     def finished(self, byte: int) -> State | None:
         if byte == CLOSE_ARRAY and not self._items.closed():
             return TooShort(_opens_array)
-        return super().finished(byte)
+        if self._items.length and byte in b'"[{':  # It lacks its comma, and a bracket there would drop it.
+            return TooShort(_opens_array)
+        return super().finished(byte) or (None if self._items.length else _without_item(byte))
 
 
 def _opens_array(text: bytes) -> bool:
