@@ -38,12 +38,19 @@ My wrong guess was that letting *open* win every race was enough, since it never
 
 Right after these, 1,000 histories of overlapping commands all came to rest with every model served and no stream cut, and 400 of one replacement at a time refused no request.
 Of 400 of the former in which no ring is struck, 8 still refused requests for a while.
-Their seeds were not kept. At 0.5, 3 of 600 such histories did, each after a gateway had paused for about a minute between deciding on a step and recording it:
+Their seeds were not kept. So the history of `test_random_changes_and_faults_end_with_every_model_served_and_cut_no_stream` was run again with `kills_stages=False`, for seeds 0 to 799. That covers both likely choices: the first 400, and the first 400 odd ones.
+At `47ea659a`, the commit of those fixes, 8 of the 800 refuse requests, but only 6 and 5 of those two sets. So the count was not reproduced exactly, and these need not be the same eight. At `13183b80`, which recorded it, 6 do, of which two are new.
+
+All ten were traced. In each, a gateway was paused for 28 to 89 s between deciding on a step and recording it:
 
 | seeds | the late step | now |
 |---|---|---|
-| 32, 341 | It posted machines to a pool that had since been given up. It tied with a later posting, won by the pool's id, and so took the only ring apart. | A posting is stamped with how far the pools have come, so the later one wins. |
-| 365 | It switched to a pool that had since been given up. That gateway alone refused five requests, until it heard from another. | The model still shows it ([H734](bugs/h734-late-step-of-a-change.md)). A real front waits for new orders after a pause ([W320](bugs/w320-paused-front-serves-replaced-model.md)). |
+| 32, 35, 88, 341 | It posted machines to a pool that had since been given up. It tied with a later posting, won by the pool's id, and so took the only ring apart. | None refuses. A posting is stamped with how far the pools have come, so the later one wins. |
+| 51, 499, 684 | Likewise, to an added model that had since got another machine. | None refuses. |
+| 464 | Likewise, but no pool had changed its phase between the two postings. | They still tie, and a model has no ring for 8.5 s ([H734](bugs/h734-late-step-of-a-change.md)). |
+| 365, 416 | It switched to a pool that had since been given up or removed. That gateway alone refused requests, until it heard from another. | The model still shows it ([H734](bugs/h734-late-step-of-a-change.md)). A real front waits for new orders after a pause ([W320](bugs/w320-paused-front-serves-replaced-model.md)). |
+
+At 0.6, those last three are the only ones of the 800 that refuse a request, and none cuts a stream.
 
 ## Real processes
 
@@ -87,3 +94,17 @@ None failed in the 16 seeds that strike no stage. In the other 16, which do, 145
 
 In one of two runs of `audit.py from-03 --seed 6501`, a gateway that came back on its disk of 0.3 made every worker restart twice, and seven streams ended `unavailable` (P6). One run on `df50ad1e` kept P6.
 It is mended: [H542](bugs/h542-old-disk-restarts-every-worker.md). That disk's spec becomes an open pool with an old stamp, and a machine with no posting goes to the oldest pool (`Catalog.pool_of`), perhaps until that is closed.
+
+## Open faults in changes
+
+Independent tests of the core, the limits and the operator's tools found these on the real programs. The causes come from reading. None has a test here.
+Each fix that was tried passed its finder's case once. They are left out because the tests of faults in changes had not run on them.
+
+| bug | promises | cause | fix |
+|---|---|---|---|
+| H920, H923 | P110, P269 | `_awaits_streams` takes a missing core for no stream, and a ring under repair for no work. | Tried: keep the machines while a core is missing or the ring is repaired. |
+| H950 | P90 | A stream that W521's pacing has paused is on no ring, so the change waits only 30 s. Seen once. | Untried: wait for sound rings, and not only busy ones. |
+| H921 | P167 | `_to_resume` prefers the new spec, which has the same fingerprint. | Tried: prefer the pool that serves. It helps only with one ring. |
+| H942 | P270 | Requests that wait for the abandoned pool keep its machines there. | Tried: such a pool yields them to an open one. |
+| H943 | P267, P270 | A worker deletes the last model's files as soon as it moves. | Tried: keep them until the change is sure. |
+| H940 | P89, P283 | Every spare belongs to the oldest pool, and any model makes `/health` 200. | Tried: fail `/health` until each model is served. That breaks P236. |

@@ -47,7 +47,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L372](l372-flipped-bit-in-the-roster.md) | One flipped bit in a gateway's roster removed the only model, on every gateway | mended | yes |
 | [L377](l377-an-emptied-ledger-looked-new.md) | An emptied `accounts.sqlite` lost all usage in silence | mended |  |
 | [L462](l462-first-keys-printed-unconfirmed.md) | `serve` printed keys that only its own disk held | mended |  |
-| [L383](l383-removal-with-a-hung-agent.md) | Removing a gateway whose agent hangs can lose its last two seconds of usage | mended |  |
+| [L383](l383-removal-with-a-hung-agent.md) | Removing a gateway whose agent hangs can lose its last two seconds of usage | mended | yes |
 | [L384](l384-a-second-sync-was-believed.md) | A sync of the accounts after one that had failed was taken for success | mended |  |
 | [L510](l510-random-key-refused-for-its-tenant.md) | After the upgrade, a random key got a 401 because of its tenant's name | mended |  |
 | [L513](l513-repaired-roster-overwritten.md) | A running gateway overwrote a roster that had been repaired and put back | mended |  |
@@ -60,8 +60,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L610](l610-lone-machine-cannot-withdraw.md) | A lone machine dropped its model for one that it could not serve | mended |  |
 | [L681](l681-damage-spreads-from-an-old-disk.md) | Damaged weights still spread from a restored gateway | mended |  |
 | [L683](l683-lone-machine-loses-a-commands-model.md) | A lone machine still lost a command's model to one that did not fit | mended |  |
-| [L783](l783-damaged-gguf-header-spread.md) | A damaged header of a GGUF file replaced every sound copy | mended |  |
-| [L830](l830-damaged-first-part-spread.md) | A damaged first part of a split GGUF model still spread | mended |  |
+| [L783](l783-damaged-gguf-header-spread.md) | A damaged header of a GGUF file replaced every sound copy | mended | yes |
+| [L830](l830-damaged-first-part-spread.md) | A damaged first part of a split GGUF model still spread | mended | yes |
+| [L870](l870-old-gateway-learns-no-pool.md) | During an upgrade, a gateway of 0.5 learned no change of model from a worker | mended |  |
+| [L871](l871-damaged-unused-shard-spread.md) | A shard that no layer reads was not treated as weights | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -180,7 +182,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W491](w491-an-empty-resume-counted-again.md) | A resume with no token counted again | mended |  |
 | [W492](w492-a-resume-behind-many-alike.md) | A resume counted again if 32 shorter requests of its prompt came between | mended |  |
 | [W493](w493-identical-streams-that-break-twice.md) | Identical streams that each break twice are billed too much | mended |  |
-| [W521](w521-long-answers-passed-the-limit.md) | Long answers passed a limit on tokens by up to twice | **partly mended** |  |
+| [W521](w521-long-answers-passed-the-limit.md) | Long answers passed a limit on tokens by up to twice | **partly mended** | yes |
 | [W570](w570-an-ended-stream-held-its-place.md) | A stream that had ended held its place at a lost core | mended |  |
 | [W602](w602-a-move-drops-the-override.md) | Moving a model dropped `--override-generation-config` in silence | mended |  |
 | [W612](w612-flags-for-a-removed-model.md) | Flags for a removed model did nothing, in silence | mended |  |
@@ -202,17 +204,20 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W682](w682-an-override-cannot-be-dropped.md) | An override that had moved with its model could not be dropped | mended |  |
 | [W684](w684-new-model-behind-an-old-link.md) | A new model was taken for a known one, if a link that had been served now led to it | mended |  |
 | [W686](w686-flag-dropped-with-damaged-weights.md) | While MODEL's weights were damaged, a changed flag was dropped and not named | mended |  |
-| [W700](w700-a-slow-arbiter-was-taken-for-lost.md) | On busy machines a tenant had three times its streams, with no gateway lost | mended |  |
+| [W700](w700-a-slow-arbiter-was-taken-for-lost.md) | On busy machines a tenant had three times its streams, with no gateway lost | mended | yes |
 | [W720](w720-own-value-was-lengthened.md) | A model's own `"delete"` became the listed `"delete_all"` | mended |  |
-| [W760](w760-quote-and-line-break-cut-a-file.md) | A bare quote and then a raw line break cut a guided file | mended |  |
+| [W760](w760-quote-and-line-break-cut-a-file.md) | A bare quote and then a raw line break cut a guided file | mended | yes |
 | [W761](w761-broken-escape-changed-text.md) | A broken `\u` changed free text | mended |  |
-| [W762](w762-number-cut-at-a-comma.md) | A number was cut at a comma or a leading zero | mended |  |
+| [W762](w762-number-cut-at-a-comma.md) | A number was cut at a comma or a leading zero | mended | yes |
 | [W721](w721-cut-call-in-a-streamed-message.md) | A cut call stayed in a streamed Message | mended |  |
 | [W722](w722-committed-had-unstreamed-arguments.md) | An error's `committed` had arguments that were never streamed | mended |  |
-| [W804](w804-two-missed-endings.md) | An answer whose ending is missed twice at the same token counts again | **open** |  |
-| [W763](w763-client-resumes-another-prompt.md) | Relay's own client resumed with another prompt | mended |  |
-| [W834](w834-spare-undoes-going-back.md) | A worker that was off undoes going back to 0.5 | **open** |  |
-| [W845](w845-trailing-comma-invented-items.md) | A trailing comma made Relay invent an array's items | mended |  |
+| [W804](w804-two-missed-endings.md) | An answer whose ending is missed twice at the same token counts again | mended |  |
+| [W763](w763-client-resumes-another-prompt.md) | Relay's own client resumed with another prompt | mended | yes |
+| [W834](w834-spare-undoes-going-back.md) | A worker that was off undoes going back to 0.5 | mended | yes |
+| [W845](w845-trailing-comma-invented-items.md) | A trailing comma made Relay invent an array's items | mended | yes |
+| [W930](w930-triple-quote-cut-a-file.md) | A bare quote near the end of its line cut a guided file | **partly mended** |  |
+| [W931](w931-items-invented-or-dropped.md) | A comment in an array had items invented, and a missing comma dropped some | mended |  |
+| [W932](w932-cut-call-is-repaired-and-run.md) | Qwen Code ran the first half of a command | **partly mended** |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -301,7 +306,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H302](h302-edited-template-stops-service.md) | After an edit of the template, a core's restart stopped the service | mended |  |
 | [H303](h303-api-closed-after-scaling-in.md) | After scaling in, the API stayed closed at the next reboot | mended |  |
 | [H305](h305-changes-that-do-not-end.md) | `relay model cancel` left 503s, and `replace` could wait without end | mended |  |
-| [H306](h306-stage-lost-after-the-switch.md) | A stage that was lost just after a switch gave 503s | mended |  |
+| [H306](h306-stage-lost-after-the-switch.md) | A stage that was lost just after a switch gave 503s | mended | yes |
 | [H307](h307-rings-of-each-cell.md) | `rings` was applied to each cell, and an added model never got a second ring | mended |  |
 | [H310](h310-carried-streams-were-admitted-again.md) | A core's loss failed streams that a front carried | mended | yes |
 | [H311](h311-trial-on-the-smaller-ring.md) | With no fault, a stream ended `cache_too_small` on the smaller of two rings | mended |  |
@@ -359,7 +364,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H546](h546-tight-fit-is-missed.md) | Many unlike machines that only just hold the model may form no ring | **partly mended** |  |
 | [H547](h547-unnamed-sites-found-no-cell.md) | Machines at sites that `--sites` does not name never found a cell | mended |  |
 | [H548](h548-replacement-never-loads.md) | A replacement that never finishes loading keeps its stage from a sound spare | mended |  |
-| [H549](h549-gateways-restart-on-full-disks.md) | If most gateways restart on full disks, no ring is formed or mended | **partly mended** |  |
+| [H549](h549-gateways-restart-on-full-disks.md) | If most gateways restart on full disks, no ring is formed or mended | **partly mended** | yes |
 | [H590](h590-built-in-calls-opened-invalid.md) | A streamed call of a built-in tool opened with an invalid item | mended |  |
 | [H592](h592-valid-file-and-choice-refused.md) | A file with a whole `<parameter name=...>` element failed under MiniMax, and a `choice` with DEL got a 400 | mended |  |
 | [H593](h593-plain-enum-failed.md) | An `enum` of labels such as `technical_support` failed with small models | mended |  |
@@ -379,21 +384,23 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H802](h802-spare-on-a-full-disk-crashed.md) | A spare on a full disk crashed over and over | mended |  |
 | [H733](h733-true-report-counted-as-deafness.md) | A stage that had reported a real death was taken for deaf at its next report | mended |  |
 | [H734](h734-late-step-of-a-change.md) | A gateway that was paused in a change could turn to a pool that had been given up | **partly mended** |  |
-| [H735](h735-agent-holds-every-hang-up.md) | A gateway's agent held every hang-up of the last days in memory | **partly mended** |  |
-| [H736](h736-nginx-and-a-paused-front.md) | Nginx goes on giving requests to a front that is paused | **open** |  |
-| [H752](h752-damaged-weights-of-a-commands-model.md) | A new flag proposed damaged weights of a model that a command chose | mended |  |
+| [H735](h735-agent-holds-every-hang-up.md) | A gateway's agent held every hang-up of the last days in memory | mended |  |
+| [H736](h736-nginx-and-a-paused-front.md) | Nginx goes on giving requests to a front that is paused | mended | yes |
+| [H752](h752-damaged-weights-of-a-commands-model.md) | A new flag proposed damaged weights of a model that a command chose | mended | yes |
 | [H751](h751-waiting-behind-every-turn.md) | A request waited for as long as its tenant's long stream kept being preempted | mended |  |
 | [H764](h764-resume-waits-for-an-empty-pool.md) | A resume waited for a replaced model that had no machine left | mended |  |
-| [H800](h800-smaller-cache-fails-a-stream.md) | A smaller KV cache on the only ring failed an open stream | mended |  |
+| [H800](h800-smaller-cache-fails-a-stream.md) | A smaller KV cache on the only ring failed an open stream | mended | yes |
 | [H801](h801-setting-with-a-workers-full-disk.md) | A setting stopped the only ring if a worker's disk was full | mended |  |
 | [H832](h832-distill-took-the-first-name.md) | `relay distill --url` gave up at the first name that had those weights | mended |  |
 | [H765](h765-effort-none-and-half-a-character.md) | A switch for thinking that was off lost, and the client raised for half a character | mended |  |
-| [H820](h820-nginx-repeats-a-delete.md) | Nginx sent an operator's `DELETE` twice | mended |  |
-| [H821](h821-resume-with-no-token-gets-a-400.md) | A resume with no token yet got a final 400 on a smaller cache | mended |  |
-| [H822](h822-clients-error-shows-its-key.md) | The client's error showed a key that ended with a line break | mended |  |
-| [H823](h823-props-of-an-unknown-model.md) | `/props` and `/tokenizer_info` answered for a model that is not served | mended |  |
-| [H831](h831-resume-refused-while-the-old-model-finishes.md) | A resume was refused while its model was still finishing its streams | mended |  |
-| [H833](h833-finishing-stream-failed-with-its-core.md) | A stream that was finishing on a replaced model failed with its core | mended |  |
+| [H820](h820-nginx-repeats-a-delete.md) | Nginx sent an operator's `DELETE` twice | mended | yes |
+| [H821](h821-resume-with-no-token-gets-a-400.md) | A resume with no token yet got a final 400 on a smaller cache | mended | yes |
+| [H822](h822-clients-error-shows-its-key.md) | The client's error showed a key that ended with a line break | mended | yes |
+| [H823](h823-props-of-an-unknown-model.md) | `/props` and `/tokenizer_info` answered for a model that is not served | mended | yes |
+| [H831](h831-resume-refused-while-the-old-model-finishes.md) | A resume was refused while its model was still finishing its streams | mended | yes |
+| [H833](h833-finishing-stream-failed-with-its-core.md) | A stream that was finishing on a replaced model failed with its core | mended | yes |
+| [H880](h880-stop-inside-a-number.md) | A stop string inside a bare number failed the request | mended |  |
+| [H941](h941-damage-spread-after-a-command-elsewhere.md) | A new flag proposed damaged weights, if another gateway had taken the command | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -514,8 +521,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T711](t711-search-for-a-lost-model.md) | A gateway that had lost one model read all the others every few seconds | mended |  |
 | [T782](t782-drafters-compared-on-one-sample.md) | A short run of `relay distill --url` took the name of a far better drafter | mended |  |
 | [T701](t701-silence-after-a-resumes-check.md) | A stream could be silent for 10 s after its resume had been checked | mended |  |
-| [T805](t805-blamed-partner-is-passed-over.md) | A partner with every page was passed over for 10 s after it had paused | mended |  |
+| [T805](t805-blamed-partner-is-passed-over.md) | A partner with every page was passed over for 10 s after it had paused | mended | yes |
 | [T846](t846-append-was-taken-for-a-cut-line.md) | A line that was appended to a keys file was taken for the end of a cut one | mended |  |
+| [T900](t900-chats-behind-their-own-tenant.md) | Chats can wait over 15 s behind their own tenant's large request | **open** |  |
+| [T901](t901-borrower-loses-its-turn.md) | A request that claimed lent pages can lose them within its 8 s | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
@@ -539,3 +548,5 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D623](d623-a-killed-process-kept-its-locks.md) | A test of damaged accounts failed now and then | mended |  |
 | [D624](d624-a-name-was-asked-too-soon.md) | Tests asked for a machine's name before it had joined | mended |  |
 | [D753](d753-healing-missed-a-late-drain.md) | The simulator's healing missed a worker that had yet to hear that it must drain | mended |  |
+| [D881](d881-audit-took-an-early-quote-for-a-cost.md) | The audit took a string that the model closed too soon for a costly grammar's wrong ending | mended |  |
+| [D933](d933-opencode-was-not-told-the-context.md) | The set-up of opencode did not give it the model's context | mended |  |

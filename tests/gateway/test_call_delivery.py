@@ -227,6 +227,19 @@ def test_a_call_that_a_stop_string_cuts_is_marked_incomplete(gateway_for):
     assert ask(gateway, stop="</tool_call>")["choices"][0]["finish_reason"] == "tool_calls"
 
 
+def test_a_chat_has_no_value_of_a_call_that_max_tokens_cut(gateway_for):
+    (gateway := gateway_for(TAGGED)).says(tagged('{"cmd": "rm -rf /srv/app/build/of/last/week"}'))
+    tools = [{"type": "function", "function": {"name": "sh"}}]
+    body = {"model": "toy", "messages": HELLO, "tools": tools, "max_tokens": len(gateway.tokens) - 12}
+
+    (whole,) = gateway.gpt.chat.completions.create(**body).choices
+    chunks = [chunk.choices[0] for chunk in gateway.gpt.chat.completions.create(**body, stream=True)]
+
+    assert whole.finish_reason == chunks[-1].finish_reason == "length"
+    assert [call.function.arguments for call in whole.message.tool_calls] == ["{"]
+    assert [call.function.arguments for each in chunks for call in each.delta.tool_calls or ()] == ["{"]
+
+
 def test_messages_offers_no_call_to_run_that_max_tokens_cut(gateway_for):
     (gateway := gateway_for(TAGGED)).says(tagged('{"cmd": "rm -rf /srv/app/build/of/last/week"}'))
     body = {
@@ -458,7 +471,7 @@ def test_a_second_call_is_sent_only_when_the_output_has_ended(gateway_for):
 
     *chunks, _error, _ = gateway.http.post("/v1/chat/completions", json=body).text.split("\n\n")
 
-    assert "rm a/b" in "".join(chunks) and not any('"index":1' in chunk for chunk in chunks)
+    assert '"name":"sh"' in "".join(chunks) and not any('"index":1' in chunk for chunk in chunks)
 
 
 def test_prose_that_could_be_the_rest_of_a_value_fails_the_call_before_it():

@@ -2,9 +2,8 @@
 
 import pytest
 
-from tests.gateway.calls import TAGGED, TEXT, XML, tool
+from tests.gateway.calls import TAGGED, TEXT, XML
 from tests.gateway.calls import gateway_for as gateway_for
-from tests.gateway.conversations import HELLO
 from tests.gateway.delivery import FAILS, call_of, delivered
 from tests.known_issues.marks import known_issue
 
@@ -52,17 +51,3 @@ def test_a_forced_call_in_tags_may_be_followed_by_long_prose(gateway_for):
     text = call_of(XML, {"p": "ls"}) + "\nThis lists the folder, to show which files to change." * 10
 
     assert delivered(gateway_for(XML), text, TEXT, "required") == [{"p": "ls"}]
-
-
-@known_issue("W932")
-def test_a_streamed_chat_has_no_half_of_a_command_that_a_client_could_repair(gateway_for):
-    gateway, call = gateway_for(TAGGED), call_of(TAGGED, {"p": "rm -r project/build"})
-    gateway.says(call)
-    most = len(gateway.model.encode(call.partition("/build")[0]))
-
-    chunks = gateway.gpt.chat.completions.create(
-        model="toy", messages=HELLO, tools=[tool("f")], max_tokens=most, stream=True
-    )
-
-    calls = (call for chunk in chunks for call in chunk.choices[0].delta.tool_calls or ())
-    assert not "".join(call.function.arguments or "" for call in calls).endswith("rm -r project")

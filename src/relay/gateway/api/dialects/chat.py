@@ -31,6 +31,8 @@ from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tool_use import ToolUse, constraint_of_chat, syntax_of_chat
 from relay.gateway.errors import bad_field
 
+_OPENING = "{"  # Of a call's arguments.
+
 
 class ToolReference(LenientBody):
     """Some clients repeat the whole tool."""
@@ -199,26 +201,27 @@ class ChatReply(ChunkedReply):
     def _grown_calls(self, choice: Choice, piece: Piece) -> list[Json]:
         """A custom tool's input is known only at its end, so such a call is sent whole."""
         calls: dict[int, Json] = {}
-        aliases = self._request.options.tool_aliases
-        begun = choice.committed_blocks.of("call") if aliases else []
-        customs = {block.call: block for block in begun if block.name in aliases}
-        for kind, text, call in piece.deltas:
-            if call in customs:
+        deltas = [delta for delta in piece.deltas if delta.kind in ("call", "end")]
+        blocks = {block.call: block for block in choice.committed_blocks.of("call")} if deltas else {}
+        for kind, text, call in deltas:
+            block = blocks[call]
+            if block.name in self._request.options.tool_aliases:
                 if kind == "end":
-                    calls[call] = {"index": call, **self._whole_call(choice, customs[call])}
+                    calls[call] = {"index": call, **self._whole_call(choice, block)}
             elif kind == "call":
-                calls[call] = {"index": call, **_call(choice, call, text, "")}
-            elif kind == "arguments":
-                calls.setdefault(call, {"index": call, "function": {}})["function"]["arguments"] = text
+                calls[call] = {"index": call, **_call(choice, call, text, _arguments(block))}
+            elif kind == "end":
+                rest = block.content.lstrip().removeprefix(_OPENING)
+                calls.setdefault(call, {"index": call, "function": {"arguments": rest}})
         return [*calls.values()]
 
     def _streamed_arguments(self, call: Block) -> str | None:
         if call.name not in self._request.options.tool_aliases:
-            return call.content
+            return _arguments(call)
         return custom_input(call) if call.is_finished else None
 
     def _whole_call(self, choice: Choice, block: Block) -> Json:
-        call = _call(choice, block.call, block.name, block.content)
+        call = _call(choice, block.call, block.name, _arguments(block))
         if block.name not in self._request.options.tool_aliases:
             return call
         return {
@@ -266,6 +269,11 @@ class ChatReply(ChunkedReply):
             "logprob": logprob,
             "bytes": list(self._model.token_bytes[token]),
         }
+
+
+def _arguments(call: Block) -> str:
+    """Some clients repair a cut call and run it, so it has no values. Others read no text at all as `{}`."""
+    return call.content.lstrip() if call.is_finished else _OPENING
 
 
 def _call(choice: Choice, call: int, name: str, arguments: str) -> Json:
