@@ -401,6 +401,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H833](h833-finishing-stream-failed-with-its-core.md) | A stream that was finishing on a replaced model failed with its core | mended | yes |
 | [H880](h880-stop-inside-a-number.md) | A stop string inside a bare number failed the request | mended |  |
 | [H941](h941-damage-spread-after-a-command-elsewhere.md) | A new flag proposed damaged weights, if another gateway had taken the command | mended |  |
+| [H970](h970-a-tag-was-taken-for-an-array.md) | A tag in brackets was taken for an array with a comment | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 
 from relay.grammar.states import SPOILED, DeadEnd, State, TooShort, literal, read, usual_ahead
 from relay.grammar.work import UNITS_PER_TOKEN, bounded
+from relay.model.token_bytes import TAGS
 
 MAX_TRIES = 200  # After so many refusals at one place, only the shortest tokens are tried.
 MAX_CACHED_STEMS = 256
@@ -85,10 +86,14 @@ class Tokens:
         return bounded(UNITS_PER_SEARCH, self._best_usual, state, scores, refused)
 
     def ended_early(self, state: State, refused: int) -> Callable[[Sequence[int]], bool] | None:
-        """If the token ends a `TooShort` value: whether it and some tokens before it hold all of that."""
+        """If the token ends a `TooShort` value: whether it and some tokens before it hold all of that.
+
+        A tag is one mark, so it holds none of a value: the `[` of `[/THINK]` opens no array.
+        """
         for kept, rest, after in bounded(UNITS_PER_TOKEN, lambda: [*self._ends(state, refused)]):
             if isinstance(rest, TooShort) and not (after and after.is_settled):
-                return partial(self._hold_all, rest, kept)
+                is_tag = TAGS.fullmatch(self._text(refused).decode("utf-8", "replace"))
+                return partial(self._hold_all, rest, b"" if is_tag else kept)
         return None
 
     def _hold_all(self, value: TooShort, kept: bytes, tokens: Sequence[int]) -> bool:
