@@ -23,6 +23,16 @@ def test_a_key_that_has_worked_is_judged_before_a_flood_from_the_same_address(pa
     assert gate.judged[0] == (KEY,) and len(gate.judged) == FLOOD + 1
 
 
+def test_challenges_wait_their_turns_and_only_so_many() -> None:
+    gate = Gate()
+
+    gate.ask_at_once([(KEY,)])
+    gate.ask_at_once([*[("", "proxy", "/health", "challenge")] * (MAX_WAITING // 2 + 10), (KEY,)])
+
+    statuses = [each["status"] for each in gate.replies]
+    assert 429 in statuses and statuses.index(200) < statuses.index(204)
+
+
 def test_a_new_key_from_another_address_takes_turns_with_it() -> None:
     gate = Gate()
 

@@ -23,10 +23,12 @@ class KeyGate:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         keys = keys_in(headers := Headers(scope=scope))
-        if scope["path"] == "/health" and self._own_key and CHALLENGE_HEADER in headers:
-            proof = proof_of(self._own_key, headers[CHALLENGE_HEADER], scope["server"][0])
-            return await Response(status_code=204, headers={PROOF_HEADER: proof})(scope, receive, send)
+        host, _ = scope.get("client") or ("", 0)
         try:
+            await self._unproven.wait_turn(keys, host)
+            if scope["path"] == "/health" and self._own_key and CHALLENGE_HEADER in headers:
+                proof = proof_of(self._own_key, headers[CHALLENGE_HEADER], scope["server"][0])
+                return await Response(status_code=204, headers={PROOF_HEADER: proof})(scope, receive, send)
             if (tenant := await self._tenant_of(keys, scope)) is None:
                 self._without_keys.check(scope["method"], headers)
         except ApiError as error:
@@ -39,8 +41,6 @@ class KeyGate:
             await self._app({**scope, "keys": keys, **known}, receive, send)
 
     async def _tenant_of(self, keys: Keys, scope: Scope) -> str | None:
-        host, _ = scope.get("client") or ("", 0)
-        await self._unproven.wait_turn(keys, host)
         try:
             tenant = await self._cores.tenant_of(keys, scope["path"])
         except ApiError as error:
