@@ -293,6 +293,85 @@ def test_choices_that_are_resumed_one_by_one_share_their_request_and_prompt(bill
     assert bill(story) == Counts(1, 10, 0, 300)
 
 
+@pytest.mark.parametrize("choices", [{"n": 2}, {"prompt": [[300] * 10] * 2}], ids=["n", "list"])
+def test_a_named_resume_goes_on_from_an_unnamed_one_and_not_from_another_choice(bill, choices):
+    async def story(cluster):
+        await (first := await cluster.ask(**choices)).generate(20, 20).end()
+        await cluster.answer(resume=first.named(15))
+        await (unnamed := await cluster.ask(resume=first.resume(15, 1))).generate(50).end()
+        await cluster.answer(resume=first.named() | unnamed.resume(60))
+
+    assert bill(story).output_tokens == 200
+
+
+@pytest.mark.parametrize(("resumed", "output_tokens"), [(1, 20 + 100 + 100), (2, 20 + 30 + 100)])
+def test_a_resumes_seed_tells_identical_choices_apart(bill, resumed, output_tokens):
+    async def story(cluster):
+        await (first := await cluster.ask(n=3)).generate(20, 30, 100).end()
+        await cluster.answer(1, seed=first.choices[resumed].seed, resume=first.resume(15))
+
+    assert bill(story) == Counts(1, 10, 0, output_tokens)
+
+
+@pytest.mark.parametrize(("resumed", "output_tokens"), [(0, 200), (1, 130)])
+def test_a_resumes_seed_tells_identical_requests_apart(bill, resumed, output_tokens):
+    async def story(cluster):
+        await (abandoned := await cluster.ask()).generate(30).end()
+        twin = (abandoned, await cluster.answer())[resumed]
+        await cluster.answer(1, seed=twin.choices[0].seed, resume=twin.resume(20))
+
+    assert bill(story) == Counts(2, 20, 0, output_tokens)
+
+
+def test_the_resumed_choices_of_an_answer_share_what_it_is_forgiven(bill):
+    async def story(cluster):
+        first = await cluster.answer(n=2, temperature=1)
+        for choice, had in ((0, 30), (0, 60), (0, 90), (1, 80)):
+            await cluster.answer(
+                temperature=1, seed=first.choices[choice].seed, resume=first.resume(had, choice)
+            )
+
+    assert bill(story) == Counts(1, 10, 0, 200)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("sends", ["its own seed", "the request's seed", "no seed", "any of those"])
+def test_identical_choices_are_billed_their_lengths_whichever_resumes_name_them(bill, seed, sends):
+    rng, requests = Random(seed), 2 if sends == "its own seed" else 1
+
+    async def client(cluster, first, choice) -> AsyncIterator[None]:
+        seeds = {"its own seed": choice.seed, "the request's seed": first.choices[0].seed, "no seed": None}
+        tokens = first.tokens(choice.index)
+        for breaks_left in reversed(range(rng.randint(1, 4))):
+            yield
+            resume = {"token_ids": tokens[: -rng.randint(1, 4)]} | rng.choice([{}, {"id": first.reply.id}])
+            request = await cluster.ask(seed=seeds.get(sends, rng.choice([*seeds.values()])), resume=resume)
+            await (request.generate(rng.randint(5, 25)).end() if breaks_left else request.finish())
+            tokens = request.tokens()
+
+    async def story(cluster):
+        clients = []
+        for _ in range(requests):
+            await (first := await cluster.ask(n=3)).generate(*rng.choices(range(5, 25), k=3)).end()
+            clients += [client(cluster, first, each) for each in first.choices]
+        while clients:
+            if await anext(each := rng.choice(clients), "done") == "done":
+                clients.remove(each)
+
+    assert bill(story) == Counts(requests, 10 * requests, 0, 300 * requests)
+
+
+@pytest.mark.parametrize("requests", [1, 2])
+def test_a_resume_with_its_requests_seed_may_be_of_any_of_its_choices(bill, requests):
+    async def story(cluster):
+        for _ in range(requests):
+            await (first := await cluster.ask(n=2, seed=5)).generate(100, 30).end()
+            await cluster.answer(seed=5, resume=first.resume(20, 1))
+
+    assert bill(story) == Counts(requests, 10 * requests, 0, 200 * requests)
+
+
 def test_a_list_that_fails_is_billed_for_only_the_prompts_that_had_a_token(bill):
     async def story(cluster):
         prompts = [[300] * 5, [301] * 7, [302] * 11]

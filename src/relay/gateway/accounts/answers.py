@@ -32,15 +32,16 @@ def answers_in(lines: Iterable[Row]) -> Iterator[Answer]:
     for row in lines:
         copies[row.digest][row.line].append(row)
     answers: dict[str, list[_Choice]] = defaultdict(list)
-    unforgiven: dict[Attempt, int] = {}
+    beyond: dict[Attempt, int] = {}
     for alike in copies.values():
-        unforgiven |= _unforgiven(choices := choices_in(map(Attempt, alike.values())))
+        choices = choices_in(map(Attempt, alike.values()))
+        beyond |= _shared({choice[0]: _beyond_allowance(choice) for choice in choices if len(choice) > 1})
         for choice in choices:
             answers[f"{_id_of(choice)} {choice[0].heading.tenant}"].append(choice)
     for choices, replaced in _with_retries([answers[each] for each in sorted(answers)]):
         attempts = [each for choice in choices for each in choice]
         summed = _total([[each] for each in attempts if each.row.is_summed])
-        repeated = Counts(output_tokens=sum(unforgiven.get(choice[0], 0) for choice in choices))
+        repeated = Counts(output_tokens=max(sum(beyond.get(choice[0], 0) for choice in choices), 0))
         counts = Counts(*map(int.__sub__, _total(choices).plus(repeated), summed))
         names = [each.row.line for choice in (*choices, *replaced) for each in choice]
         yield Answer(min(each.heading for each in attempts), counts, names)
@@ -91,20 +92,24 @@ def _length(choice: _Choice) -> int:
     return max((each.row.counts.output_tokens for each in choice if each.counts), default=0)
 
 
-def _unforgiven(alike: list[_Choice]) -> dict[Attempt, int]:
+def _beyond_allowance(choice: _Choice) -> int:
     """Tokens that were on their way at a break are sent again. Those beyond a choice's length are billed.
 
-    Identical choices share that allowance, since one may have been given another's resume. By first attempt.
+    It is below zero if some of that allowance is left, for the other resumed choices of its answer.
     """
-    beyond = {
-        choice[0]: sum(
-            each.row.counts.output_tokens - each.row.resumed_tokens for each in choice if each.counts
-        )
-        - 2 * _length(choice)
-        for choice in alike
-        if len(choice) > 1
-    }
-    spare = sum(-tokens for first, tokens in beyond.items() if tokens < 0 and first.row.detail)
+    sent = sum(each.row.counts.output_tokens - each.row.resumed_tokens for each in choice if each.counts)
+    beyond = sent - 2 * _length(choice)
+    return beyond if choice[0].row.detail else max(beyond, 0)
+
+
+def _shared(beyond: dict[Attempt, int]) -> dict[Attempt, int]:
+    """Identical choices share their allowances first, since one may have been given another's resume."""
+    over = sum(tokens for tokens in beyond.values() if tokens > 0)
+    moved = dict.fromkeys((1, -1), min(over, over - sum(beyond.values())))  # By sign.
     for first, tokens in beyond.items():
-        beyond[first], spare = max(tokens - spare, 0), max(spare - max(tokens, 0), 0)
+        sign = 1 if tokens > 0 else -1
+        beyond[first], moved[sign] = (
+            sign * max(abs(tokens) - moved[sign], 0),
+            max(moved[sign] - abs(tokens), 0),
+        )
     return beyond

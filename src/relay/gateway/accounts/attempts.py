@@ -1,15 +1,17 @@
 """Which attempt at a choice each resume takes over. No I/O.
 
 A resume may take over one that came before it and really had its tokens. Each is taken over at most once.
-A resume that names its answer takes over an attempt of that. For the others, attempts that are the same to
-the token are interchangeable, so as many resumes as can be are given one.
+A resume that names its answer takes over an attempt of that, and one with a choice's own seed an attempt of
+that choice. For the others, attempts that are the same to the token are interchangeable, so as many resumes
+as can be are given one.
 """
 
 from bisect import bisect_left, insort
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Set
 from functools import cached_property, reduce
 from heapq import merge
+from itertools import product
 from operator import attrgetter
 
 from relay.gateway.accounts.totals import STUBS, Counts, Row
@@ -40,6 +42,7 @@ class Attempt:
         self.counts = bool(self.detail.prompt_tokens) or not row.detail
         self.answer = self.detail.answer or serial_of(row.line)  # As in its reply's id.
         self.is_traced = False  # That id is a known first attempt's. Any other may be a failed resume's.
+        self.may_be_of: Set[Attempt] = frozenset()  # The first attempts that its seed allows, if it tells.
         self.is_complete = self.detail.ending == Ending.COMPLETE
         self.length = row.counts.output_tokens  # Or that of what it took over, if that is greater.
         # It neither takes over nor is taken over: a resume that came to nothing, or an end with no marks.
@@ -66,6 +69,8 @@ class Attempt:
         may_be_renamed = not earlier.row.detail or (theirs.is_resume and not theirs.answer)
         if self.is_traced and earlier.answer != self.answer and not may_be_renamed:
             return False
+        if self.may_be_of and earlier.may_be_of and self.may_be_of.isdisjoint(earlier.may_be_of):
+            return False
         brought, had = self.row.resumed_tokens, earlier.row.counts.output_tokens
         is_later = not ours.began_ms or theirs.began_ms <= ours.began_ms + ours.skew_ms(
             theirs, RESUME_SKEW_MS
@@ -86,9 +91,7 @@ def _plain_detail(copies: list[Row]) -> Detail:
 def choices_in(attempts: Iterable[Attempt]) -> list[list[Attempt]]:
     """They have one tenant, model, prompt and seed. A resume that follows none of them begins a choice."""
     in_order = sorted(attempts, key=attrgetter("order"))
-    firsts = {each.answer for each in in_order if not each.detail.is_resume}
-    for attempt in in_order:
-        attempt.is_traced = attempt.answer in firsts
+    _trace(in_order)
     taken_over = _Takeovers([each for each in in_order if not each.is_apart]).earlier
     choices, going_on = list[list[Attempt]](), dict[Attempt | None, tuple[list[Attempt], list[int]]]()
     for attempt in in_order:
@@ -103,6 +106,18 @@ def choices_in(attempts: Iterable[Attempt]) -> list[list[Attempt]]:
     return choices
 
 
+def _trace(attempts: list[Attempt]) -> None:
+    """A request's own seed may be sent for any of its choices."""
+    firsts = [each for each in attempts if not each.detail.is_resume]
+    answers, by_seed = {each.answer for each in firsts}, defaultdict[bytes, set[Attempt]](set)
+    for first in (each for each in firsts if each.detail.seed):
+        first.may_be_of = {first}
+        for seed in (first.detail.seed, first.detail.request_seed):
+            by_seed[seed].add(first)
+    for each in attempts:
+        each.is_traced, each.may_be_of = each.answer in answers, each.may_be_of or by_seed[each.detail.seed]
+
+
 class _Takeovers:
     """Broken attempts are taken over first, then finished requests, and then finished resumes."""
 
@@ -110,13 +125,26 @@ class _Takeovers:
         self.earlier: dict[Attempt, Attempt] = {}  # By the resume that took it over.
         self._later: dict[Attempt, Attempt] = {}
         self._tries = TRIES + TRIES_AN_ATTEMPT * len(attempts)
-        by_answer = defaultdict[str, list[Attempt]](list)
-        for each in attempts:
-            by_answer[each.answer].append(each)
-        for group in (*(each for each in by_answer.values() if len(each) > 1), attempts):
+        for group in _groups(attempts, attrgetter("answer")):
             self._match(group)
+        seeded = _groups((each for each in attempts if len(each.may_be_of) == 1), attrgetter("detail.seed"))
+        for only_broken, group in product((True, False), (*seeded, attempts)):
+            self._match(group, only_broken=only_broken)
+        answers: dict[Attempt | None, str] = {}
+        for each in attempts:
+            answers[each] = answers.get(self.earlier.get(each), each.answer)
+        for group in _groups(attempts, answers.__getitem__):
+            if sum(each not in self.earlier for each in group) > 1:
+                self._match_afresh(group)
 
-    def _match(self, attempts: list[Attempt]) -> None:
+    def _match_afresh(self, of_one_answer: list[Attempt]) -> None:
+        """A named resume has not yet seen the unnamed one before it, and may have taken another choice's."""
+        for each in of_one_answer:
+            if taken := self.earlier.pop(each, None):
+                del self._later[taken]
+        self._match(of_one_answer)
+
+    def _match(self, attempts: list[Attempt], *, only_broken: bool = False) -> None:
         if not (resumes := [each for each in attempts if each.detail.is_resume and each not in self.earlier]):
             return
         self._take_where_they_broke(attempts)
@@ -126,6 +154,8 @@ class _Takeovers:
             self._free = [each for each in self._all if each not in self._later]
             for resume in [each for each in resumes if each not in self.earlier]:
                 self._find_room(resume, set())
+            if only_broken:
+                return
         for resume in [each for each in resumes if each.row.detail and each not in self.earlier]:
             self._take(resume, self._free, _began_ms, _began_ms(resume), reach=len(self._free))
 
@@ -183,6 +213,14 @@ class _Takeovers:
                 return
             if resume.follows(among[place]):
                 yield place
+
+
+def _groups(attempts: Iterable[Attempt], key: Callable[[Attempt], object]) -> list[list[Attempt]]:
+    """Those of two or more."""
+    groups = defaultdict[object, list[Attempt]](list)
+    for each in attempts:
+        groups[key(each)].append(each)
+    return [each for each in groups.values() if len(each) > 1]
 
 
 def _length(attempt: Attempt) -> int:

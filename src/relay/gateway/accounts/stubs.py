@@ -91,7 +91,7 @@ def _read(row: Row) -> tuple[int, int]:
 def _line_of(stub: Stub, day: str, secret: bytes, name: str, resume: Row) -> Row:
     assert resume.detail
     own = {"marks": stub.marks, "body": secret, "is_resume": False, "began_ms": 0, "answer": ""}
-    detail = replace(resume.detail, ending=Ending.COMPLETE, **own)
+    detail = replace(resume.detail, ending=Ending.COMPLETE, seed=b"", request_seed=b"", **own)
     counts = resume.counts._replace(output_tokens=stub.length)
     return Row(resume.heading._replace(day=day), counts, name, resume.digest, detail=detail, is_summed=True)
 

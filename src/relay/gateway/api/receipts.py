@@ -23,7 +23,14 @@ from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Reply
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import MAX_REQUEST_ID_CHARS, Label, Line, Summary
-from relay.gateway.protocol.details import Detail, Ending, choices_digest, hash_of_prompt, marks_of
+from relay.gateway.protocol.details import (
+    Detail,
+    Ending,
+    choices_digest,
+    hash_of_prompt,
+    marks_of,
+    tag_of_seed,
+)
 from relay.gateway.protocol.errands import Bill, Item
 from relay.gateway.protocol.messages import Report
 from relay.placement.record import Reason
@@ -144,6 +151,8 @@ class Receipt:
             self._reply.began_under or 0,
             self._request.answer,
             job.max_tokens,
+            tag_of_seed(choice.seed),
+            tag_of_seed(self._request.seeds[0]),
         )
         return Line(choice.index, choices_digest(self._prompts[first], job.sampling), resumed, tokens, detail)
 

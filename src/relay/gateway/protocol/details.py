@@ -45,6 +45,9 @@ class Detail(Struct, frozen=True, array_like=True, gc=False):
     began_under: Count = 0  # The KV cache's size in its reply's fingerprint, if that has one.
     answer: Annotated[str, Meta(max_length=24)] = ""  # The serial in the id that a resume named.
     max_tokens: Count = 0  # `began_under` holds only for requests with the same.
+    # Tags of its seed, and of its request's. Greedy choices write the same tokens, and differ only in these.
+    seed: Annotated[bytes, Meta(max_length=MARK_BYTES)] = b""
+    request_seed: Annotated[bytes, Meta(max_length=MARK_BYTES)] = b""
 
     def skew_ms(self, other: "Detail", between_machines_ms: int) -> int:
         """By how much their times may disagree."""
@@ -58,6 +61,10 @@ def hash_of_prompt(model: str, prompt: Tokens) -> bytes:
 def choices_digest(prompt_hash: bytes, sampling: Sampling) -> str:
     """As in a `Line`. A greedy `resume` needs no seed."""
     return prompt_hash.hex()[:24] + (f"{sampling.seed:x}" if sampling.temperature else "")
+
+
+def tag_of_seed(seed: int) -> bytes:
+    return hashlib.blake2b(b"%d" % (seed % 2**64), digest_size=MARK_BYTES).digest()
 
 
 def tenants_digest(digest: str, tenant: str | None) -> str:
