@@ -4,7 +4,7 @@ State: partly mended
 
 ## How it showed
 
-Seed 365 of [the histories of changes](../pools.md#what-seeded-histories-found). A gateway was paused for over a minute between deciding to switch and recording it. On waking it refused requests for 2.5 s, until its orders had the others' news (P90). It has not been seen on real machines.
+Seed 365 of [the histories of changes](../pools.md#what-seeded-histories-found). A gateway was paused for over a minute between deciding to switch and recording it. On waking it refused requests for 2.5 s, until its orders had the others' news (P90). In seed 464 a late posting took the only machine of another model, for 8.5 s. Neither has been seen on real machines.
 
 ## Cause
 

@@ -44,6 +44,7 @@ class Gateway:
     deaf_until_s: float = 0
     late: tuple[float, Catalog] | None = None  # A step that it was about to record as it was paused.
     pauses_next_for_s: float = 0
+    core: int | None = 0  # Its incarnation, while it is registered.
 
 
 @dataclass
@@ -203,12 +204,15 @@ class World:
     def _view(self, id: str) -> View:
         members = [each.member for each in self.workers.values() if each.pool == id]
         for name, gateway in self.up.items():
-            if id in gateway.ordered.live and gateway.ordered.pools[id].spec in gateway.specs:
+            is_held = id in gateway.ordered.live and gateway.ordered.pools[id].spec in gateway.specs
+            if is_held and gateway.core is not None:
                 is_unnamed, has_streams = (
                     id not in gateway.ordered.current,
                     any(at == id for at, _ in gateway.streams),
                 )
-                core = Member(Peer(f"{name}-gateway", 0, "g", ""), "gateway", 0, "", is_unnamed=is_unnamed)
+                core = Member(
+                    Peer(f"{name}-gateway", gateway.core, "g", ""), "gateway", 0, "", is_unnamed=is_unnamed
+                )
                 first_idle = 1 if self.are_streams_computed else 2  # All streams are on the first ring.
                 core = replace(core, idle=tuple(range(first_idle, 9)))
                 members.append(

@@ -3,13 +3,18 @@
 import dataclasses
 from functools import reduce
 from itertools import permutations
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from relay.agent.following import Follower
 from relay.control.changes.staffing import Loss, staff
 from relay.control.changes.steps import Steps
 from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.joining.duties import DutyTable
+from relay.control.joining.messages import News
+from relay.control.joining.roster import Roster
 from tests.control.pool_world import FIRST, TICK_S, World, needs
 
 SEEDS = [0, *(pytest.param(each, marks=[pytest.mark.long, pytest.mark.untimed]) for each in range(1, 200))]
@@ -318,6 +323,59 @@ def test_the_only_ring_stays_whole_while_it_has_a_stream_to_compute(are_computed
 
     world.run_for(40)
     assert world.served() == {"main": "b"}
+
+
+@pytest.mark.parametrize("victim", ["core", "worker"])
+def test_the_only_ring_stays_for_a_stream_that_has_just_lost_a_process(victim):
+    world = World(0, [2] * 2, needs(2), gateways=1)
+    (gateway := world.gateways["g-0"]).streams.append((FIRST.id, 200))
+    world.ask("g-0", "b", needs(2), may_interrupt=True)
+    world.run_for(60)
+
+    if victim == "worker":
+        world.kill_worker("w-0", 0)
+        world.loading.add(FIRST.spec)
+        world.run_for(10)
+        world.loading.clear()
+    else:
+        streams, gateway.streams, gateway.core = gateway.streams, [], None
+        world.run_for(8)
+        gateway.core = 1
+        world.run_for(2)  # Until its front has found it.
+        gateway.streams = streams
+    world.run_for(100)
+
+    assert not world.catalog.postings
+    world.run_for(70)
+    assert world.served() == {"main": "b"}
+
+
+def test_requests_that_wait_for_a_pool_that_was_given_up_do_not_keep_its_machines():
+    world = World(0, [2] * 2, needs(2))
+    world.crashing.add("b")
+    world.loading.add("b")
+    pool = world.ask("g-0", "b", needs(2), may_interrupt=True)
+    world.gateways["g-0"].streams.append((pool, 720))
+
+    world.run_for(150)
+
+    assert world.served() == {"main": "a"} and "keeps stopping" in world.catalog.pools[pool].failure
+
+
+@pytest.mark.parametrize("end", [Phase.OPEN, Phase.ABANDONED])
+def test_a_worker_keeps_the_last_models_files_until_the_change_has_ended(end):
+    world = World(0, [2] * 2, needs(2))
+    pool = world.ask("g-0", "b", needs(2), may_interrupt=True)
+    while not (catalog := world.catalog).postings:
+        world.run_for(TICK_S)
+    follower = Follower(Mock(), files := Mock(replicas={}, unannounced=set()), Mock(), Mock())
+
+    for each, deletes in (catalog, False), (catalog.merge(catalog.advance([pool], end)), True):
+        duties = DutyTable(Roster({"w-0": ""}, catalog=each)).of("w-0", {}, is_synced=True)
+        follower.on_news(News([], [], None, duties), 0)
+        follower._delete_unwanted({duties.pools[0].spec})
+
+        assert files.keep_only.called == deletes
 
 
 def run_with_faults(world: World, seconds: float, *, kills_stages: bool) -> None:

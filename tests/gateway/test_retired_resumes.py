@@ -23,3 +23,17 @@ def test_otherwise_the_next_model_answers_it_at_once(tmp_path, machines: int, ch
     models._look()
 
     assert asyncio.run(models.choose(Addressee("main", "old"))).spec.fingerprint == chosen
+
+
+@pytest.mark.parametrize(("up", "chosen"), [({"old"}, "old"), ({"old", "new"}, "new"), (set(), "new")])
+def test_of_two_that_give_the_same_tokens_it_goes_to_one_that_serves(
+    tmp_path, up: set[str], chosen: str
+) -> None:
+    pools = PoolOrder("old", "old"), PoolOrder("new", "new", ("main",))
+    (orders := OrdersFile(tmp_path / "orders.json")).write(Orders(pools=pools, names=("main",)))
+    models = Models(orders, Mock(), Mock(is_up=lambda spec: spec.pool in up), Mock())
+    facts = SimpleNamespace(system_fingerprint="same")
+    models._open = {x.id: SimpleNamespace(spec=Mock(pool=x.id), facts=facts) for x in pools}
+    models._look()
+
+    assert asyncio.run(models.choose(Addressee("main", "same"))).spec.pool == chosen

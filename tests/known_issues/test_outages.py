@@ -24,6 +24,17 @@ def test_a_gateway_that_is_paused_as_it_switches_does_not_turn_to_a_pool_that_wa
     assert world.refused == 0
 
 
+@known_issue("H734")
+def test_a_posting_that_is_recorded_late_does_not_win_a_tie_with_one_that_has_been_acted_on() -> None:
+    world = World(0, [2] * 4, needs(2, rings=1))
+    other, late = sorted([world.ask("g-0", "b", needs(1)), world.ask("g-0", "c", needs(1), "more")])
+    decided = (catalog := world.catalog).post(["w-3"], late)
+
+    catalog = catalog.merge(catalog.post(["w-3"], other)).merge(catalog.advance([other], Phase.OPEN))
+
+    assert catalog.merge(decided).pool_of("w-3") == other
+
+
 @known_issue("H546")
 def test_two_dozen_unlike_machines_that_only_just_hold_the_model_form_a_ring() -> None:
     assert fitting_order(*tight_fit(24, spare_share=0.03, seed=0))

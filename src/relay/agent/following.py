@@ -154,7 +154,8 @@ class Follower:
         self._files.unannounced -= wanted
         kept = wanted | set(filter(None, [self.workers_spec]))
         state = kept, kept - self._files.replicas.keys()
-        if self._duties.is_synced and wanted and state != self._tidied and self._files.keep_only(kept):
+        is_sure = self._duties.is_synced and not self._duties.may_go_back
+        if is_sure and wanted and state != self._tidied and self._files.keep_only(kept):
             self._tidied = state
 
     def _give_orders(self) -> None:

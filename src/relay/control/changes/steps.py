@@ -183,6 +183,7 @@ class Steps:
         sight, has = self._sight, [each.peer.name for each in own]
         late = {name for name, each in sight.present.items() if each.fetched_spec != pool.spec} - set(has)
         recruits = staff(id, pool, own, sight, Loss.SERVICE, barring=late).recruits or cheapest
+        may_hide_streams = self._has_restarting_core(id)
         if pool.phase is Phase.STARTING:
             if fetching := ", ".join(sorted(late.intersection(recruits))):
                 if self._has_lasted("unfetched", id):
@@ -192,17 +193,27 @@ class Steps:
                 return self._unless_idle(id, "the gateways are opening it")
             pause = "it needs the only ring's machines, so new requests wait until it serves"
             return Step(pause, interrupting(pool, has + recruits, sight))
-        if self._awaits_streams(id):
+        if self._awaits_streams(id, may_hide_streams):
             return Step("the last model is finishing its streams")
         return self._post(recruits, id)
 
-    def _awaits_streams(self, id: str) -> bool:
+    def _has_restarting_core(self, id: str) -> bool:
+        """In a pool that this replaces. Until its fronts are back, it shows none of their streams."""
+        sight, are_past = self._sight, list[bool]()
+        for old in sight.replaced_by(id):
+            are_past += (self._has_lasted("in use", f"{old} {x} core") for x in sight.missing_cores(old))
+            are_past += (self._has_lasted("quiet", f"{old} {x.peer}") for x in sight.views[old].gateways)
+        return not all(are_past)
+
+    def _awaits_streams(self, id: str, may_hide_streams: bool) -> bool:
         sight, replaced = self._sight, self._sight.replaced_by(id)
         if any(map(sight.may_get_requests, replaced)):
             return not self._has_lasted("in use", id)
-        if sight.catalog.takes_over_streams(id) or not any(map(sight.gateways_using, replaced)):
+        has_streams = may_hide_streams or any(map(sight.gateways_using, replaced))
+        if sight.catalog.takes_over_streams(id) or not has_streams:
             return False
-        is_computing = any(map(sight.busy_rings, replaced))
+        is_in_repair = not (any(map(sight.sound_rings, replaced)) or self._has_lasted("absent", id))
+        is_computing = may_hide_streams or is_in_repair or any(map(sight.busy_rings, replaced))
         is_late, is_very_late = self._has_lasted("in use", id), self._has_lasted("computing", id)
         return not (is_very_late if is_computing else is_late)
 
@@ -286,7 +297,8 @@ class Steps:
         restarting = () if is_cancelled else sight.missing_cores(id)
         busy += [each for each in restarting if not self._has_lasted("absent", f"{id} {each} core")]
         end = sight.catalog.advance([id], Phase.ABANDONED if is_cancelled else Phase.CLOSED, pool.failure)
-        if self._has_lasted("busy", id) | self._has_lasted("quiet", id, not busy):
+        is_in_the_way = is_cancelled and self._starves_heir(id)
+        if is_in_the_way | self._has_lasted("busy", id) | self._has_lasted("quiet", id, not busy):
             return Step(
                 "it is closed, and its machines move on", end if is_cancelled else self._leaving(id, end)
             )
@@ -294,6 +306,12 @@ class Steps:
             return Step(f"it lets {len(freed.postings)} of its machines go", freed)
         has_streams = not is_cancelled and any(each.has_streams for each in sight.views[id].gateways)
         return (self._keep(id, pool) if has_streams else None) or Step("it is finishing its streams")
+
+    def _starves_heir(self, id: str) -> bool:
+        """Whether it has no ring for its streams, while the pool that its machines would go to lacks one."""
+        sight, heir = self._sight, self._sight.catalog.heir_of(id)
+        is_ringless = heir is not None and not sight.sound_rings(heir)
+        return self._has_lasted("ringless", id, is_ringless) and not sight.sound_rings(id)
 
     def _leaving(self, id: str, end: Catalog) -> Catalog:
         """Ending a pool sends all its machines to one other. They are posted only if that will not do."""

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 
+from relay.control.joining.catalog import Phase
 from relay.control.joining.cell_gateways import gateways_of
 from relay.control.joining.messages import Duties, PoolDuty, SpecSource
 from relay.control.joining.roster import Roster
@@ -51,6 +52,7 @@ class DutyTable:
             catalog.times_posted(machine),
             own is not None and catalog.takes_over_streams(own),
             next_spec,
+            may_go_back=own is not None and not has_front and catalog.pools[own].phase < Phase.OPEN,
         )
 
     def _next_spec(self, own: str) -> str:

@@ -139,6 +139,7 @@ class Duties(Struct, frozen=True):
     times_posted: int = 0
     streams_follow: bool = False  # Those of the pool that its worker is leaving can go on in `own_pool`.
     next_spec: SpecId = ""  # Of a pool that may take the only ring, so its files are fetched beforehand.
+    may_go_back: bool = False  # `own_pool` may yet be given up, so the last one's files are kept.
 
     def is_older_than(self, other: "Duties") -> bool:
         """Of two gateways that each know something new, heed the one that knows where this machine goes."""

@@ -172,14 +172,15 @@ class Models:
         return await self.named(addressee.model if len(self._named_s) > 1 else None)
 
     def _to_resume(self, name: str | None, fingerprint: str) -> OpenModel | None:
-        """The spec that a stream began on, even if that is retiring. One that has the name is preferred."""
+        """The spec that a stream began on, even if that is retiring: if possible one that is up, and named."""
+        found = []
         for pool in sorted(self._orders.pools, key=lambda each: (name not in each.names, not each.names)):
             may_serve = name in (None, *pool.names) if pool.names else pool.machines > 0
             if may_serve and self._is_ready(pool.replica):
                 model = self._open[pool.replica]
                 if model.facts.system_fingerprint == without_cut(fingerprint):
-                    return model
-        return None
+                    found.append(model)
+        return min(found, key=lambda model: not self.cores.is_up(model.spec), default=None)
 
     async def prepare(
         self, route: str, tenant: str | None, content: bytearray
