@@ -4,7 +4,7 @@ State: mended
 
 ## How it showed
 
-An independent test of the fixes of [H800](h800-smaller-cache-fails-a-stream.md) and [H831](h831-resume-refused-while-the-old-model-finishes.md) found it. While a change waited for a stream on the only ring, the only core was killed, and restarted. The machines were posted away at once, and the stream ended `stalled` (P110, P269).
+An independent test of the fixes of [H800](h800-smaller-cache-fails-a-stream.md) and [H831](h831-resume-refused-while-the-old-model-finishes.md) found it. While a change waited for a stream on the only ring, the only core was killed, and restarted. The machines were posted away at once, and the stream ended `stalled` (P110, P269). The same test has a case for the loss of a worker (H923).
 
 ## Cause
 
