@@ -45,6 +45,7 @@ class Gateway:
     late: tuple[float, Catalog] | None = None  # A step that it was about to record as it was paused.
     pauses_next_for_s: float = 0
     core: int | None = 0  # Its incarnation, while it is registered.
+    is_core_new: bool = False  # It has yet to say which of its pools are unnamed.
 
 
 @dataclass
@@ -74,6 +75,7 @@ class World:
         self.rings = defaultdict[str, list[list[Peer]]](list)
         self.refused = self.cut = 0
         self.are_streams_computed = False  # They only await their readers.
+        self.are_streams_paused = False
         self.said: dict[str, Step] = {}
         for _ in memories_gb:
             self._form_rings()
@@ -207,14 +209,17 @@ class World:
             is_held = id in gateway.ordered.live and gateway.ordered.pools[id].spec in gateway.specs
             if is_held and gateway.core is not None:
                 is_unnamed, has_streams = (
-                    id not in gateway.ordered.current,
+                    id not in gateway.ordered.current and not gateway.is_core_new,
                     any(at == id for at, _ in gateway.streams),
                 )
                 core = Member(
                     Peer(f"{name}-gateway", gateway.core, "g", ""), "gateway", 0, "", is_unnamed=is_unnamed
                 )
-                first_idle = 1 if self.are_streams_computed else 2  # All streams are on the first ring.
-                core = replace(core, idle=tuple(range(first_idle, 9)))
+                are_off_rings = self.are_streams_computed or self.are_streams_paused
+                first_idle = 1 if are_off_rings else 2  # All streams are on the first ring.
+                core = replace(
+                    core, idle=tuple(range(first_idle, 9)), has_paused_streams=self.are_streams_paused
+                )
                 members.append(
                     replace(
                         core,

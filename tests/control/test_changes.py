@@ -340,10 +340,29 @@ def test_the_only_ring_stays_for_a_stream_that_has_just_lost_a_process(victim):
     else:
         streams, gateway.streams, gateway.core = gateway.streams, [], None
         world.run_for(8)
-        gateway.core = 1
+        gateway.core, gateway.is_core_new = 1, True
+        world.run_for(1)
+        gateway.is_core_new = False
         world.run_for(2)  # Until its front has found it.
         gateway.streams = streams
     world.run_for(100)
+
+    assert not world.catalog.postings
+    world.run_for(70)
+    assert world.served() == {"main": "b"}
+
+
+def test_the_only_ring_stays_for_a_stream_that_leaves_it_and_comes_back():
+    """As one does that its tenant's limit has slowed. For a moment it is neither paused nor on the ring."""
+    world = World(0, [2] * 2, needs(2))
+    world.gateways["g-0"].streams.append((FIRST.id, 200))
+    world.ask("g-0", "b", needs(2), may_interrupt=True)
+
+    for _ in range(3):
+        world.are_streams_paused, world.are_streams_computed = True, False
+        world.run_for(55)
+        world.are_streams_paused, world.are_streams_computed = False, True
+        world.run_for(2)
 
     assert not world.catalog.postings
     world.run_for(70)

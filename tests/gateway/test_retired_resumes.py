@@ -5,11 +5,17 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from relay.backend.interface import Sampling
 from relay.control.orders import Orders, OrdersFile, PoolOrder
 from relay.gateway.api.addressee import Addressee
 from relay.gateway.api.models import Models
-from relay.gateway.protocol.core_table import Spec
+from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
+from relay.gateway.protocol.errands import HeldStream
+from relay.gateway.protocol.front import Front
+from relay.gateway.protocol.messages import Standing
+from relay.ring.messages import Job
 
 
 @pytest.mark.parametrize(("machines", "chosen"), [(1, "old"), (0, "new")])
@@ -25,15 +31,42 @@ def test_otherwise_the_next_model_answers_it_at_once(tmp_path, machines: int, ch
     assert asyncio.run(models.choose(Addressee("main", "old"))).spec.fingerprint == chosen
 
 
-@pytest.mark.parametrize(("up", "chosen"), [({"old"}, "old"), ({"old", "new"}, "new"), (set(), "new")])
-def test_of_two_that_give_the_same_tokens_it_goes_to_one_that_serves(
-    tmp_path, up: set[str], chosen: str
+@pytest.mark.parametrize(
+    ("up", "new_context", "chosen"),
+    [({"old"}, 64, "old"), ({"old", "new"}, 64, "new"), (set(), 64, "new"), ({"old", "new"}, 32, "old")],
+)
+def test_of_two_that_give_the_same_tokens_it_goes_to_one_that_serves_the_longest_context(
+    tmp_path, up: set[str], new_context: int, chosen: str
 ) -> None:
     pools = PoolOrder("old", "old"), PoolOrder("new", "new", ("main",))
     (orders := OrdersFile(tmp_path / "orders.json")).write(Orders(pools=pools, names=("main",)))
     models = Models(orders, Mock(), Mock(is_up=lambda spec: spec.pool in up), Mock())
     facts = SimpleNamespace(system_fingerprint="same")
-    models._open = {x.id: SimpleNamespace(spec=Mock(pool=x.id), facts=facts) for x in pools}
+    for pool, context in ("old", 64), ("new", new_context):
+        admissions = SimpleNamespace(context=context)
+        models._open[pool] = SimpleNamespace(spec=Mock(pool=pool), facts=facts, admissions=admissions)
     models._look()
 
     assert asyncio.run(models.choose(Addressee("main", "same"))).spec.pool == chosen
+
+
+@pytest.mark.parametrize(
+    ("room_slots", "old_slots", "is_kept"),
+    [(48, (64,), True), (48, (), True), (32, (64,), False), (48, (32,), False)],
+)
+def test_a_retiring_pool_is_kept_for_a_stream_that_will_outgrow_the_next(
+    room_slots: int, old_slots: tuple[int, ...], is_kept: bool
+) -> None:
+    front, specs = Front(Home(FrontTiming())), {each: Spec("weights=a", 2**31) for each in ("old", "new")}
+    old, new = (PoolOrder(each, each, ("main",), ("core",), 2) for each in specs)
+    front.table.follow([old], specs, 0)
+    front.table.follow([replace(old, names=()), new], specs, 0)
+    front.tick(0)
+    for pool, slots in ("old", old_slots), ("new", (32,)):
+        front.receive(front.table.cells[pool].cores["core"], [Standing("weights=a", cache_slots=slots)], 0)
+    job = Job("tenant", (1, 2), room_slots - 2, Sampling(0))
+
+    front.open(stream := HeldStream((), job, [], since_s=0, spec=specs["old"], room_slots=room_slots), 0)
+
+    assert stream.cell is front.table.cells["new"]
+    assert front.has_streams_for(front.table.cells["old"]) == is_kept

@@ -67,6 +67,7 @@ class Member(Struct, frozen=True):
     lacks_room: bool = False  # This gateway has a stream that no ring's KV cache now holds.
     front_is_stopping: bool = False  # This gateway's machine has had SIGTERM, which reaches its core last.
     fetched_spec: Text = ""  # See `Orders`.
+    has_paused_streams: bool = False  # They are on no ring, and will come back. Said only with `idle`.
 
     def __post_init__(self) -> None:
         if max(*astuple(self.layer_cost), self.rated_layer_s) > MAX_LAYER_S:

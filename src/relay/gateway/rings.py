@@ -44,7 +44,7 @@ class Reader:
         self.on_news = on_news  # It is called whenever there may be something to `take`.
         self._rings, self._record = rings, record
         self.taken = self._resumed = len(record.tokens)
-        self._is_paused = False
+        self.is_paused = False
 
     @property
     def was_full(self) -> bool:
@@ -81,9 +81,9 @@ class Reader:
 
     def keep_ring_near(self) -> None:
         """Call after taking only some, and until all are taken. Never call it from `on_news`."""
-        most = MAX_UNTAKEN_TOKENS // 2 if self._is_paused else MAX_UNTAKEN_TOKENS
-        if self._is_paused != (is_far := len(self._record.tokens) - self.taken > most):
-            self._is_paused = is_far
+        most = MAX_UNTAKEN_TOKENS // 2 if self.is_paused else MAX_UNTAKEN_TOKENS
+        if self.is_paused != (is_far := len(self._record.tokens) - self.taken > most):
+            self.is_paused = is_far
             (self._rings.pause if is_far else self._rings.unpause)(self._record)
 
     def close(self) -> None:
@@ -304,6 +304,7 @@ class Rings:
             is_unnamed=is_unnamed,
             is_ready=is_unnamed and self.ready,
             is_partly_named=is_unnamed and takes_requests,
+            has_paused_streams=not takes_requests and any(each.is_paused for each in self._readers.values()),
             idle=()
             if takes_requests
             else tuple(sorted(self._placer.monitor.observe().idle)[:MAX_IDLE_RINGS]),

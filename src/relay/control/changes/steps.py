@@ -207,15 +207,17 @@ class Steps:
 
     def _awaits_streams(self, id: str, may_hide_streams: bool) -> bool:
         sight, replaced = self._sight, self._sight.replaced_by(id)
-        if any(map(sight.may_get_requests, replaced)):
-            return not self._has_lasted("in use", id)
+        is_late, is_very_late = self._has_lasted("in use", id), self._has_lasted("computing", id)
+        if any(map(sight.may_get_requests, replaced)):  # A core that has just restarted may say so too.
+            return not (self._has_lasted("in use", f"{id} named") or is_very_late)
         has_streams = may_hide_streams or any(map(sight.gateways_using, replaced))
         if sight.catalog.takes_over_streams(id) or not has_streams:
             return False
         is_in_repair = not (any(map(sight.sound_rings, replaced)) or self._has_lasted("absent", id))
-        is_computing = may_hide_streams or is_in_repair or any(map(sight.busy_rings, replaced))
-        is_late, is_very_late = self._has_lasted("in use", id), self._has_lasted("computing", id)
-        return not (is_very_late if is_computing else is_late)
+        has_work = may_hide_streams or is_in_repair or any(map(sight.has_work, replaced))
+        # A ring looks idle for a moment while a stream is on its way back to it.
+        is_done = self._has_lasted("quiet", f"{id} work", not has_work)
+        return not (is_very_late or (is_late and is_done))
 
     def _post(self, machines: list[str], id: str) -> Step | None:
         return (

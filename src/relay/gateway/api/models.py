@@ -172,7 +172,10 @@ class Models:
         return await self.named(addressee.model if len(self._named_s) > 1 else None)
 
     def _to_resume(self, name: str | None, fingerprint: str) -> OpenModel | None:
-        """The spec that a stream began on, even if that is retiring: if possible one that is up, and named."""
+        """The spec that a stream began on, even if that is retiring.
+
+        Of several, one that is up is preferred, then the longest context, and then the name.
+        """
         found = []
         for pool in sorted(self._orders.pools, key=lambda each: (name not in each.names, not each.names)):
             may_serve = name in (None, *pool.names) if pool.names else pool.machines > 0
@@ -180,7 +183,9 @@ class Models:
                 model = self._open[pool.replica]
                 if model.facts.system_fingerprint == without_cut(fingerprint):
                     found.append(model)
-        return min(found, key=lambda model: not self.cores.is_up(model.spec), default=None)
+        if len(found) > 1:
+            found.sort(key=lambda model: (not self.cores.is_up(model.spec), -model.admissions.context))
+        return next(iter(found), None)
 
     async def prepare(
         self, route: str, tenant: str | None, content: bytearray

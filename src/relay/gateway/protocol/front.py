@@ -7,6 +7,7 @@ or is waiting for one, and no wait is without end.
 """
 
 import itertools
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -133,10 +134,11 @@ class Front:
         return [*told, Send(core, Close(errand.ticket, is_answered))] if core else []
 
     def has_streams_for(self, cell: CoreTable) -> bool:
-        """Any that is there, or is waiting and may go there."""
+        """Any that is there, is waiting and may go there, or may outgrow a smaller cell and come back."""
         placed = (errand for core in cell.cores.values() for errand in self._placed[core].values())
         waiting = (errand for errand in self._waiting if errand.spec is cell.spec)
-        return any(isinstance(each, HeldStream) for each in itertools.chain(placed, waiting))
+        cramped = (each for each in self._streams if each.spec is cell.spec and _may_outgrow(each, cell))
+        return any(isinstance(each, HeldStream) for each in itertools.chain(placed, waiting, cramped))
 
     def is_outdated(self, spec: Spec, now_s: float) -> bool:
         """Whether it is served only with other arithmetic by now, and no stream has tokens of its own."""
@@ -466,6 +468,13 @@ class Front:
     def _give_up(self, errand: Errand) -> list[Effect]:
         unserved = Ended(0, Reason.STALLED) if _is_accepted(errand) else Ended(0, Reason.UNAVAILABLE, NO_CORE)
         return self.fail(errand, errand.refusal or unserved)
+
+
+def _may_outgrow(stream: HeldStream, refuge: CoreTable) -> bool:
+    """Its cell lacks the room that it was promised. One whose core has just restarted may be larger."""
+    if stream.cell is None or stream.is_complete:
+        return False
+    return stream.cell.most_slots < min(stream.room_slots, refuge.most_slots or math.inf)
 
 
 def _told(errands: Iterable[Errand]) -> list[Effect]:
