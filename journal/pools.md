@@ -94,17 +94,3 @@ None failed in the 16 seeds that strike no stage. In the other 16, which do, 145
 
 In one of two runs of `audit.py from-03 --seed 6501`, a gateway that came back on its disk of 0.3 made every worker restart twice, and seven streams ended `unavailable` (P6). One run on `df50ad1e` kept P6.
 It is mended: [H542](bugs/h542-old-disk-restarts-every-worker.md). That disk's spec becomes an open pool with an old stamp, and a machine with no posting goes to the oldest pool (`Catalog.pool_of`), perhaps until that is closed.
-
-## Open faults in changes
-
-Independent tests of the core, the limits and the operator's tools found these on the real programs. The causes come from reading. None has a test here.
-Each fix that was tried passed its finder's case once. They are left out because the tests of faults in changes had not run on them.
-
-| bug | promises | cause | fix |
-|---|---|---|---|
-| H920, H923 | P110, P269 | `_awaits_streams` takes a missing core for no stream, and a ring under repair for no work. | Tried: keep the machines while a core is missing or the ring is repaired. |
-| H950 | P90 | A stream that W521's pacing has paused is on no ring, so the change waits only 30 s. Seen once. | Untried: wait for sound rings, and not only busy ones. |
-| H921 | P167 | `_to_resume` prefers the new spec, which has the same fingerprint. | Tried: prefer the pool that serves. It helps only with one ring. |
-| H942 | P270 | Requests that wait for the abandoned pool keep its machines there. | Tried: such a pool yields them to an open one. |
-| H943 | P267, P270 | A worker deletes the last model's files as soon as it moves. | Tried: keep them until the change is sure. |
-| H940 | P89, P283 | Every spare belongs to the oldest pool, and any model makes `/health` 200. | Tried: fail `/health` until each model is served. That breaks P236. |

@@ -402,6 +402,13 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H880](h880-stop-inside-a-number.md) | A stop string inside a bare number failed the request | mended |  |
 | [H941](h941-damage-spread-after-a-command-elsewhere.md) | A new flag proposed damaged weights, if another gateway had taken the command | mended |  |
 | [H970](h970-a-tag-was-taken-for-an-array.md) | A tag in brackets was taken for an array with a comment | mended |  |
+| [H920](h920-lost-process-ends-the-last-streams.md) | A lost core ended the streams that the only ring was finishing | mended |  |
+| [H921](h921-resume-waits-for-the-next-settings.md) | A resume went to a smaller KV cache, while the old ring could serve it | mended |  |
+| [H922](h922-old-pool-closes-under-a-long-stream.md) | A retiring pool closed, though a stream needed its larger KV cache | mended |  |
+| [H923](h923-lost-stage-ends-the-last-streams.md) | A lost stage ended the streams that the only ring was finishing | mended |  |
+| [H942](h942-given-up-change-keeps-the-only-ring.md) | A change that was given up kept the only ring's machines | mended |  |
+| [H943](h943-old-files-deleted-too-soon.md) | A worker deleted the last model's files while the change could still be given up | mended |  |
+| [H950](h950-change-ends-slowed-streams.md) | A change on the only ring ended the streams that a limit had slowed | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
