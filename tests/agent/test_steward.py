@@ -1,4 +1,4 @@
-"""A gateway records no step of a change on what it saw before a pause."""
+"""A gateway records no step of a change on what it saw before a pause, and leaves none to nobody."""
 
 import asyncio
 from unittest.mock import Mock
@@ -7,6 +7,7 @@ import pytest
 
 from relay.agent import steward
 from relay.control.joining.catalog import Catalog, Phase, Pool
+from relay.control.protocols import EDITION
 
 
 @pytest.mark.parametrize(("pause_s", "recorded"), [(0, 2), (60, 1)])
@@ -24,3 +25,17 @@ def test_a_pause_after_one_step_ends_the_round(monkeypatch, pause_s: float, reco
     asyncio.run(steward.Steward(gossiper, Mock(), Mock(), Mock())._step(Mock(catalog=catalog), 0.0))
 
     assert gossiper.record.call_count == recorded
+
+
+@pytest.mark.parametrize(("edition", "looks"), [(EDITION, False), (EDITION - 1, True)])
+def test_the_last_gateway_looks_after_the_pools_if_the_first_cannot_see_its_workers(
+    edition: int, looks: bool
+) -> None:
+    gossiper = Mock(answering={name: Mock(edition=edition) for name in "abc"})
+    gossiper.name = "d"
+    for name, each in gossiper.answering.items():
+        each.standing.name = name
+    last = steward.Steward(gossiper, Mock(), Mock(), Mock())
+    last.files.unsound = {}
+
+    assert last._has_a_turn() == looks

@@ -24,7 +24,7 @@ from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.keyring import MAX_ROUND_TRIPS, Keyring
 from relay.control.joining.messages import EtcdState, Gossip
 from relay.control.joining.roster import Roster
-from relay.control.protocols import SPOKEN
+from relay.control.protocols import EDITION, SPOKEN
 
 EVERY_S = 0.5
 SAVE_EVERY_S = 0.1
@@ -77,7 +77,7 @@ class Gossiper:
         is_saved = self._saved is self.roster
         is_gateway = theirs is not None and bool(theirs.standing.name)
         keys = self.keys.offer(theirs.keys.hashes if theirs and is_gateway else None)
-        return Gossip(roster, self.etcd, specs, standing, self._digest, is_saved, SPOKEN, keys)
+        return Gossip(roster, self.etcd, specs, standing, self._digest, is_saved, SPOKEN, keys, EDITION)
 
     @property
     def keys(self) -> Keyring:

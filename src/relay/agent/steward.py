@@ -22,6 +22,7 @@ from relay.control.joining.roster import Roster
 from relay.control.keys import ROOT
 from relay.control.plan import View
 from relay.control.planner.settings import Settings
+from relay.control.protocols import EDITION
 from relay.control.stopwatch import Stopwatch
 from relay.model.errors import CheckpointError
 
@@ -72,7 +73,9 @@ class Steward:
 
     def _has_a_turn(self) -> bool:
         is_watched = time.monotonic() - self._watched_s < STALE_S
-        return self.rank < LOOKING_GATEWAYS or is_watched or bool(self.files.unsound)
+        # Each edition sees only its own workers, so the first few cannot look for all.
+        is_upgrading = any(each.edition != EDITION for each in self._gossiper.answering.values())
+        return self.rank < LOOKING_GATEWAYS or is_watched or is_upgrading or bool(self.files.unsound)
 
     async def look(self) -> Sight:
         """Raises EtcdError."""

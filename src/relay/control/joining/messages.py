@@ -180,6 +180,7 @@ class Gossip(Struct, frozen=True):
     is_saved: bool = True  # That roster is on the sender's disk, and so are the keys that a command sent.
     protocols: Protocols = UNSTATED
     keys: Offer = Offer()
+    edition: int = 0  # Relay 0.5 stated none.
 
 
 class Sealed(Struct, frozen=True):
