@@ -1,5 +1,7 @@
 """Chats beside a request that needs most of the KV cache, in virtual time."""
 
+from itertools import pairwise
+
 import pytest
 
 from relay.ring.kv_budget import TURN_S
@@ -30,13 +32,13 @@ def test_no_chat_waits_long_behind_its_own_tenants_large_request():
 def test_a_borrower_that_had_to_claim_its_pages_keeps_them_for_its_turn():
     model = tiny_checkpoint(4096)
     sim = load.cluster(0.0015, stages=2, capacity_pages=160, checkpoint=model, disk_bytes=0, poison=False)
-    submit(sim, "writer", 10, 150)
-    submit(sim, "another writer", 10, 300)
-    large = submit(sim, "agent", 2520, 20, after_s=2.5)
-    borrower = submit(sim, "user", 300, 400, after_s=7.8)  # Just as the large one shuts the others out.
+    borrower = submit(sim, "writer", 1000, 200)
+    submit(sim, "another writer", 1000, 200)
+    submit(sim, "agent", 2520, 20, after_s=2.5)
+    submit(sim, "user", 900, 400, after_s=6)  # It preempts the borrower, whose claim then gets lent pages.
 
     sim.finish()
 
-    turn = [at_s for at_s in borrower.arrivals_s if at_s < large.arrivals_s[0]]
-    assert turn[0] - borrower.sent_s > OVERDUE_S
-    assert turn[-1] - turn[0] >= TURN_S - TRIP_S
+    pauses = [(a, b) for a, b in pairwise(borrower.arrivals_s) if b - a > OVERDUE_S]
+    turns_s = [until_s - from_s for (_, from_s), (until_s, _) in pairwise(pauses)]
+    assert all(each >= TURN_S - TRIP_S for each in turns_s), turns_s

@@ -122,3 +122,15 @@ def test_nor_does_one_wait_long_behind_its_long_answer():
 
     assert_all_exact(sim)
     assert longest_wait_s(sim.streams) <= 15
+
+
+def test_a_large_stream_goes_on_though_its_own_tenants_chats_would_outgrow_the_cache():
+    sim = cluster(capacity_pages=160)
+    submit(sim, "writer", 10, 150)
+    large = submit(sim, "agent", 2300, 200, after_s=2.5)
+    for after_s in range(4, 64, 2):
+        submit(sim, "agent", 100, 600, after_s)
+
+    sim.run_until(large.ended, limit_s=600)
+
+    assert large.tokens == sim.unsplit(large.job) and longest_wait_s([large]) < 25
