@@ -34,6 +34,11 @@ Those on keys, usage, answers and changes of model have their own files, in [the
 That is mended. Among several cells, the gateway that shares them out looks in etcd every 30 s. One that was draining at two looks keeps its cells, for its open streams, but no longer counts.
 `test_a_cell_gets_another_gateway_for_one_that_is_drained_which_keeps_its_streams` has the decision. It costs one read of each cell in that time, and has not been run on real processes.
 
+## A resumed Message or Response repeated the call in which it was cut (P26)
+
+That is mended. Both send a call only once it is whole ([W932](w932-cut-call-is-repaired-and-run.md)), so a broken stream has had none of it.
+`test_a_resumed_stream_repeats_no_part_of_a_call_and_loses_none` breaks a Response at every token. It replaces an expected failure on Messages, which took for a repeat what the client had never been sent.
+
 ## What is left
 
 Each of these was reasoned through, and no fix was built.
@@ -45,7 +50,6 @@ Each of these was reasoned through, and no fix was built.
 | A text that ended five minutes before a new spare came stays on the old disk (P61) | A copy begins a new term, and would outlive P65's 24 hours. Sending each page's age would mend that, with a new message. But a move would then copy up to 20 GB within its 60 s. | yes |
 | A turn of a few tokens computes over 1.2 times those (P112) | The last turn's unfinished page has no key, so up to 15 rows are computed again. | yes |
 | A gateway with keys gives no 503 while it catches up (P32) | P294 says that its port stays closed. Both cannot hold, and we keep the one on security. | yes |
-| A resumed Message or Response repeats the call in which it was cut (P26) | P173 promises just that, since their clients cannot join two halves of a block. | yes |
 | A replaced model's streams get an hour (P90) | P267 promises the machines back after that hour. For a longer stream both cannot hold. | yes |
 | A lone front takes the keys of whichever gateway it uses (P80) | P80 says that a file holds on its own gateway. Where files differ, it asks for no one answer. | none: it is no miss |
 | An upgrade with no failed request needs spares and a load balancer (P89) | P89 is given machines for two rings. A client that knows one address cannot be answered while that process is down. | none |
@@ -55,4 +59,4 @@ Each of these was reasoned through, and no fix was built.
 
 ## Test
 
-The first four are in `tests/known_issues/test_time.py`, and the next three in `tests/known_issues/test_exceptions.py`.
+The first four are in `tests/known_issues/test_time.py`, and the next two in `tests/known_issues/test_exceptions.py`.

@@ -7,6 +7,7 @@ import msgspec
 import openai
 import pytest
 
+from relay.gateway.api.bodies import CUSTOM_PARAMETERS
 from relay.gateway.api.tools.parser import OutputParser
 from relay.gateway.api.tools.syntax import Syntax
 from relay.gateway.errors import ApiError
@@ -229,7 +230,7 @@ def test_a_call_that_a_stop_string_cuts_is_marked_incomplete(gateway_for):
 
 def test_a_chat_has_no_value_of_a_call_that_max_tokens_cut(gateway_for):
     (gateway := gateway_for(TAGGED)).says(tagged('{"cmd": "rm -rf /srv/app/build/of/last/week"}'))
-    tools = [{"type": "function", "function": {"name": "sh"}}]
+    tools = [{"type": "function", "function": {"name": "sh", "parameters": {"required": ["cmd"]}}}]
     body = {"model": "toy", "messages": HELLO, "tools": tools, "max_tokens": len(gateway.tokens) - 12}
 
     (whole,) = gateway.gpt.chat.completions.create(**body).choices
@@ -238,6 +239,35 @@ def test_a_chat_has_no_value_of_a_call_that_max_tokens_cut(gateway_for):
     assert whole.finish_reason == chunks[-1].finish_reason == "length"
     assert [call.function.arguments for call in whole.message.tool_calls] == ["{"]
     assert [call.function.arguments for each in chunks for call in each.delta.tool_calls or ()] == ["{"]
+
+
+@pytest.mark.parametrize(
+    ("route", "tool"),
+    [
+        ("chat/completions", {"function": {"name": "clean"}}),
+        ("chat/completions", {"function": {"name": "clean", "parameters": {"required": []}}}),
+        (
+            "chat/completions",
+            {"function": {"name": "clean", "parameters": CUSTOM_PARAMETERS, "strict": True}},
+        ),
+        ("chat/completions", {"type": "custom", "custom": {"name": "clean"}}),
+        ("responses", {"type": "function", "name": "clean", "parameters": CUSTOM_PARAMETERS}),
+        ("responses", {"type": "custom", "name": "clean"}),
+    ],
+    ids=["no schema", "none required", "strict", "custom", "in a response", "custom in a response"],
+)
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_cut_call_that_a_client_could_repair_and_run_is_not_sent(gateway_for, route, tool, stream):
+    (gateway := gateway_for(TAGGED)).says(written(TAGGED, [("clean", {"input": "the/build/of/last/week"})]))
+    limit, is_chat = len(gateway.tokens) - 12, route != "responses"
+    body = (
+        {"messages": HELLO, "max_tokens": limit} if is_chat else {"input": "hi", "max_output_tokens": limit}
+    )
+
+    reply = gateway.http.post(f"/v1/{route}", json=body | {"tools": [tool], "stream": stream})
+
+    assert ('"finish_reason":"length"' if is_chat else '"status":"incomplete"') in reply.text
+    assert '"call_' not in reply.text and "build" not in reply.text
 
 
 def test_messages_offers_no_call_to_run_that_max_tokens_cut(gateway_for):
@@ -260,8 +290,9 @@ def test_messages_offers_no_call_to_run_that_max_tokens_cut(gateway_for):
 @pytest.mark.parametrize(
     ("route", "tool", "listed"),
     [
+        ("chat/completions", {"function": {"name": "sh", "parameters": CUSTOM_PARAMETERS}}, ["{"]),
         ("chat/completions", {"type": "custom", "custom": {"name": "sh"}}, []),
-        ("responses", {"type": "custom", "name": "sh"}, [""]),
+        ("responses", {"type": "custom", "name": "sh"}, []),
         ("messages", {"name": "sh", "input_schema": {}}, []),
     ],
 )
@@ -306,14 +337,18 @@ def test_a_call_that_slips_past_its_grammar_is_an_error_also_when_resumed(gatewa
     error = ask(gateway, schema=MODE, seed=1, **fields)["error"]
     again = ask(gateway, schema=MODE, seed=1, resume=error["committed"], **fields)
 
-    assert (error["code"], error["committed"]["tool_calls"][0]["finished"]) == ("invalid_tool_call", False)
+    assert error["code"] == "invalid_tool_call"
+    assert not any(each["finished"] for each in error["committed"].get("tool_calls", ()))
     assert "error" in again
 
 
 @pytest.mark.parametrize("modes", [["burn"], ["read", "burn"], ["read", "read"]], ids=str)
 def test_resuming_every_token_marks_no_call_finished_unless_all_keep_their_schemas(gateway_for, modes):
     (gateway := gateway_for(TAGGED)).says(written(TAGGED, [("sh", {"mode": mode}) for mode in modes]))
-    schema = {"properties": {"mode": {"not": {"const": "burn"}}}}  # No grammar enforces this.
+    schema = {
+        "properties": {"mode": {"not": {"const": "burn"}}},
+        "required": ["mode"],
+    }  # No grammar has `not`.
 
     reply = ask(gateway, schema=schema, tool_choice="required", seed=1, resume={"token_ids": gateway.tokens})
 
@@ -467,7 +502,8 @@ def test_a_second_call_is_sent_only_when_the_output_has_ended(gateway_for):
     """Its start tells a client that the first is finished, and only the rest of the output shows that."""
     gateway, text = gateway_for(TAGGED), written(TAGGED, CALLS)
     gateway.tokens = gateway.model.encode(text[: text.index("pwd") + 3])  # And then it stalls.
-    body = {"messages": HELLO, "tools": [{"function": {"name": "sh"}}], "stream": True}
+    tools = [{"function": {"name": "sh", "parameters": {"required": ["cmd"]}}}]
+    body = {"messages": HELLO, "tools": tools, "stream": True}
 
     *chunks, _error, _ = gateway.http.post("/v1/chat/completions", json=body).text.split("\n\n")
 

@@ -7,6 +7,7 @@ import json
 from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import partial
+from itertools import islice
 from typing import Literal
 
 import anthropic
@@ -245,7 +246,8 @@ def test_a_schema_gives_the_references_object_in_every_dialect(gpt, claude):
 def chat_call(gpt, _claude, extra):
     ask = {"model": "alias", "stream": True, "extra_body": extra, **ONE_CALL}
     chunks = gpt.chat.completions.create(messages=HELLO, tools=CHAT_TOOLS, **ask)
-    return (call.function.arguments for chunk in chunks for call in chunk.choices[0].delta.tool_calls or ())
+    calls = (chunk.choices[0].delta.tool_calls for chunk in chunks)
+    return (each[0].function.arguments if each else "" for each in calls)
 
 
 def responses_call(gpt, _claude, extra):
@@ -268,9 +270,9 @@ def forced(gpt, claude):
 
 
 def begun(forced) -> tuple[list[Iterator[str]], list[list[str]]]:
-    """Streams inside their calls, and what each has sent. Messages shows nothing, so it starts first."""
+    """Streams inside their calls, and what each has sent. Only a chat shows its place, so it starts last."""
     chat, response, message = reversed([call(SLOWLY) for call in reversed(forced)])
-    return [chat, response, message], [[next(chat), next(chat)], [next(response), next(response)], []]
+    return [chat, response, message], [[next(filter(None, chat)), *islice(chat, 8)], [], []]
 
 
 def test_a_stage_killed_inside_a_call_changes_no_argument(coder, forced, http):

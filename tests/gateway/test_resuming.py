@@ -12,7 +12,8 @@ from tests.gateway.templates import QWEN
 
 CALL = '<tool_call>\n{"name": "f", "arguments": {"a": "é"}}\n</tool_call>'
 SCRIPT = f"<think>\nOne.\n\nTwo.\n</think>\n\nA <tool is\n\n  near.\n\n{CALL}\n{CALL}"
-CHAT = {"messages": HELLO, "tools": [{"function": {"name": "f"}}], "seed": 1}
+TOOL = {"name": "f", "parameters": {"required": ["a"]}}
+CHAT = {"messages": HELLO, "tools": [{"function": TOOL}], "seed": 1}
 
 
 @pytest.fixture
@@ -74,6 +75,43 @@ def test_committed_is_exactly_what_was_streamed_wherever_a_stream_breaks(gateway
         assert "".join(each["arguments"] for each in committed.get("tool_calls", ())) == "".join(
             each["arguments"] for each in calls
         )
+
+
+def pieces_of_calls(event: dict) -> list[str]:
+    """The ids, names and arguments in an event of a chat or a Response."""
+    if "choices" in event:
+        calls = event["choices"][0]["delta"].get("tool_calls", ())
+        return [piece for call in calls for piece in (call.get("id", ""), *call["function"].values())]
+    if event.get("type") == "response.output_item.added":
+        return [event["item"].get(name, "") for name in ("call_id", "name", "arguments")]
+    return [event["delta"]] if event.get("type") == "response.function_call_arguments.delta" else []
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("/v1/chat/completions", CHAT),
+        ("/v1/chat/completions", CHAT | {"tools": [{"function": {"name": "f"}}]}),
+        ("/v1/responses", {"input": "hi", "tools": [{"type": "function", **TOOL}], "seed": 1}),
+    ],
+    ids=["named early", "sent whole", "response"],
+)
+def test_a_resumed_stream_repeats_no_part_of_a_call_and_loses_none(gateway, path, body):
+    def streamed(**fields) -> tuple[str, dict | None]:
+        lines = gateway.http.post(path, json=body | {"stream": True} | fields).text.splitlines()
+        events = [json.loads(line.removeprefix("data: ")) for line in lines if line.startswith("data: {")]
+        errors = (each["error"]["committed"] for each in events if "error" in each)
+        return "".join(piece for each in events for piece in pieces_of_calls(each)), next(errors, None)
+
+    gateway.says(SCRIPT)
+    tokens, (unbroken, _) = gateway.tokens, streamed()
+
+    assert unbroken.count('f{"a": "é"}') == 2
+    for cut in range(len(tokens)):
+        gateway.tokens = tokens[:cut]
+        first, committed = streamed()
+        gateway.tokens = tokens
+        assert first + streamed(resume=committed)[0] == unbroken, cut
 
 
 @pytest.mark.parametrize("cut", [0, 2])

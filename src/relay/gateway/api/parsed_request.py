@@ -42,6 +42,7 @@ class ReplyOptions(Struct, frozen=True):
     include_reasoning: bool = True
     echoed_fields: bytes = b"{}"  # A JSON object of what the reply repeats from the request.
     tool_aliases: dict[str, ToolAlias] = {}
+    announced_tools: frozenset[str] = frozenset()  # A chat names a call of these before it is whole.
     has_function_call: bool = False  # A chat's call goes in that older field.
     ignored: tuple[str, ...] = ()  # Requested features that Relay ignores. A response header names them.
 

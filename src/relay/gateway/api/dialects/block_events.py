@@ -1,6 +1,7 @@
 """What the Responses and Messages APIs have in common: one choice, sent as blocks that open, grow and close.
 
-Their clients cannot join two halves of a block. So a stream that resumes inside a call sends that call whole.
+A call is sent only once it is whole. Clients would repair any part of one and run it, and they cannot join
+the two halves of a block that a resumed stream would give them.
 """
 
 from abc import abstractmethod
@@ -29,13 +30,26 @@ class BlockReply(Reply):
     def _changes(self, piece: Piece) -> Iterator[Json]:
         for delta in piece.deltas:
             if block := self.blocks.finish_before(delta):
-                yield from self._closed(block)
-            if block := self.blocks.begin_with(delta):
+                yield from self._finished(block)
+            if (block := self.blocks.begin_with(delta)) and block.kind != "call":
                 yield from self._opened(block)
-            if block := self.blocks.append(delta):
+            if (block := self.blocks.append(delta)) and block.kind != "call":
                 yield from self._grown(block, delta.text)
-        if self._choice.finish_reason is not None and (block := self.blocks.current):
+        if self._choice.finish_reason is not None and (block := self.blocks.current) and block.kind != "call":
             yield from self._closed(block)
+
+    def _finished(self, block: Block) -> Iterator[Json]:
+        if block.kind == "call":
+            yield from self._opened(Block("call", block.index, block.call, block.name))
+            yield from self._grown(block, block.content)
+        yield from self._closed(block)
+
+    @property
+    def _shown_blocks(self) -> list[Block]:
+        return [block for block in self.blocks.all if not block.is_cut_call]
+
+    def _streamed_arguments(self, call: Block) -> str | None:
+        return call.content if call.is_finished else None
 
     def _encode(self, events: Iterable[Json]) -> bytes:
         return b"".join(map(named_event, events))

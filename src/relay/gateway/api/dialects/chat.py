@@ -120,6 +120,7 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
             include_reasoning=body.include_reasoning and not body.reasoning.exclude,
             has_function_call=body.has_older_form,
             tool_aliases={name: ToolAlias(name, type="custom") for name in customs},
+            announced_tools=frozenset(tool.name for tool in use.tools if _needs_a_value(tool)) - {*customs},
         ),
         prompts=(replace(request.prompts[0], echo=echo),),
         syntax=syntax_of_chat(use, rendered, constraint),
@@ -131,6 +132,12 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
         request = request.ignoring("messages.name")
     # Anything but that one string would be lost on the way to the client.
     return with_checks(request, dict.fromkeys(customs, CUSTOM_PARAMETERS | {"additionalProperties": False}))
+
+
+def _needs_a_value(tool: Function) -> bool:
+    """Whether its client would refuse to run it with none. Under `strict`, optional ones are listed too."""
+    required = tool.parameters.get("required")
+    return isinstance(required, list) and bool(required) and not tool.strict
 
 
 def with_checks(request: ParsedRequest, schemas: Mapping[str, JsonObject]) -> ParsedRequest:
@@ -199,13 +206,12 @@ class ChatReply(ChunkedReply):
         return {"delta": said}
 
     def _grown_calls(self, choice: Choice, piece: Piece) -> list[Json]:
-        """A custom tool's input is known only at its end, so such a call is sent whole."""
         calls: dict[int, Json] = {}
         deltas = [delta for delta in piece.deltas if delta.kind in ("call", "end")]
         blocks = {block.call: block for block in choice.committed_blocks.of("call")} if deltas else {}
         for kind, text, call in deltas:
             block = blocks[call]
-            if block.name in self._request.options.tool_aliases:
+            if block.name not in self._request.options.announced_tools:
                 if kind == "end":
                     calls[call] = {"index": call, **self._whole_call(choice, block)}
             elif kind == "call":
@@ -216,9 +222,12 @@ class ChatReply(ChunkedReply):
         return [*calls.values()]
 
     def _streamed_arguments(self, call: Block) -> str | None:
-        if call.name not in self._request.options.tool_aliases:
-            return _arguments(call)
-        return custom_input(call) if call.is_finished else None
+        if not self._is_shown(call):
+            return None
+        return custom_input(call) if call.name in self._request.options.tool_aliases else _arguments(call)
+
+    def _is_shown(self, call: Block) -> bool:
+        return call.is_finished or call.name in self._request.options.announced_tools
 
     def _whole_call(self, choice: Choice, block: Block) -> Json:
         call = _call(choice, block.call, block.name, _arguments(block))
@@ -244,7 +253,7 @@ class ChatReply(ChunkedReply):
             "refusal": None,
             "annotations": [],
         }
-        if calls := [self._whole_call(choice, block) for block in blocks.of("call")]:
+        if calls := [self._whole_call(choice, block) for block in blocks.of("call") if self._is_shown(block)]:
             said |= {"content": said["content"] or None} | self._said_calls(calls)
         unused = dict.fromkeys(("audio", "function_call", "reasoning", "reasoning_content"))
         return {"message": unused | said | self._reasoning(blocks.joined("reasoning"))}

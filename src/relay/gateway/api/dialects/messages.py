@@ -340,33 +340,21 @@ class MessageReply(BlockReply):
         return error.anthropic_body(committed)
 
     def whole(self) -> Iterable[bytes]:
-        content = [self._block(block) for block in self.blocks.all if not block.is_cut_call]
+        content = [self._block(block) for block in self._shown_blocks]
         return [encode(self._message(content, self._stop_reason()))]
 
     def _keep_alive(self) -> Json:
         return {"type": "ping"}
 
-    def _streamed_arguments(self, call: Block) -> str | None:
-        """A call is sent only once it is whole. Anthropic's SDKs would make an input of any part of one."""
-        return call.content if call.is_finished else None
-
     def _opened(self, block: Block) -> Iterator[Json]:
-        if block.is_cut_call:
-            return
         empty = self._block(block) | _EMPTY.get(block.kind, {})
         yield {"type": "content_block_start", "index": block.index, "content_block": empty}
 
     def _grown(self, block: Block, text: str) -> Iterator[Json]:
-        if block.is_cut_call:
-            return
         kind, field = _DELTAS[block.kind]
         yield {"type": "content_block_delta", "index": block.index, "delta": {"type": kind, field: text}}
 
     def _closed(self, block: Block) -> Iterator[Json]:
-        if block.is_cut_call:
-            return
-        if block.kind == "call":
-            yield from (*self._opened(block), *self._grown(block, block.content))
         if block.kind == "reasoning":
             delta = {"type": "signature_delta", "signature": _SIGNATURE}
             yield {"type": "content_block_delta", "index": block.index, "delta": delta}

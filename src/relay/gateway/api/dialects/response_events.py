@@ -83,10 +83,9 @@ class ResponseReply(BlockReply):
         elif self._alias(block).type == "function":
             yield self._event(block, "function_call_arguments.delta", delta=text)
 
-    def _streamed_arguments(self, call: Block) -> str:
-        if (kind := self._alias(call).type) == "custom":
-            return custom_input(call)
-        return call.content if kind == "function" or call.is_finished else ""
+    def _streamed_arguments(self, call: Block) -> str | None:
+        is_text = call.is_finished and self._alias(call).type == "custom"
+        return custom_input(call) if is_text else super()._streamed_arguments(call)
 
     def _next_logprobs(self, chars: int) -> list[bytes]:
         found = self._choice.text_tokens.take(chars) if self._choice.text_tokens else ()
@@ -124,10 +123,10 @@ class ResponseReply(BlockReply):
                 block, f"{_PART_TYPES[block.kind]}.done", text=block.content, **self._scores(block)
             )
             yield self._event(block, "content_part.done", part=self._part(block))
-        elif block.is_finished and self._alias(block).type == "custom":  # Its input is known only now.
+        elif self._alias(block).type == "custom":
             yield self._event(block, "custom_tool_call_input.delta", delta=item["input"])
             yield self._event(block, "custom_tool_call_input.done", input=item["input"])
-        elif block.is_finished and self._alias(block).type == "function":
+        elif self._alias(block).type == "function":
             yield self._event(
                 block, "function_call_arguments.done", name=item["name"], arguments=block.content
             )
@@ -178,7 +177,7 @@ class ResponseReply(BlockReply):
             "error": None,
             "access_programs": None,
             "incomplete_details": {"reason": "max_output_tokens"} if status == "incomplete" else None,
-            "output": [self._item(block, status) for block in self.blocks.all],
+            "output": [self._item(block, status) for block in self._shown_blocks],
             "usage": None if status == "in_progress" else self._usage(),
             "seed": self._choice.seed,
             "system_fingerprint": self._fingerprint if self.is_vouched_for else None,
