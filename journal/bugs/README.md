@@ -218,6 +218,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W930](w930-triple-quote-cut-a-file.md) | A bare quote near the end of its line cut a guided file | **partly mended** |  |
 | [W931](w931-items-invented-or-dropped.md) | A comment in an array had items invented, and a missing comma dropped some | mended |  |
 | [W932](w932-cut-call-is-repaired-and-run.md) | Qwen Code ran the first half of a command | mended |  |
+| [W1040](w1040-text-splits-a-call.md) | Text after a call split that call in two, behind LiteLLM | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

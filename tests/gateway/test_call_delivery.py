@@ -510,6 +510,23 @@ def test_a_second_call_is_sent_only_when_the_output_has_ended(gateway_for):
     assert '"name":"sh"' in "".join(chunks) and not any('"index":1' in chunk for chunk in chunks)
 
 
+def test_each_call_has_a_chunk_to_itself_unless_its_client_resumes_by_token_ids(gateway_for):
+    (gateway := gateway_for(TAGGED)).says(written(TAGGED, CALLS) + "\nDone.")
+    tools = [{"type": "function", "function": {"name": "sh"}}]
+
+    def ending(**fields) -> list[tuple]:
+        ask = {"model": "toy", "messages": HELLO, "tools": tools, "stream": True, "extra_body": fields}
+        choices = (chunk.choices[0] for chunk in gateway.gpt.chat.completions.create(**ask))
+        return [
+            ([call.index for call in each.delta.tool_calls or ()], each.delta.content, each.finish_reason)
+            for each in choices
+            if each.delta.tool_calls or each.delta.content or each.finish_reason
+        ]
+
+    assert ending() == [([0], None, None), ([1], None, None), ([], "Done.", "tool_calls")]
+    assert ending(return_token_ids=True) == [([0, 1], "Done.", "tool_calls")]
+
+
 def test_prose_that_could_be_the_rest_of_a_value_fails_the_call_before_it():
     """It is, letter for letter, a call that lacks its last mark, and whose value holds code up to `"e`."""
     prose = '\nIt gives {a: "b", c: {d: "e"}}'

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping, Sequence
+from itertools import groupby
 from typing import Annotated, Literal
 
 import msgspec
@@ -29,6 +30,7 @@ from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tool_use import ToolUse, constraint_of_chat, syntax_of_chat
+from relay.gateway.api.tools.parts import Delta
 from relay.gateway.errors import bad_field
 
 _OPENING = "{"  # Of a call's arguments.
@@ -195,6 +197,17 @@ class ChatReply(ChunkedReply):
         opened = self._choices if len(self._choices) > 1 else ()
         return b"".join(self.events(choice, Piece((), (), (), (), ())) for choice in opened)
 
+    def events(self, choice: Choice, piece: Piece) -> bytes:
+        """A chunk does not show the order of its parts, so each call has one to itself.
+
+        But a client that resumes by `token_ids` must get them at once with all that they released.
+        """
+        if len(piece.deltas) < 2 or self._request.options.return_token_ids:
+            return self._chunk(choice, piece)
+        *runs, last = ([*run] for _, run in groupby(piece.deltas, _call_of))
+        early = b"".join(self._chunk(choice, Piece((), run, (), (), ()), has_more=True) for run in runs)
+        return early + self._chunk(choice, piece._replace(deltas=last))
+
     def _delta(self, choice: Choice, piece: Piece) -> Json:
         # Clients join the deltas, so a role is sent only once.
         said: Json = {} if choice.index in self._begun else {"role": "assistant"}
@@ -278,6 +291,10 @@ class ChatReply(ChunkedReply):
             "logprob": logprob,
             "bytes": list(self._model.token_bytes[token]),
         }
+
+
+def _call_of(delta: Delta) -> int | None:
+    return None if delta.kind in ("text", "reasoning") else delta.call
 
 
 def _arguments(call: Block) -> str:

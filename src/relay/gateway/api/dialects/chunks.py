@@ -63,9 +63,14 @@ class ChunkedReply(Reply):
         self._heading["system_fingerprint"] = self._fingerprint
 
     def events(self, choice: Choice, piece: Piece) -> bytes:
+        return self._chunk(choice, piece)
+
+    def _chunk(self, choice: Choice, piece: Piece, *, has_more: bool = False) -> bytes:
         fields = self._choice(choice, () if piece.is_prompt else piece.tokens, self._delta(choice, piece))
         if piece.is_prompt:
             fields["finish_reason"] = None
+        if has_more:
+            fields |= {"finish_reason": None, "stop_reason": None}
         fields["logprobs"] = None if choice.job.sampling.logprobs is None else self._logprobs(choice, piece)
         if choice.job.trace:
             fields["trace"] = piece.trace
