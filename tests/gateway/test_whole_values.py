@@ -304,7 +304,8 @@ def test_a_call_that_fails_streams_no_arguments_that_parse(gateway_for, form, fl
     marks, call = MARKS[form], call_of(form, {"p": "@"})
     early = marks.parameter[2] + marks.end_call if marks.parameter else '"}'
     (gateway := gateway_for(form)).says(call.replace("@", f"a{early} b") if flaw == "ends early" else call)
-    fields = {"tools": [tool("f", True, properties={"p": TEXT | {"not": {"const": "@"}}})], "stream": True}
+    tools = [tool("f", False, properties={"p": TEXT | {"not": {"const": "@"}}}, required=["p"])]
+    fields = {"tools": tools, "tool_choice": "required", "stream": True}
     if parse(gateway.model, **fields).syntax.reasoning == "open":
         gateway.tokens[:0] = gateway.model.encode("</think>")
 
