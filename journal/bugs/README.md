@@ -64,6 +64,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L830](l830-damaged-first-part-spread.md) | A damaged first part of a split GGUF model still spread | mended | yes |
 | [L870](l870-old-gateway-learns-no-pool.md) | During an upgrade, a gateway of 0.5 learned no change of model from a worker | mended |  |
 | [L871](l871-damaged-unused-shard-spread.md) | A shard that no layer reads was not treated as weights | mended |  |
+| [L1050](l1050-second-upgrade-undoes-a-command.md) | A second upgrade let a flag undo a command | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -219,6 +220,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W931](w931-items-invented-or-dropped.md) | A comment in an array had items invented, and a missing comma dropped some | mended |  |
 | [W932](w932-cut-call-is-repaired-and-run.md) | Qwen Code ran the first half of a command | mended |  |
 | [W1040](w1040-text-splits-a-call.md) | Text after a call split that call in two, behind LiteLLM | mended |  |
+| [W1051](w1051-lost-gateway-hides-going-back.md) | A gateway that was lost hid that the cluster had gone back | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -560,3 +562,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D753](d753-healing-missed-a-late-drain.md) | The simulator's healing missed a worker that had yet to hear that it must drain | mended |  |
 | [D881](d881-audit-took-an-early-quote-for-a-cost.md) | The audit took a string that the model closed too soon for a costly grammar's wrong ending | mended |  |
 | [D933](d933-opencode-was-not-told-the-context.md) | The set-up of opencode did not give it the model's context | mended |  |
+| [D1054](d1054-going-back-with-a-later-gateway.md) | The steps to go back left out a gateway that joined after the upgrade | mended |  |

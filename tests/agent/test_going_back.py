@@ -141,6 +141,39 @@ def test_a_restore_after_the_second_upgrade_takes_only_what_was_chosen_since(
     assert cluster.last.spec == "c"
 
 
+@pytest.mark.parametrize("removed_under", ["0.5", "0.6"])
+def test_a_gateway_that_never_went_back_does_not_count_once_it_is_removed(
+    tmp_path: Path, removed_under: str
+) -> None:
+    cluster = Cluster(tmp_path, 2)
+    cluster.start("0.6", lost := cluster.first)
+    backup = {(kept := cluster.last): kept.file.read_bytes()}
+    on_the_spare = cluster.upgrade_and_choose("b")
+    cluster.gateways.remove(lost)
+    cluster.restore(backup, "0.5")
+
+    for release in "0.5", "0.6":
+        cluster.start(release)
+        if release == removed_under:
+            cluster.tell(Roster(removed=frozenset({lost.name})))
+    kept.hear(on_the_spare)
+
+    assert kept.spec == "a"
+
+
+def test_a_restore_undoes_nothing_though_every_gateway_of_0_5_has_been_removed(tmp_path: Path) -> None:
+    (cluster := Cluster(tmp_path, 1)).start("0.6")
+    cluster.gateways.append(later := Gateway(tmp_path / "later"))
+    cluster.start("0.6", cluster.first, later)
+    cluster.tell(Roster(removed=frozenset({cluster.first.name})))
+    backup, on_a_worker = cluster.back_up(), cluster.upgrade_and_choose("b")
+    cluster.restore({later: backup[later]}, "0.6")
+
+    later.hear(on_a_worker)
+
+    assert later.spec == "b"
+
+
 def test_one_gateway_that_restarts_on_0_5_during_an_upgrade_has_not_gone_back(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, 3)
     cluster.start("0.6", cluster.first)

@@ -53,15 +53,19 @@ def with_notes(
             catalog = catalog.merge(Catalog(settings=note_recipe(held.spec.id, recipe_for(held), catalog)))
     notes = _commands_since_serve(catalog)
     asked = max((x for x in catalog.pools.values() if x.is_from_serve), key=lambda x: x.stamp, default=None)
-    if asked and not precedence.has_seen_any(catalog):
-        # An old disk cannot tell which flags are new, so then none is.
-        is_latest = last_flags and last and last.spec.id == asked.spec
+    if asked:
         live = {
             name: catalog.settings.notes[name].value for name in DEFAULTS if name in catalog.settings.notes
         }
-        for each in (DEFAULTS, live, last_flags, {} if is_latest else flags):
+        # This release notes a flag as it acts on it. So these were given to 0.5, perhaps after going back.
+        unnoted = [precedence.unseen(each, catalog) for each in (live, last_flags)]
+        if not precedence.has_seen_any(catalog):
+            # An old disk cannot tell which flags are new, so then none is.
+            is_latest = last_flags and last and last.spec.id == asked.spec
+            unnoted += dict(DEFAULTS), {} if is_latest else dict(flags)
+        for each in unnoted:
             notes = notes.merge(precedence.seen(each, LONG_AGO))
-        if asked.phase in (Phase.CANCELLED, Phase.ABANDONED) and not asked.failure:
+        if any(unnoted) and asked.phase in (Phase.CANCELLED, Phase.ABANDONED) and not asked.failure:
             notes = notes.merge(precedence.overruling(asked, catalog, asked.stamp))
     return catalog.merge(Catalog(settings=notes))
 

@@ -30,7 +30,8 @@ def upgraded(roster: Roster, gateway: str) -> Roster:
 def has_gone_back_since(copy: Roster, ours: Roster) -> bool:
     """For a copy that this release sealed. Whether 0.5 has since seen every gateway start again."""
     starts = _noted(_STARTED, ours.catalog)
-    shared = starts.keys() & copy.gateways.keys()
+    # One that has been removed may never have started again. If all have been, they are all that can tell.
+    shared = ((starts.keys() & ours.current_gateways.keys()) or starts.keys()) & copy.gateways.keys()
     return bool(starts) and all(copy.gateways[name].stamp < starts[name] for name in shared)
 
 
