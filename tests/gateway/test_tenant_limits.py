@@ -2,10 +2,12 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable
 from contextlib import ExitStack
 from functools import reduce
 from itertools import count, permutations
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -15,10 +17,11 @@ from relay.control.joining.key_commands import set_tenants
 from relay.control.joining.keyring import Keyring
 from relay.control.joining.tenants import SetTenant, Tenant
 from relay.errors import UserError
-from relay.gateway.accounts.limiter import FORGET_S, KEPT_S, TICK_S, Call, Limiter, Ruling, Use
+from relay.gateway.accounts.limiter import FORGET_S, KEPT_S, TICK_S, Call, Limiter, Load, Ruling, Use
 from relay.gateway.accounts.limits import Hold, Limits, over_limit
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label
+from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Start
 from relay.placement.record import Record
 from relay.ring.messages import Job
@@ -380,7 +383,7 @@ def sent_by_second(
             holds.append(new)
             by_second[int(at_s)] += prompt
         for hold in holds:
-            hold.set_pace(ruling.paces.get("acme"), 60_000)
+            hold.set_pace(ruling.loads.get("acme"), 60_000)
     return by_second, longest_s
 
 
@@ -402,13 +405,74 @@ def test_a_tenant_that_takes_just_its_limit_is_neither_refused_nor_slowed(tokens
 
 
 @pytest.mark.parametrize(
-    ("first", "later", "sent"), [(9000, 9000, 1), (9000, 8000, 4000), (None, 9000, 4000), (900, 900, 4000)]
+    ("first", "later", "sent"), [(9000, 9000, 1), (90_000, 9000, 4000), (None, 9000, 4000), (900, 900, 4000)]
 )
 def test_no_stream_is_slowed_for_a_later_limit_or_for_one_that_its_start_may_pass(first, later, sent):
     hold = Hold(Start(1, (), Job("acme", (1,), 4000, Sampling(1)), (), Label()), first)
-    hold.set_pace(1, later)
+    hold.set_pace(Load([11_000], 1), later)
 
     assert hold.pace.let_through(4000, 0) == sent
+
+
+@pytest.mark.parametrize(("first", "sent"), [(9000, 1), (90_000, 4000), (None, 4000)])
+def test_a_carried_stream_keeps_the_limit_that_it_began_under(first, sent):
+    grant, arbiter = Grant("", 0, b"", "acme", tokens_per_minute=first), Arbiter(tokens_per_minute=9000)
+    start = Start(1, (), Job("acme", (1,), 4000, Sampling(1)), (), Label(), is_carried=True, grant=grant)
+
+    with Limits(arbiter, arbiter.look_up).holding(start) as hold:
+        hold.set_pace(Load([11_000], 1), 9000)
+
+        assert hold.pace.let_through(4000, 0) == sent
+
+
+def worst_minute(monkeypatch, change: Callable[[Arbiter, float], None], tokens_per_s: int = 3000) -> int:
+    """Of one long stream, through a core. Its tenant begins with 60,000 a minute."""
+
+    class Timed(Arbiter):
+        async def __call__(self, call: Call) -> Ruling:
+            return self.limiter.hear(call, clock.now_s)
+
+    async def story() -> None:
+        start = Start(1, (), Job("acme", (1,), 10**6, Sampling(1)), (), Label())
+        with (limits := Limits(arbiter, arbiter.look_up, lambda: arbiter.name)).holding(start) as hold:
+            for clock.now_s in (tick / 2 for tick in range(500)):
+                change(arbiter, clock.now_s)
+                await limits._call(clock.now_s)
+                if hold.verdict.done():
+                    hold.record = hold.record or Record(start.job, [], 0, 0)
+                    made = hold.record.tokens
+                    made += [1] * min(tokens_per_s // 2, hold.pace.sent + 2000 - len(made))
+                    sent.append(hold.pace.let_through(len(made), clock.now_s))
+
+    clock, sent = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s), list[int]()
+    monkeypatch.setattr("relay.gateway.accounts.limits.time", clock)
+    arbiter = Timed(tokens_per_minute=60_000)
+    asyncio.run(story())
+    assert sent[-1] > 4 * min(60_000, 59 * tokens_per_s)
+    return max(later - earlier for earlier, later in zip(sent, sent[120:], strict=False))
+
+
+@pytest.mark.untimed
+@pytest.mark.parametrize("lower", [59_999, 600])
+def test_a_stream_keeps_to_its_first_limit_under_a_lower_one(monkeypatch, lower):
+    def change(arbiter: Arbiter, at_s: float) -> None:
+        arbiter.tenant = Tenant("acme", tokens_per_minute=lower if at_s > 30 else 60_000)
+
+    assert worst_minute(monkeypatch, change) <= 1.3 * 60_000
+
+
+@pytest.mark.untimed
+@pytest.mark.parametrize("every_s", [7, 20, 45])
+@pytest.mark.parametrize("comes_back", [False, True])
+@pytest.mark.parametrize("tokens_per_s", [1000, 3000])
+def test_a_tenants_minute_outlives_a_change_of_arbiter(monkeypatch, every_s, comes_back, tokens_per_s):
+    limiters: dict[str, Limiter] = {}
+
+    def change(arbiter: Arbiter, at_s: float) -> None:
+        arbiter.name = str(at_s // every_s % 2 if comes_back else at_s // every_s)
+        arbiter.limiter = limiters.setdefault(arbiter.name, Limiter(arbiter.look_up))
+
+    assert worst_minute(monkeypatch, change, tokens_per_s) <= 1.3 * 60_000
 
 
 def test_a_first_limit_counts_the_streams_that_are_open():

@@ -121,7 +121,8 @@ class RealDesk:
             return shown
         of_key, key = self.tenant_of(front, start.keys, JOBS_PATH), self._keys.id_among(start.keys)
         tenant = start.job.tenant if of_key is None else of_key
-        return Grant(*asked, tenant, key, self._model_name, time.time()).sealed(self._secret)
+        limit = self._keys.of_cluster.tenant(tenant).tokens_per_minute
+        return Grant(*asked, tenant, key, self._model_name, time.time(), limit).sealed(self._secret)
 
     @contextmanager
     def admitted(self, front: Hello, start: Start, grant: Grant) -> Iterator[_Admitted]:

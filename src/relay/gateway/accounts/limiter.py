@@ -2,12 +2,12 @@
 
 What must always hold: a limit is looked up as it is applied, and a stream counts once, whichever cores have
 it. Cores name their streams and give whole counts, so a repeat does no harm. They say all that they have open
-twice a second, and remember tenants' debts, so a limiter that starts empty is soon right.
+twice a second, and remember tenants' debts and last minutes, so a limiter that starts empty is soon right.
 """
 
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
@@ -20,6 +20,7 @@ MINUTES_SHARE = 1.05  # It has none left while the last minute has had so many t
 PACED_SHARE = 1.2  # Its open streams slow down as what it was sent in the last minute nears this.
 PACED_OVER_S = 3.0  # At their pace, they would take this long to get there. Cores ask much more often.
 SLOWEST_PER_S = 1.0  # No stream stops.
+SLICE_S = 2  # A minute is handed on in slices of this length, each as if it were all sent at its end.
 FORGET_S = 2.0  # A core that is silent so long has lost its streams, or its fronts have moved them.
 KEPT_S = 20.0  # A request with no stream is remembered this long, since one may be on its way to a core.
 SWEEP_EVERY_S = 1.0
@@ -49,6 +50,7 @@ class Call(Struct, frozen=True):
     claims: list[Use] = []  # Each gets a `Denial`, or None.
     balances: dict[str, float] | None = {}  # As an earlier limiter had them. None if they are left out.
     slack_s: float = 0  # Its calls have been slow, so its next may be this much later.
+    minutes: dict[str, list[int]] = {}  # As in `Load`, for a limiter that may be new.
 
 
 class Denial(Struct, frozen=True):
@@ -60,10 +62,22 @@ class Denial(Struct, frozen=True):
     full_s: float  # Until it has saved up all that it may.
 
 
+class Load(Struct, frozen=True, array_like=True):
+    """Of a tenant that has a limit on tokens."""
+
+    minute: list[int]  # What it was sent in each slice of the last, from now backwards.
+    streams: int
+
+    def pace(self, limit: int) -> float:
+        """The tokens a second that each stream may be sent."""
+        each = (PACED_SHARE * limit - sum(self.minute)) / max(self.streams, 1)
+        return max(each / PACED_OVER_S, SLOWEST_PER_S)
+
+
 class Ruling(Struct, frozen=True):
     denials: list[Denial | None] | None  # None if this core must first tell all its streams and balances.
     balances: dict[str, float]  # Of the call's tenants, were all that is only reserved refunded.
-    paces: dict[str, float] = {}  # Of the same, the tokens a second that each stream may be sent.
+    loads: dict[str, Load] = {}  # Of the same.
 
 
 class _Balance(NamedTuple):
@@ -75,9 +89,10 @@ class _Balance(NamedTuple):
 class _Minute:
     """What a tenant has been charged in the last."""
 
-    def __init__(self) -> None:
-        self.tokens = 0
-        self._charges = deque[tuple[float, int]]()  # Those of one second are joined, at the time of the last.
+    def __init__(self, slices: Sequence[int] = (), now_s: float = 0) -> None:
+        self.tokens = sum(slices)
+        charges = [(now_s - age * SLICE_S, tokens) for age, tokens in enumerate(slices) if tokens]
+        self._charges = deque(reversed(charges))  # Those of one second are joined, at the time of the last.
 
     def add(self, tokens: int, now_s: float) -> None:
         self.tokens += tokens
@@ -90,6 +105,14 @@ class _Minute:
         while self._charges and self._charges[0][0] <= now_s - 60:
             self.tokens -= self._charges.popleft()[1]
         return bool(self._charges)
+
+    def slices(self, now_s: float) -> list[int]:
+        if not self.expire(now_s):
+            return []
+        slices = [0] * (1 + int(now_s - self._charges[0][0]) // SLICE_S)
+        for at_s, tokens in self._charges:
+            slices[int(now_s - at_s) // SLICE_S] += tokens
+        return slices
 
     def wait_s(self, most: float, now_s: float) -> float:
         """Until it has fewer than so many."""
@@ -166,7 +189,8 @@ class Limiter:
     def hear(self, call: Call, now_s: float) -> Ruling:
         self._sweep(now_s)
         is_first, self._lost_s[call.core] = call.core not in self._lost_s, now_s + FORGET_S + call.slack_s
-        self.adopt(call.balances or {}, now_s)
+        self._adopt(call.balances or {}, now_s)
+        self._take_over(call, now_s)
         before = self._held.pop(call.core, set()) if call.is_whole else set()
         for request in {self._note(call.core, use, now_s) for use in call.uses}:
             self._charge(request, now_s)
@@ -176,19 +200,35 @@ class Limiter:
         denials = [self._judge(call.core, claim, now_s) for claim in call.claims]
         names = {use.tenant for use in (*call.uses, *call.claims)}
         balances = {name: self._unreserved(name, now_s) for name in names & self._balances.keys()}
-        return Ruling(denials, balances, {name: pace for name in names if (pace := self._pace(name, now_s))})
+        limited = (name for name in names if self._look_up(name).tokens_per_minute)
+        loads = {name: Load(self._sent[name].slices(now_s), self._streams[name]) for name in limited}
+        return Ruling(denials, balances, loads)
 
-    def _pace(self, name: str, now_s: float) -> float | None:
-        if not (limit := self._look_up(name).tokens_per_minute):
-            return None
-        (sent := self._sent[name]).expire(now_s)
-        each = (PACED_SHARE * limit - sent.tokens) / max(self._streams[name], 1)
-        return max(each / PACED_OVER_S, SLOWEST_PER_S)
-
-    def adopt(self, balances: Mapping[str, float], now_s: float) -> None:
+    def _adopt(self, balances: Mapping[str, float], now_s: float) -> None:
         """No refund can lift a tenant above what another limiter has said, so the lower is right."""
         for name, tokens in balances.items():
             self._spend(name, max(self._unreserved(name, now_s) - tokens, 0), now_s)
+
+    def _take_over(self, call: Call, now_s: float) -> None:
+        """If this was the arbiter before, another has since charged for the requests that it lost."""
+        for name, slices in call.minutes.items():  # Of two accounts of one minute, the greater lacks less.
+            if sum(slices) >= sum(self._sent[name].slices(now_s)):
+                self._sent[name] = _Minute(slices, now_s)
+        for key in ((use.tenant, use.serial) for use in call.uses if use.tenant in call.minutes):
+            if (request := self._requests.get(key)) and not request.reserved:
+                self._recent.discard(self._requests.pop(key))
+
+    def follow(self, ruling: Ruling, now_s: float) -> None:
+        """Remember what another limiter has said."""
+        self._adopt(ruling.balances, now_s)
+        self._sent.update({name: _Minute(load.minute, now_s) for name, load in ruling.loads.items()})
+
+    @property
+    def has_minutes(self) -> bool:
+        return bool(self._sent)
+
+    def minutes(self, now_s: float) -> dict[str, list[int]]:
+        return {name: each.slices(now_s) for name, each in self._sent.items()}
 
     def balances(self, now_s: float) -> dict[str, float]:
         self._sweep(now_s)
@@ -202,6 +242,7 @@ class Limiter:
         if use.paid_tokens is not None and choice not in outputs and choice not in request.reserved:
             outputs[choice] = use.paid_tokens
             request.charged += use.paid_tokens
+            request.unsent += 0 if use.sent_tokens is None else max(use.paid_tokens - use.sent_tokens, 0)
         request.prompt_tokens = max(request.prompt_tokens, use.prompt_tokens)
         if use.output_tokens is not None:
             outputs[choice] = max(outputs.get(choice, 0), use.output_tokens)

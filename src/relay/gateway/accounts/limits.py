@@ -15,7 +15,7 @@ from contextlib import contextmanager, suppress
 from msgspec.structs import replace
 
 from relay.control.joining.tenants import Tenant
-from relay.gateway.accounts.limiter import FORGET_S, Call, Denial, Limiter, Ruling, Use
+from relay.gateway.accounts.limiter import FORGET_S, Call, Denial, Limiter, Load, Ruling, Use
 from relay.gateway.errors import ApiError, bad_field
 from relay.gateway.protocol.messages import Start
 from relay.placement.record import Record
@@ -79,13 +79,13 @@ class Hold:
             committed,
         )
         self._paid: int | None = None
-        self.pace, self._first_limit = _Pace(committed), tokens_per_minute or math.inf
+        self.pace, self._first_limit = _Pace(committed), tokens_per_minute or 0
 
-    def set_pace(self, per_s: float | None, tokens_per_minute: int) -> None:
+    def set_pace(self, load: Load | None, tokens_per_minute: int) -> None:
         """A limit that is new or lower holds only for new requests."""
         cost = self.claim.prompt_tokens + self.claim.choices * (self.claim.reserved_tokens or 0)
-        is_large = cost > LARGE_SHARE * self._first_limit
-        self.pace.per_s = None if is_large or tokens_per_minute < self._first_limit else per_s
+        is_paced = tokens_per_minute and cost <= LARGE_SHARE * self._first_limit
+        self.pace.per_s = load.pace(max(self._first_limit, tokens_per_minute)) if load and is_paced else None
 
     async def check(self) -> None:
         """Raises ApiError."""
@@ -131,7 +131,8 @@ class Limits:
     @contextmanager
     def holding(self, start: Start) -> Iterator[Hold]:
         tenant = self._look_up(start.job.tenant)
-        hold, is_limited = Hold(start, tenant.tokens_per_minute), tenant.is_limited
+        as_it_began = start.grant if start.is_carried and start.grant else tenant
+        hold, is_limited = Hold(start, as_it_began.tokens_per_minute), tenant.is_limited
         if is_limited and not start.is_carried:
             hold.verdict = asyncio.get_running_loop().create_future()
             self._claim(hold)
@@ -192,18 +193,20 @@ class Limits:
 
     async def _call(self, now_s: float) -> None:
         claims, told = self._take_claims(now_s), set(self._news)
-        self._news, balances = [], {}
+        self._news, balances, remembers = [], {}, False
         if is_whole := self._is_unknown or now_s >= self._whole_s:
-            balances = self._own.balances(now_s)
+            remembers = bool(balances := self._own.balances(now_s)) or self._own.has_minutes
             limited = {
                 name for name in {each.claim.tenant for each in self._open} if self._look_up(name).is_limited
             }
             told.update(hold for hold in self._open if hold.claim.tenant in limited or hold.pace.per_s)
-        if not (claims or told or balances):  # With debts to remember, it watches for a new arbiter.
+        if not (claims or told or remembers):  # With a past to hand on, it watches for a new arbiter.
             return
         uses, asked = [hold.take_use() for hold in told], [hold.claim for hold in claims]
         self._whole_s = now_s + CALL_EVERY_S if is_whole else self._whole_s
-        call = Call(self._name, uses, is_whole, asked, balances if self._is_unknown or not balances else None)
+        call = Call(self._name, uses, is_whole, asked, None if remembers else {})
+        if self._is_unknown:
+            call = replace(call, balances=balances, minutes=self._own.minutes(now_s))
         denials = (ruling := await self._ask(call)).denials
         self._is_unknown = denials is None
         if denials is None:
@@ -213,7 +216,7 @@ class Limits:
             self._on_denials(claims, denials)
             for hold in (*told, *claims):
                 tenant = self._look_up(hold.claim.tenant)
-                hold.set_pace(ruling.paces.get(hold.claim.tenant), tenant.tokens_per_minute or 0)
+                hold.set_pace(ruling.loads.get(hold.claim.tenant), tenant.tokens_per_minute or 0)
 
     def _on_denials(self, claims: list[Hold], denials: list[Denial | None]) -> None:
         for hold, denial in zip(claims, denials, strict=True):
@@ -233,7 +236,7 @@ class Limits:
                 async with asyncio.timeout(TIMEOUT_S + self._slack_s):
                     ruling = await self._arbiter(replace(call, slack_s=self._slack_s))
                 self._on_answered(asked_s, now_s := time.monotonic())
-                self._own.adopt(ruling.balances, now_s)
+                self._own.follow(ruling, now_s)
                 return ruling
             if self._has_new_arbiter(now_s := time.monotonic()) and self._changed_s > asked_s:
                 self._own.hear(replace(call, claims=[]), now_s)

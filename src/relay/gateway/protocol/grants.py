@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from relay.fields import Count, Seconds, Text, Tokens
+from relay.fields import Count, Id, Seconds, Text, Tokens
 from relay.gateway.protocol.bills import Word
 from relay.ring.messages import Job
 
@@ -33,6 +33,7 @@ class Grant(Struct, frozen=True, array_like=True, gc=False):
     key: Text | None = None  # Its id.
     model: Text = ""
     at_s: Seconds = 0.0  # Since 1970.
+    tokens_per_minute: Id | None = None  # Its tenant's limit at that time.
     seal: Digest = b""
 
     @property
