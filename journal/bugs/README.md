@@ -457,6 +457,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S730](s730-keyless-flood-holds-up-tenants.md) | A caller with no key could hold up every tenant | **partly mended** |  |
 | [S731](s731-reset-connections-fill-a-front.md) | Connections that were reset filled a front's memory | mended |  |
 | [S732](s732-half-written-once-and-for-ever.md) | After a start on a half-written keys file, every later half line was a key | mended |  |
+| [S1053](s1053-a-prefix-passed-for-part-of-a-key.md) | `relay keys revoke -` exited 0 for a key that grep or diff had given a prefix | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |

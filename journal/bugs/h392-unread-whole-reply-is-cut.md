@@ -14,6 +14,9 @@ The status and the length have been sent, so no error can take the rest's place.
 
 None is possible for a process that must exit. SIGTERM waits for such a reader for all of `--drain-s`.
 
+Handing the rest to the kernel was tried again on a bare socket, with the largest `SO_SNDBUF` that a process may ask for. Of 35 MB it then delivered 8.4 MB after the close, where it had delivered 4.3. That is twice `net.core.wmem_max`, so it only moves the edge. It is also less than today's where that setting is small, so it was not kept.
+A helper that outlived the front would be ended with its service or container.
+
 ## Test
 
 `tests/known_issues/test_unread_replies.py` is expected to fail.

@@ -19,6 +19,9 @@ Each core remembers where a carried stream went on from. The grant is then good 
 The rest has no fix. A core that is cut off may finish a job whose tokens never reach the front. The next core must take that stream on, whatever has become of its key or limit (P114, P213),
 and it sees just what a lying front would show it. So each life of each core can be made to go on with one text of that job, within its `max_tokens`. `relay remove` shuts the front out.
 
+Two more designs were worked through, and neither was built. A core could refuse a grant once it has had that request's last report. That would pass the test below and stop nobody, since such a front need only withhold the report.
+And grants could last minutes, and be renewed while their streams are open. But a core must renew one whatever has become of its key, so that front could renew its own, and an honest stream would lose its grant in a long outage.
+
 ## Test
 
 `test_a_grant_carries_its_stream_only_onwards` and the next, in `tests/gateway/test_grants.py`. The rest is expected to fail in `tests/known_issues/test_usage.py`.

@@ -1,5 +1,7 @@
 """`relay keys revoke -` ends every key that it is given, or names the line that it could not read."""
 
+from contextlib import suppress
+
 import pytest
 
 from relay.cli.piped_keys import Piped, read_piped
@@ -37,6 +39,18 @@ def test_two_on_one_line_are_refused(words: tuple[str, str], between: str) -> No
 @pytest.mark.parametrize("word", [key_id(IN_A_FILE), key_id(ONE)[:12]])
 def test_an_id_that_the_cluster_lacks_does_not_pass_for_a_key(word: str) -> None:
     assert read(word).doubts == ["line 1"]
+
+
+@pytest.mark.parametrize("prefix", ["keys:", "3:", "etc/keys.txt:3:", "-", "+"])
+@pytest.mark.parametrize("key", [ONE, IN_A_FILE, "Production"])
+def test_what_grep_or_diff_puts_before_a_key_does_not_pass_for_part_of_it(prefix: str, key: str) -> None:
+    with suppress(UserError):
+        assert read(f"{prefix}{key} bob").doubts == ["line 1"]
+
+
+@pytest.mark.parametrize("key", ["+Zk3u9Qm1x7VbT0aLw5e", "team:0c7f3a5b8d2e6149zz"])
+def test_a_files_key_may_begin_as_if_they_had(key: str) -> None:
+    assert read(f"{key} bob") == ([], [digest_of(key)], [])
 
 
 def test_a_key_is_revoked_without_asking_a_gateway_that_may_be_behind_for_its_list() -> None:

@@ -90,8 +90,9 @@ def revoke(
         raise UserError("nothing has changed; to revoke those keys for good, add --yes")
     if piped.doubts:
         raise UserError(
-            f"the cluster has no key with that id ({some_of(piped.doubts)}); a key that is only in a file "
-            "still works until you pipe in the key itself. Every key that was given is revoked"
+            f"the cluster has no such key or id ({some_of(piped.doubts)}); a key that is only in a file, "
+            "or that grep or diff gave a prefix, still works until you pipe in the key itself, alone. "
+            "Every key that was given is revoked"
         )
     if unknown := [each.id for each in found if each.tenant is None]:
         typer.echo(f"Not among the cluster's keys, but now refused in any file: {some_of(unknown)}", err=True)

@@ -16,12 +16,13 @@ from relay.errors import UserError
 from relay.gateway.keys_file import parse_line, words_of
 
 _LIKE_AN_ID = re.compile(rf"[0-9a-f]{{{ID_DIGITS // 2},{ID_DIGITS}}}", re.IGNORECASE)
+_PREFIXED = re.compile(r"(?:.*:|[+-])(.+)")  # As by grep, or by diff.
 
 
 class Piped(NamedTuple):
     ids: list[str]
     digests: list[str]
-    doubts: list[str]  # The lines that are taken for keys, but may be the ids of keys in some gateway's file.
+    doubts: list[str]  # The lines that are taken for keys, but may be a file's key's id, or have a prefix.
 
 
 def read_piped(text: str, every_key: Callable[[], Iterable[KeyInfo]]) -> Piped:
@@ -42,13 +43,22 @@ def read_piped(text: str, every_key: Callable[[], Iterable[KeyInfo]]) -> Piped:
             unclear.append(f"line {number}")
         else:
             piped.digests.append(digest_of(word))
-            if is_like_an_id and not tenants().get(key_id):
+            if (is_like_an_id or _hides_a_key(word, tenants)) and not tenants().get(key_id):
                 piped.doubts.append(f"line {number}")
     if unclear:
         raise UserError(f"nothing was revoked: each line must be one key or id alone ({some_of(unclear)})")
     if not (piped.ids or piped.digests):
         raise UserError("standard input held no key")
     return piped
+
+
+def _hides_a_key(word: str, tenants: Callable[[], dict[str, str | None]]) -> bool:
+    if not (prefixed := _PREFIXED.fullmatch(word)):
+        return False
+    rest = prefixed[1]
+    return rest.startswith(("sk-", "relay-")) or not tenants().keys().isdisjoint(
+        (rest, id_of(digest_of(rest)))
+    )
 
 
 def _is_tenant(words: list[str], key_id: str, tenants: dict[str, str | None]) -> bool:
