@@ -16,6 +16,8 @@ The age is checked after each of those waits too.
 
 A pause can still fall in the few instructions between a check and its record. No check can close that, since a pause may follow any check. Having most gateways agree to a switch before any acts on it would, and was not tried: it adds a phase to every change, to save one gateway's 503s for a few seconds.
 
+The tie between two postings could be broken by the time at which each was decided. That was not tried either: every posting would then rest on the gateways' clocks.
+
 ## Test
 
 `tests/agent/test_steward.py`. The rest is expected to fail in `tests/known_issues/test_outages.py`.
