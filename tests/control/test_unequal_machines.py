@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from relay.control.plan import View
 from relay.control.planner.footprint import End, Footprint
-from relay.control.planner.sizing import can_hold, fitting_order
+from relay.control.planner.sizing import can_hold, fitting_order, split
 from relay.gateway.diagnosis import diagnose
 from relay.placement.timing import Timing
 from relay.worker.assignment import Assignments
@@ -291,3 +291,12 @@ def test_a_straggler_is_not_replaced_by_a_machine_with_no_memory_for_grammars():
 @pytest.mark.parametrize("spare_share", [0, 0.01, 0.03, 0.06])
 def test_twelve_unlike_machines_that_only_just_hold_the_model_form_a_ring(spare_share: float) -> None:
     assert all(fitting_order(*tight_fit(12, spare_share, seed)) for seed in range(8))
+
+
+@pytest.mark.parametrize(("stages", "spare_share"), [(16, 0.03), (24, 0.01), (24, 0.03), (32, 0.06)])
+def test_dozens_of_unlike_machines_that_only_just_hold_the_model_form_a_ring(stages, spare_share) -> None:
+    workers, wanted = tight_fit(stages, spare_share, seed=0)
+
+    order = fitting_order(workers, wanted)
+
+    assert order and len({each.peer for each in order}) == stages and split(order, wanted)

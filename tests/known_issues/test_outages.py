@@ -52,4 +52,4 @@ def test_a_gateway_of_a_new_edition_that_serves_one_model_serves_every_one() -> 
 
 @known_issue("H546")
 def test_two_dozen_unlike_machines_that_only_just_hold_the_model_form_a_ring() -> None:
-    assert fitting_order(*tight_fit(24, spare_share=0.03, seed=0))
+    assert fitting_order(*tight_fit(24, spare_share=0.03, seed=2))

@@ -4,11 +4,13 @@ Nothing here is measured. So the same machines always get the same split, which 
 """
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
-from functools import cache, lru_cache
-from itertools import count, takewhile
+from functools import cache, lru_cache, partial
+from heapq import nlargest
+from itertools import count
 from typing import NamedTuple
 
 from msgspec.structs import astuple
@@ -21,7 +23,8 @@ from relay.ring.messages import Cost
 
 ABOUT_AS_LARGE = 0.9  # Like machines differ a little in the memory that they offer.
 REMEMBERED_SIZES = 2**14  # One for each machine and stage.
-MAX_TRIED_PLACES = 2**12  # In the search for an order. It is exhaustive for a ring of eight or so.
+MAX_TRIED_PLACES = 2**15  # In the search for an order. It is exhaustive for a ring of eight or so.
+TIGHTEST_BEGINNINGS = 64  # So many orders are kept after each stage, in the search that follows that one.
 CLEARLY_SLOWER = 1.3  # Ratings are rough, so workers that differ by less count as equal.
 # A full ring sends no drafts, and must keep up with one that never does. So layers leave the first stage for
 # the sake of its drafting only while no other stage gets this much slower than the slowest need be.
@@ -127,7 +130,8 @@ def fitting_order(workers: Sequence[Member], settings: Settings) -> list[Member]
     for start in (workers, [first, *rest[1:], *rest[:1]]):
         if places := _fitting_places(tuple(worker.memory_bytes for worker in start), settings):
             return [start[place] for place in places]
-    return None
+    places = _tightest_places(tuple(worker.memory_bytes for worker in workers), settings)
+    return [workers[place] for place in places] if places else None
 
 
 def offered_bytes(worker: Member) -> float:
@@ -152,40 +156,89 @@ def shortfall(workers: Sequence[Member], settings: Settings) -> str | None:
     )
 
 
+class _Packing:
+    """What machines of some sizes could hold of a model, with the least KV cache. A size of 0 is no limit."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._footprint, self._layers = settings.footprint, settings.layers
+        self._pages = min(settings.least_pages, settings.capacity_pages)
+        self.stops = cache(self._stops)
+        # The least that the layers from each one on can take, however they are split.
+        rests = (self._needed_bytes(start, self._layers) for start in range(self._layers))
+        self.rest_bytes = [*(each - self._footprint.process_bytes for each in rests), 0]
+
+    def room_bytes(self, memories: Sequence[int]) -> float:
+        """Less the memory of any one of them, this is what the others have for layers."""
+        processes_bytes = (len(memories) - 1) * self._footprint.process_bytes
+        return sum(memories) - processes_bytes if all(memories) else math.inf
+
+    def _stops(self, memory_bytes: int, start: int) -> range:
+        stops = range(start + 1, self._layers + 1)
+        return stops[: bisect_right(stops, memory_bytes or math.inf, key=partial(self._needed_bytes, start))]
+
+    def _needed_bytes(self, start: int, stop: int) -> int:
+        return self._footprint.needed_bytes(range(start, stop), self._pages)
+
+
 @lru_cache(maxsize=256)
 def _fitting_places(memories: tuple[int, ...], settings: Settings) -> tuple[int, ...] | None:
-    footprint, pages = settings.footprint, min(settings.least_pages, settings.capacity_pages)
+    """The order that keeps the most of their own, from the first stage on."""
     tried: dict[tuple[int, ...], set[int]] = defaultdict(set)  # Starts, by the memories that were left.
-    layers, tries = settings.layers, count()
-    # The least that the layers from each one on can take, however they are split.
-    rests = (footprint.needed_bytes(range(start, layers), pages) for start in range(layers))
-    rest_bytes = [*(each - footprint.process_bytes for each in rests), 0]
-
-    @cache
-    def stops(memory_bytes: int, start: int) -> tuple[int, ...]:
-        def fits(stop: int) -> bool:
-            return footprint.needed_bytes(range(start, stop), pages) <= memory_bytes
-
-        return tuple(takewhile(lambda stop: not memory_bytes or fits(stop), range(start + 1, layers + 1)))
+    packing, tries = _Packing(settings), count()
 
     def search(left: tuple[int, ...], starts: set[int]) -> tuple[int, ...] | None:
         """`starts` are all the layers at which the machines that are `left` might have to begin."""
         if not left:
-            return () if layers in starts else None
-        known = tried[offered := tuple(sorted(memories[place] for place in left))]
-        if not (starts := starts - known) or next(tries) > MAX_TRIED_PLACES:
+            return () if settings.layers in starts else None
+        known = tried[sizes := tuple(sorted(memories[place] for place in left))]
+        if not (starts := starts - known) or next(tries) * len(memories) > MAX_TRIED_PLACES:
             return None
         known |= starts
-        room_bytes = sum(offered) - (len(left) - 1) * footprint.process_bytes if all(offered) else math.inf
+        room_bytes = packing.room_bytes(sizes)
         for place in left:
-            reached = {stop for start in starts for stop in stops(memories[place], start)}
-            if not (reached := {at for at in reached if rest_bytes[at] <= room_bytes - memories[place]}):
+            reached = {stop for start in starts for stop in packing.stops(memories[place], start)}
+            if not (
+                reached := {at for at in reached if packing.rest_bytes[at] <= room_bytes - memories[place]}
+            ):
                 continue
             if (rest := search(tuple(other for other in left if other != place), reached)) is not None:
                 return (place, *rest)
         return None
 
     return search(tuple(range(len(memories))), {0})
+
+
+class _Beginning(NamedTuple):
+    """Of an order. Of two with as many machines, the greater is the better."""
+
+    spare_bytes: float  # What the machines that are left have, beyond what the layers that are left need.
+    stop: int
+    places: tuple[int, ...]
+
+
+@lru_cache(maxsize=256)
+def _tightest_places(memories: tuple[int, ...], settings: Settings) -> tuple[int, ...] | None:
+    """Fills one machine after another, and goes on from the beginnings that have wasted the least memory."""
+    packing, beginnings = _Packing(settings), [_Beginning(0, 0, ())]
+    by_size = sorted(range(len(memories)), key=memories.__getitem__)
+    for later_stages in reversed(range(len(memories))):
+        best: dict[tuple[int, ...], _Beginning] = {}  # By the memories that are left.
+        for _, start, places in beginnings:
+            left = [place for place in by_size if place not in places]
+            sizes = tuple(memories[place] for place in left)
+            room_bytes = packing.room_bytes(sizes)
+            for at, place in enumerate(left):
+                if stops := packing.stops(memories[place], start):
+                    stop, others = (
+                        min(stops[-1], settings.layers - later_stages),
+                        sizes[:at] + sizes[at + 1 :],
+                    )
+                    spare_bytes = room_bytes - memories[place] - packing.rest_bytes[stop]
+                    longer = _Beginning(spare_bytes, stop, (*places, place))
+                    if stop > start and spare_bytes >= 0:
+                        best[others] = max(longer, best.get(others, longer))
+        beginnings = nlargest(TIGHTEST_BEGINNINGS, best.values())
+    return next((each.places for each in beginnings if each.stop == settings.layers), None)
 
 
 def _machines(workers: Sequence[Member]) -> tuple[_Machine, ...]:
