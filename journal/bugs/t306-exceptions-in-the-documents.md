@@ -52,11 +52,12 @@ Each of these was reasoned through, and no fix was built.
 | A gateway with keys gives no 503 while it catches up (P32) | P294 says that its port stays closed. Both cannot hold, and we keep the one on security. | yes |
 | A replaced model's streams get an hour (P90) | P267 promises the machines back after that hour. For a longer stream both cannot hold. | yes |
 | A lone front takes the keys of whichever gateway it uses (P80) | P80 says that a file holds on its own gateway. Where files differ, it asks for no one answer. | none: it is no miss |
-| An upgrade with no failed request needs spares and a load balancer (P89) | P89 is given machines for two rings. A client that knows one address cannot be answered while that process is down. | none |
-| Only a running worker deletes old pages (P65) | Nothing can delete a file on a machine that is off. | none |
-| The gain of speculation was 2.73, for 2.75 (P102) | It is 2.85 in virtual time, so only 32 quiet cores can show it. | none |
-| The Compose file and the systemd unit have never been run (P95) | That is a gap in testing. No miss is known. | none |
+| An upgrade with no failed request needs a load balancer (P89) | A client that knows one address cannot be answered while that process is down. The documents also asked for a spare or twin for each stage, which is more than it takes: two rings with neither lose no request in virtual time. | yes |
+| Only a running worker deletes old pages (P65) | Nothing can delete a file on a machine that is off. | yes |
+| The gain of speculation was 2.73, for 2.75 (P102) | Generated `steady` makes 2.83 in virtual time (15.20 over 5.38, in eight minutes of one core). The rest is Python's own work, so only 32 quiet cores can show it. | none: it passes in virtual time |
+| The Compose file and the systemd unit have never been run (P95) | That is a gap in testing, as we have no Docker engine. | none: no miss is known |
 
 ## Test
 
-The first four are in `tests/known_issues/test_time.py`, and the next two in `tests/known_issues/test_exceptions.py`.
+The first four are in `tests/known_issues/test_time.py`, the next two in `tests/known_issues/test_exceptions.py`, and those of P89 and P65 in `tests/known_issues/test_stopped_machines.py`.
+`test_a_rolling_restart_of_two_rings_with_no_spare_or_twin_fails_no_request` passes.

@@ -27,4 +27,12 @@ None. Give each node a core of its own.
 
 `test_a_handover_and_a_lost_stage_keep_their_bounds_on_machines_that_wait_for_a_core` is expected to fail, and passes with no pauses in `tests/simulator/test_partners.py`.
 So is `test_a_stage_lost_in_a_flood_keeps_its_bound_on_machines_that_wait_for_a_core`: its gap is 5.0 s, and it keeps the bound with no pauses.
-No test shows the last two rows. They need a gateway's own work, which virtual time does not count, and a test in real time would fail only on a slow machine.
+
+The last two rows have one each too, and `tests/simulator/test_busy_machines.py` shows that either cause alone keeps the bound. Pauses only stand in for the waits, so these show the same symptom, and do not prove its cause.
+
+| expected to fail | with both | with no pauses | with pauses alone |
+|---|---|---|---|
+| A first token beside 30 floods, as workers pause | 4.6 s | 0.3 | 0.8 |
+| A gap at a surviving front when a core loses power, as cores and fronts pause | 2.5 s | 1.4 | 0.5 |
+
+No promise bounds that gap, but P231 has a stream go on after 0.8 s, and the test allows it 2. Streams whose own core survived had no longer gaps for the loss.

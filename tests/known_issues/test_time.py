@@ -10,7 +10,13 @@ from relay.ring.messages import Job
 from relay.store.page_store import OFFERED_FOR_S
 from tests.known_issues.marks import known_issue
 from tests.simulator import cells, stored_pages
-from tests.simulator.busy_machines import BOUNDS_S, gap_of_300_streams_s, keep_pausing
+from tests.simulator.busy_machines import (
+    BOUNDS_S,
+    first_token_beside_floods_s,
+    gap_at_other_fronts_s,
+    gap_of_300_streams_s,
+    keep_pausing,
+)
 from tests.simulator.false_alarms import after_false_alarms
 from tests.simulator.floods import audits_flood, cold_cluster
 from tests.simulator.load import cluster, job, longest_gap_s
@@ -173,3 +179,13 @@ def test_a_stage_lost_in_a_flood_keeps_its_bound_on_machines_that_wait_for_a_cor
     sim.run_for(15)
 
     assert longest_gap_s(sim.streams) <= 3.5
+
+
+@known_issue("T569")
+def test_a_first_token_beside_thirty_floods_keeps_its_bound_on_machines_that_wait_for_a_core():
+    assert first_token_beside_floods_s(tenants=30, paused_share=0.7) <= 2
+
+
+@known_issue("T569")
+def test_streams_soon_leave_a_lost_gateway_on_machines_that_wait_for_a_core():
+    assert gap_at_other_fronts_s(paused_share=0.7) <= 2

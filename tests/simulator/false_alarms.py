@@ -5,8 +5,8 @@ from tools.simulator import Simulation
 
 
 def pause(sim: Simulation, name: str, for_s: float) -> None:
-    sim.workers[name].process.pause()
-    sim.clock.after(for_s, sim.workers[name].process.resume)
+    sim.node(name).process.pause()
+    sim.clock.after(for_s, sim.node(name).process.resume)
 
 
 def after_false_alarms() -> Simulation:

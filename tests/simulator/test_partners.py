@@ -214,6 +214,23 @@ def test_a_rolling_restart_leaves_only_short_gaps(pause_s, rings):
     assert longest_gap_s(sim.streams) <= 1.5
 
 
+def test_a_rolling_restart_of_two_rings_with_no_spare_or_twin_fails_no_request():
+    sim = cluster(40e-6, rings=2, spares=0, poison=False)
+    for number in range(60):
+        sim.submit_job(job(sim.rng, f"t{number}", 20, 40), 2 * number, retries=False)
+
+    for name in list(sim.workers):
+        sim.drain(name)
+        sim.run_until(lambda name=name: not sim.workers[name].process.alive, limit_s=60)
+        sim.run_for(3)
+        sim.restart(name)
+        sim.run_until(lambda: sim.is_whole)
+        sim.run_for(5)
+
+    assert_exact(sim)
+    assert not any(each.failures for each in sim.streams)
+
+
 @pytest.mark.parametrize("rings", [1, None])
 def test_workers_that_are_asked_to_drain_serve_on_until_a_successor_comes(rings):
     """Both were asked at once, so each was taken for the other's successor."""
