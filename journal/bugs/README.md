@@ -415,6 +415,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H943](h943-old-files-deleted-too-soon.md) | A worker deleted the last model's files while the change could still be given up | mended |  |
 | [H950](h950-change-ends-slowed-streams.md) | A change on the only ring ended the streams that a limit had slowed | mended |  |
 | [H940](h940-upgrade-takes-an-added-model-down.md) | An upgrade by the manual took an added model down | **partly mended** |  |
+| [H1032](h1032-a-drain-forgot-slowed-streams.md) | A drain forgot the streams that a limit had slowed | mended |  |
+| [H1033](h1033-a-slowed-stream-stalled-unseen.md) | A stream that got a token every second ended `stalled` | mended |  |
+| [H1035](h1035-a-spare-that-cannot-load-held-up-a-drain.md) | A spare that could not load held up a drain | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

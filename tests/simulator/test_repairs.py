@@ -5,11 +5,13 @@ from random import Random
 
 import pytest
 
+from relay.errors import UserError
 from relay.gateway.api.admission import AdmissionControl
 from relay.placement.record import Reason
 from relay.worker.watchdog import Activity
 from tests.simulator.load import cluster, job
 from tests.simulator.twins import slow_down
+from tools.simulator import Simulation
 
 
 def test_a_dead_stage_is_replaced_although_the_gateways_own_links_keep_dropping():
@@ -120,3 +122,54 @@ def test_stages_with_slow_processors_are_replaced(stages):
     sim.run_for(40)
 
     assert set(slow).isdisjoint(map(sim.stage, stages))
+
+
+def with_a_spare_on_a_full_disk(**settings) -> tuple[Simulation, set[str]]:
+    """It is in the second stage's city. The set names the machines whose disks are full."""
+    full = {"full"}
+
+    def fail_if_full(_layers, loaded):
+        if (process := sims and sims[0].clock.current) and process.name in full:
+            raise UserError("no room")
+        return loaded
+
+    sims: list[Simulation] = []
+    sims.append(sim := cluster(stages=2, spares=0, after_loading=fail_if_full, **settings))
+    sim.start_worker("full", "melbourne")
+    sim.run_for(5)
+    return sim, full
+
+
+@pytest.mark.parametrize("fault", [Simulation.ask_to_drain, Simulation.drain, Simulation.crash])
+def test_a_spare_that_cannot_load_a_stage_does_not_keep_it_from_one_further_away(fault):
+    sim, _ = with_a_spare_on_a_full_disk()
+    sim.start_worker("sound", "sydney")
+    sim.run_for(5)
+
+    fault(sim, sim.stage(1))
+    sim.run_for(20)
+
+    assert sim.stage(1) == "sound" and sim.is_whole
+
+
+def test_a_worker_that_is_stopping_does_not_wait_for_a_spare_that_cannot_load():
+    sim, _ = with_a_spare_on_a_full_disk()
+    stream = sim.submit_job(job(sim.rng, "a", 10, 60), retries=False)
+    sim.run_until(lambda: stream.tokens)
+
+    sim.drain(name := sim.stage(1))
+    sim.run_until(lambda: not sim.workers[name].process.alive, limit_s=20)
+
+    assert len(stream.tokens) == 60
+
+
+def test_a_drain_ends_once_its_only_spare_has_room():
+    sim, full = with_a_spare_on_a_full_disk()
+    sim.ask_to_drain(sim.stage(1))
+    sim.run_for(10)
+    assert sim.is_whole
+
+    full.clear()
+    sim.run_for(40)
+
+    assert sim.stage(1) == "full" and sim.is_whole

@@ -44,7 +44,7 @@ class Reader:
         self.on_news = on_news  # It is called whenever there may be something to `take`.
         self._rings, self._record = rings, record
         self.taken = self._resumed = len(record.tokens)
-        self.is_paused = False
+        self.is_paused, self._released = False, self.taken
 
     @property
     def was_full(self) -> bool:
@@ -81,6 +81,9 @@ class Reader:
 
     def keep_ring_near(self) -> None:
         """Call after taking only some, and until all are taken. Never call it from `on_news`."""
+        if self._released < self.taken:
+            self._released = self.taken
+            self._rings.on_released(self._record)
         most = MAX_UNTAKEN_TOKENS // 2 if self.is_paused else MAX_UNTAKEN_TOKENS
         if self.is_paused != (is_far := len(self._record.tokens) - self.taken > most):
             self.is_paused = is_far
@@ -262,6 +265,9 @@ class Rings:
     def release(self, record: Record, *, is_answered: bool = False) -> None:
         self._readers.pop(record, None)
         self._perform(self._placer.cancel(record, self._now_s(), is_answered=is_answered))
+
+    def on_released(self, record: Record) -> None:
+        record.released_s = self._now_s()
 
     def pause(self, record: Record) -> None:
         self._perform(self._placer.pause(record))

@@ -46,7 +46,7 @@ class Deadlines:
         """It comes out of `take_due` by the time that any of its limits could have passed."""
         timing = self._timing
         limits_s = [
-            record.advanced_s + min(timing.stall_s, timing.regrow_s),
+            max(record.advanced_s, record.released_s) + min(timing.stall_s, timing.regrow_s),
             self._longest_wait_ends_s(record),
         ]
         if not record.is_accepted:
@@ -72,7 +72,7 @@ class Deadlines:
 
     def has_stalled(self, record: Record, now_s: float, *, fits_nowhere: bool) -> bool:
         """A ring may be in good health, and still never answer one request."""
-        limit_s, stalled_s = self._timing.stall_s, now_s - record.advanced_s
+        limit_s, stalled_s = self._timing.stall_s, now_s - max(record.advanced_s, record.released_s)
         if fits_nowhere and stalled_s > self._timing.regrow_s:
             return True
         window_s = max((each.ring.window_s for each in record.placements), default=0)
@@ -87,4 +87,5 @@ class Deadlines:
     def _longest_wait_ends_s(self, record: Record) -> float:
         limit_s = self._timing.gap_limit_s if record.tokens else self._timing.start_limit_s
         deadline = record.deadline
-        return deadline.from_s - deadline.carried_s + limit_s + (deadline.reading_s or 0)
+        from_s = max(deadline.from_s - deadline.carried_s, record.released_s)
+        return from_s + limit_s + (deadline.reading_s or 0)

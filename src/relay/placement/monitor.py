@@ -40,6 +40,7 @@ class Monitor:
         self.by_first_stage: dict[Peer, Ring] = {}
         self._timing, self._now_s = timing, 0.0
         self._is_loading: dict[Peer, bool] = {}  # Of every member.
+        self._draining: set[Peer] = set()
         self._hoped_s: dict[int, float] = {}  # By ring: when it was last open, or loading.
 
     @property
@@ -68,7 +69,19 @@ class Monitor:
         is_any_open = any(ring.is_open for ring in self.rings.values())
         return hopeful if hopeful and is_any_open else [ring.slots for ring in self.rings.values()]
 
+    @property
+    def staying_and_leaving_slots(self) -> tuple[int, int]:
+        """The largest KV cache of the open rings that keep their workers, and of the rings that do not."""
+        staying_slots = leaving_slots = 0
+        for ring in self.rings.values():
+            if any(spec.worker in self._draining for spec in ring.plan.stages):
+                leaving_slots = max(leaving_slots, ring.slots)
+            elif ring.is_open:
+                staying_slots = max(staying_slots, ring.slots)
+        return staying_slots, leaving_slots
+
     def watch(self, view: View, now_s: float) -> None:
+        self._draining = {member.peer for member in view.members.values() if member.draining}
         self._is_loading = {member.peer: member.loading for member in view.members.values()}
         plans = (*view.plans.values(), *(ring.plan for ring in self.rings.values()))
         workers = [member.peer for member in view.members.values() if member.role == "worker"]

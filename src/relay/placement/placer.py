@@ -2,7 +2,7 @@
 
 Whatever goes wrong with a placement, the remedy is to place the request again, from its committed tokens.
 
-What must always hold: an open record is queued for admission, or is lost, or is on a ring.
+What must always hold: an open record is queued for admission, or is lost, or is on a ring, or is paused.
 """
 
 import math
@@ -52,6 +52,7 @@ class Placer:
         self.offenders = self._isolation.offenders
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
         self._choices: dict[tuple[str, str], dict[Record, None]] = {}  # The same, by tenant and request.
+        self._is_parked: dict[Record, bool] = {}  # Of those that are paused: whether it has left its ring.
         self._count = 0
         self._versions: dict[int, int] = {}
         self._most_slots_ever = 0  # In any ring, even before this gateway started.
@@ -168,16 +169,39 @@ class Placer:
         return self.close(record)
 
     def pause(self, record: Record) -> list[Effect]:
-        """One that has had tokens here is on no ring until `unpause`."""
-        record.was_paused, effects = True, self.placements.withdraw_all(record)
+        """One that has had tokens here is on no ring until `unpause`, unless its ring may not last."""
+        if record not in self._records.get(record.job.tenant, ()):
+            return []
+        self._is_parked[record] = False
+        return [] if _must_finish_now(record, *self.monitor.staying_and_leaving_slots) else self._park(record)
+
+    def unpause(self, record: Record, now_s: float) -> None:
+        if self._is_parked.pop(record, False):
+            self._unpark(record, now_s)
+
+    def _park(self, record: Record) -> list[Effect]:
+        self._is_parked[record] = record.was_paused = True
+        effects = self.placements.withdraw_all(record)
         self.placements.lost.pop(record, None)
         self._deadlines.forget(record)
         return effects
 
-    def unpause(self, record: Record, now_s: float) -> None:
-        if record in self._records.get(record.job.tenant, ()):
-            record.advanced_s, record.deadline, self.placements.lost[record] = now_s, Deadline(now_s), None
-            self._deadlines.watch(record, now_s)
+    def _unpark(self, record: Record, now_s: float) -> None:
+        record.advanced_s, record.deadline, self.placements.lost[record] = now_s, Deadline(now_s), None
+        self._deadlines.watch(record, now_s)
+
+    def _review_paused(self, now_s: float) -> list[Effect]:
+        """A worker that is leaving waits only for the streams that are on its ring."""
+        if not self._is_parked:
+            return []
+        effects, slots = list[Effect](), self.monitor.staying_and_leaving_slots
+        for record, is_parked in self._is_parked.items():
+            if (must_run := _must_finish_now(record, *slots)) and is_parked:
+                self._is_parked[record] = False
+                self._unpark(record, now_s)
+            elif not (must_run or is_parked):
+                effects += self._park(record)
+        return effects
 
     def close(self, record: Record) -> list[Effect]:
         if record not in (own := self._records.get(record.job.tenant, {})):
@@ -196,6 +220,7 @@ class Placer:
         self.placements.lost.pop(record, None)
         self.admission.discard(record)
         self._bound.discard(record)
+        self._is_parked.pop(record, None)
         self._deadlines.forget(record)
         self._isolation.on_close(record)
         return effects
@@ -369,7 +394,7 @@ class Placer:
 
     def tick(self, now_s: float, hiccups_s: float = 0) -> list[Effect]:
         """Call at every heartbeat, after `monitor.tick`."""
-        effects: list[Effect] = []
+        effects = self._review_paused(now_s)
         taking = self._taking_rings()
         for ring in self._rings.values():
             if POLICIES[ring.state].left_by == "recover" and taking:
@@ -518,3 +543,8 @@ class Placer:
 
 def _most_slots(rings: Iterable[Ring]) -> int:
     return max((ring.slots for ring in rings), default=0)
+
+
+def _must_finish_now(record: Record, staying_slots: int, leaving_slots: int) -> bool:
+    """Whether it may outgrow the rings that stay, while one that is losing a worker has more room."""
+    return staying_slots < min(len(record.job.prompt) + record.job.max_tokens, leaving_slots)

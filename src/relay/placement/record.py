@@ -100,6 +100,7 @@ class Record:
     deadline: Deadline = field(init=False)
     has_tokens_on_trial: bool = False  # A failover loses them.
     was_paused: bool = False  # Since a ring last admitted it. Its return is no recovery.
+    released_s: float = -math.inf  # When its client last had a token that a limit had held back.
     blamed_s: float = -math.inf  # When it last met a ring's failure.
     hedged_at: int | None = None  # How many tokens it had at its last hedge, unless that was needless.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.

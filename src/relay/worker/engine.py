@@ -55,6 +55,7 @@ class Engine:
         self._began_s = self._now_s()  # Of what the runner did after the inbox was last read.
         self._latest_start: Callable[[], None] | None = None
         self.task: Activity | None = None
+        self.failed_layer: int | None = None  # As in `Member`.
 
     async def run(self) -> None:
         """Ends only by raising what the thread raised."""
@@ -67,9 +68,12 @@ class Engine:
             self.task = Activity(next(self._numbers), is_loading=True)
             try:
                 self._runner.prepare(shard)
+                if shard and shard.layers.start == self.failed_layer:
+                    self.failed_layer = None
             except UserError as error:
                 if assignment:
                     raise
+                self.failed_layer = shard.layers.start if shard else None
                 log.error("cannot preload", reason=str(error))  # It may yet take a stage that it has.
                 self._loop.call_soon_threadsafe(self._loop.call_later, PRELOAD_AGAIN_S, try_again)
             self._runner.assign(assignment, self._now_s())

@@ -237,7 +237,8 @@ class Worker:
         while True:
             # Loading may silence it, so it says so beforehand, and until its peers have heard it again.
             heartbeats_loaded = heartbeats_loaded + 1 if self.runner.holds(self._shard) else 0
-            self.membership.publish(loading=heartbeats_loaded < _HEARTBEATS_TO_BE_HEARD)
+            is_loading = heartbeats_loaded < _HEARTBEATS_TO_BE_HEARD
+            self.membership.publish(loading=is_loading, failed_layer=self.engine.failed_layer)
             if non_finite_steps != (non_finite_steps := self.runner.nan_guard.events):
                 log.error("a step gave a non-finite value", steps=non_finite_steps)
             suspicions = self._dispatcher.heartbeat(self._host.now_s())

@@ -12,14 +12,14 @@ whole again, so a worker that is leaving serves on while the twin waits for one 
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Container, Iterator
 
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.decision import Decision
-from relay.control.planner.repair import is_broken, is_ready, replacement, with_worker
+from relay.control.planner.repair import has_failed_to_load, is_broken, is_ready, replacement, with_worker
 from relay.control.planner.sizing import ABOUT_AS_LARGE, affordable_pages, lacks_grammars, spec_for
 from relay.placement.backups import is_filled
 from relay.placement.stragglers import SLOW_RATIO, TYPICAL_STEP_ROWS
@@ -98,12 +98,19 @@ def _regroup(decision: Decision, plan: Plan, twin: Plan) -> bool:
 
 def _has_draining_worker(decision: Decision, plan: Plan) -> bool:
     """One whose successor is being filled goes on serving meanwhile."""
-    return any(decision.liveness.is_draining(spec.worker) and not spec.successor for spec in plan.stages)
+    return any(decision.liveness.is_draining(spec.worker) for spec in _with_no_successor(decision, plan))
+
+
+def _with_no_successor(decision: Decision, plan: Plan) -> Iterator[StageSpec]:
+    for spec in plan.stages:
+        heir = spec.successor and decision.liveness.member(spec.successor)
+        if not spec.successor or (heir and has_failed_to_load(heir, spec)):
+            yield spec
 
 
 def _must_run_dry(decision: Decision, plan: Plan) -> bool:
     """Whether a worker is stopping with no successor. One that can stay serves on until there is one."""
-    members = (decision.liveness.member(spec.worker) for spec in plan.stages if not spec.successor)
+    members = (decision.liveness.member(spec.worker) for spec in _with_no_successor(decision, plan))
     return any(member and member.draining and not member.can_stay for member in members)
 
 
@@ -235,9 +242,11 @@ def _limits_context(decision: Decision, plan: Plan, spec: StageSpec) -> bool:
 
 
 def _might_fail_a_stream(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
-    pages = affordable_pages(spare, spec.layers, decision.settings)
-    longest_pages = decision.liveness.seen.longest_slots.get(plan.generation, math.inf) / PAGE_SLOTS
-    return pages < min(plan.capacity_pages, longest_pages)
+    """Nobody can tell until gateways have heard of the drain, and put their paused streams back."""
+    liveness, pages = decision.liveness, affordable_pages(spare, spec.layers, decision.settings)
+    has_them_all = liveness.draining_for_s(spec.worker) >= decision.settings.timing.confirm_s
+    longest_slots = liveness.seen.longest_slots.get(plan.generation, math.inf) if has_them_all else math.inf
+    return pages < min(plan.capacity_pages, longest_slots / PAGE_SLOTS)
 
 
 def _is_room_wanted(decision: Decision) -> bool:

@@ -136,6 +136,11 @@ def is_ready(worker: Member, spec: StageSpec) -> bool:
     return not worker.loading and worker.first_layer in (None, spec.first_layer)
 
 
+def has_failed_to_load(worker: Member, spec: StageSpec) -> bool:
+    """It keeps trying while it is wanted for that stage, but nothing waits for it."""
+    return worker.failed_layer == spec.first_layer
+
+
 def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> Member | None:
     return next(iter(_ranked(decision, plan, spec, workers)), None)
 
@@ -144,6 +149,7 @@ class _Drawbacks(NamedTuple):
     """What counts against giving a stage to a worker, gravest first."""
 
     doubt: tuple[float, ...]
+    has_failed_to_load: bool
     lacks_grammars: bool
     lacking_context_pages: int
     must_fetch_layers: bool
@@ -163,6 +169,7 @@ def _ranked(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[M
         has_the_pages = backup.copied > 0 and backup.partner == peer.incarnation
         return _Drawbacks(
             doubt=decision.liveness.doubt(peer, has_the_pages=has_the_pages),
+            has_failed_to_load=has_failed_to_load(worker, spec),
             lacks_grammars=lacks_grammars(worker, spec.layers, settings),
             lacking_context_pages=max(needed_pages - affordable_pages(worker, spec.layers, settings), 0),
             must_fetch_layers=not (is_ready(worker, spec) or is_its_machine),
