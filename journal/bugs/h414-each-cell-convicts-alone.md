@@ -14,7 +14,20 @@ A front carries the stream to another cell while the first is down, and each cel
 
 ## Fix
 
-None yet. It takes a cell whose every ring is down. Keeping the stream there would break P308, by which it leaves such a cell after 2 s, since a front cannot tell it from the innocent streams that fell with it. Carrying its count of failures to the next cell was not tried.
+None yet. It takes a cell whose every ring is down. Keeping the stream there would break P308, by which it leaves such a cell after 2 s, since a front cannot tell it from the innocent streams that fell with it.
+
+We tried both remedies as patches to the simulated cluster. Three seeds each gave the same counts.
+
+| a stream may try | stages killed | with one failure counted for each cell that it has left |
+|---|---|---|
+| three cells, as now | 7 | 4 |
+| two | 6 | 4 |
+| one | 5 | |
+
+Carrying the count works. Among 70 innocent streams none failed, and their longest gap fell from 29.5 s to 8.3. It is not built, since the patch passed over two things:
+
+- `Start` must carry the count, and a front must count only cells that fell under the stream, and not those that were full or too small.
+- Innocent streams that fall with two cells arrive as suspects. A core sizes its groups by the suspects that it saw fail together, so it would place hundreds of these one by one.
 
 ## Test
 

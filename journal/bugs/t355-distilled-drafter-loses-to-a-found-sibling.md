@@ -12,7 +12,14 @@ A first stage with a sibling is loaded without the cache that a distilled drafte
 
 ## Fix
 
-In part: a reboot keeps the pool. Taking the drafter up needs the first stage loaded again, and was not tried. `--draft-model none` gets it.
+In part: a reboot keeps the pool. `--draft-model none` gets the drafter.
+
+We tried loading a first stage that has a found sibling with room for a distilled drafter too, so that it could change between two steps. The drafter is then built, but we dropped that for two reasons:
+
+- The planner has given that memory to the sibling and the KV cache. On the test's model, a page grew from 4,096 bytes to 13,376. Planning for both would shrink every such ring's cache, for a file that may never come.
+- Beside a sibling, the last stage sends back no states, and a distilled drafter learns from those. So both ends would have to change together, in a new generation.
+
+That is a change of pool, which restarts workers, and Relay makes none without a command.
 
 ## Test
 
