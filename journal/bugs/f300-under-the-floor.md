@@ -58,13 +58,23 @@ That fall now also takes 64 tokens, of which an accepted draft counts for 17. An
 A least price of 1.5 over the shortest answer's tokens also mended both. But it cost short answers 3% of their speed and would never end, so it was not kept.
 Running the old seeds again also found a third miss, of 0.900: [F740](f740-small-batches-overfill-a-link.md).
 
+## A third fix
+
+After the second fix, two of 200 new rings from seed 12000 missed the floor for the median: 12057 made 0.945, where it had made 0.970, and 12064 made 0.946. Both have answers of 8 or 16 tokens.
+In 12057, n-gram drafts left on a prior that faded too slowly. A right one lets queued prompts start sooner, and they delay the median stream's last tokens.
+So a ring's prior for n-gram matches now weighs as much as one observation, and not four. 12057 makes 1.000.
+
+| `python -m tests.simulator.floor` | misses before | now |
+|---|---|---|
+| `9000:9200` | 0 of 200; the lowest is 0.962 | 0 of 200; the lowest is 0.954 |
+| `12000:12200` | 2 of 200 | 1 of 200 |
+| `13000:13120`, first run after the change | not run | 0 of 120; the lowest is 0.951 |
+
+The two lowest rings came closer to the floor: 9136 made 0.964 before, and 13115 made 0.957. So this mends one miss, and does not show that misses are rarer.
+
 ## What is left
 
-All of `9000:9200` now keep the floor, the lowest at 0.962. But of 200 new rings from seed 12000, two miss it for the median: 12057 makes 0.945, and 12064 makes 0.946.
-Both have answers of 8 or 16 tokens. In 12057, n-gram drafts seem to leave on a prior that fades too slowly. A right one lets queued prompts start sooner, and they delay the median stream's last tokens.
-In 12064 hardly a draft leaves. Noting shifts the stages' phases by milliseconds, and two streams that would share each step take turns instead.
-12064 missed as much before the second fix.
-But 12057 then made 0.970, so that miss is new: its median went from 1.82 to 1.82 tokens a second without speculation, and from 1.77 to 1.72 with it. So misses on new seeds are no rarer than they were.
+12064 still makes 0.946. Hardly a draft leaves there. Noting shifts the stages' phases by milliseconds, and two streams that would share each step take turns instead.
 
 A drawn ring's figure is the mean of three pairs. A single pair with answers of eight tokens can still miss by luck: one of 10073's makes 0.909, though only one draft leaves while its link is full.
 The real run with a 360M sibling at 32 streams has not been repeated.
@@ -76,8 +86,7 @@ The real run with a 360M sibling at 32 streams has not been repeated.
 | The reserve is worked out from the ledger's costs, and not from the floor's lead | `steady` on `lan` fell from 1.35 to 1.18, and the eight tokens made 0.942. |
 | Drafts stop at the reserve, but with no rest | They start and stop over and over. The median of 9136 was 0.949. |
 | The last trip's cost is taken from the funds too | No miss fewer, and 18% lost beside answers of 16 tokens, where now 9% is. |
-| A ring's prior for n-gram matches weighs 1, and not 4 | 12057 makes 1.000. Time ran out before the other rings and its cost were measured. |
-| With that, no chunk is noted for an answer that will end before the queue of prompts does | 12064 makes 0.944. |
+| No chunk is noted for an answer that will end before the queue of prompts does | 12064 makes 0.944. |
 | Sparing fewer streams the charge, or sharing a row's delay over fewer steps | 9136 reached 0.941 at best. |
 
 An independent audit's `speed`, with the toy on eight cores and seed 8301, gave at least 1.13 on `lan` and 1.72 on `harbourline`.
@@ -85,7 +94,7 @@ An independent audit's `speed`, with the toy on eight cores and seed 8301, gave 
 ## Test
 
 `tests/ring/test_cost_meter.py` has the links, `tests/simulator/test_floor_at_random.py` the seeds, and `tests/simulator/test_slowest_stream.py` the eight tokens.
-`tests/known_issues/test_speculation.py` has 12057, 12064 and the single pairs of 10073, and is expected to fail.
+`tests/known_issues/test_speculation.py` has 12064 and the single pairs of 10073, and is expected to fail.
 
 ## Cost
 
@@ -102,3 +111,6 @@ A very short answer has little reserve, so on a ring of up to 100 streams it hol
 
 After the second fix, a lone stream on a new or repaired ring sends only its likelier drafts until about four have been accepted. With a slow start twice as long as was kept,
 the 155 drawn rings with answers of 8 or 16 tokens gained 1.07 times, for 1.09.
+
+The third fix keeps the gain. Over `12000:12200`, the geometric mean of the median stream's gain went from 1.160 to 1.162, and single rings moved by -12% to +8%.
+On the toy's recorded text (`experiments.traced.sweep`), 12 cases of `steady`, `repetitive` and `storm` moved by -4% to +5%, and those of `steady` by under 1%.

@@ -7,7 +7,7 @@ from tests.simulator.floor import FLOOR, draw, on_over_off
 pytestmark = pytest.mark.long
 
 # The single ones were found by fresh draws.
-SEEDS = [*range(28, 58), 110, 126, 9016, 9042, 9070, 9136, 9192, 10125]
+SEEDS = [*range(28, 58), 110, 126, 9016, 9042, 9070, 9136, 9192, 10125, 12057]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

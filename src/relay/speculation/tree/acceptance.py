@@ -20,6 +20,8 @@ _MAX_PROBABILITY = 0.9995
 _MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Match lengths and depths, in buckets.
 _TEMPERATURE_STEPS = (0.1, 0.35, 0.7, 1.25)  # Temperatures, in buckets.
 _TRUST = 4.0  # The prior: a claim weighs as much as this many observed hits and misses.
+# But a match's claim is a guess, where a drafter's was fitted. Some rings' matches are ten times worse.
+_MATCH_TRUST = 1.0
 _RING_FADE, _REQUEST_FADE = 0.999, 0.98  # The counts decay by these with each draft.
 MATCH, FIRST, SECOND = range(3)  # Sources: the n-gram index, and the drafter's first and later choices.
 
@@ -50,15 +52,15 @@ class MatchTable:
 @inline
 def calibrated(acceptance: AcceptanceStats, source: int, extent: int, claim: float) -> float:
     """`extent` is a match's length, or a draft's depth. `SECOND` claims a share of what `FIRST` leaves."""
-    on_ring = _correct(acceptance.on_ring[source, _bucket_of(extent)], claim)
-    return _correct(acceptance.by_source[source], on_ring)
+    on_ring = _correct(acceptance.on_ring[source, _bucket_of(extent)], claim, _trust_in(source))
+    return _correct(acceptance.by_source[source], on_ring, _TRUST)
 
 
 @inline
 def observe(acceptance: AcceptanceStats, source: int, extent: int, claim: float, hit: bool) -> None:
     bucket = acceptance.on_ring[source, _bucket_of(extent)]
     if source != SECOND:
-        _observe(acceptance.by_source[source], _correct(bucket, claim), hit, _REQUEST_FADE)
+        _observe(acceptance.by_source[source], _correct(bucket, claim, _trust_in(source)), hit, _REQUEST_FADE)
     _observe(bucket, claim, hit, _RING_FADE)
     if source == FIRST:
         acceptance.totals[0] += hit
@@ -79,10 +81,15 @@ def _bucket_of(length: int) -> int:
 
 
 @inline
-def _correct(seen: Counts, claim: float) -> float:
+def _trust_in(source: int) -> float:
+    return _MATCH_TRUST if source == MATCH else _TRUST
+
+
+@inline
+def _correct(seen: Counts, claim: float, trust: float) -> float:
     """Scale the odds by observed over expected hits, and by expected over observed misses."""
-    more_hits = (seen.hits + _TRUST) / (seen.expected_hits + _TRUST)
-    scaled: float = claim * more_hits * (seen.expected_misses + _TRUST) / (seen.misses + _TRUST)
+    more_hits = (seen.hits + trust) / (seen.expected_hits + trust)
+    scaled: float = claim * more_hits * (seen.expected_misses + trust) / (seen.misses + trust)
     return min(scaled / (scaled + 1 - claim), _MAX_PROBABILITY)
 
 
