@@ -65,6 +65,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L870](l870-old-gateway-learns-no-pool.md) | During an upgrade, a gateway of 0.5 learned no change of model from a worker | mended |  |
 | [L871](l871-damaged-unused-shard-spread.md) | A shard that no layer reads was not treated as weights | mended |  |
 | [L1050](l1050-second-upgrade-undoes-a-command.md) | A second upgrade let a flag undo a command | mended |  |
+| [L1052](l1052-removed-front-loses-its-last-usage.md) | `relay remove` of a running front lost its last usage | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |

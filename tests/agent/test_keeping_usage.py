@@ -79,6 +79,20 @@ def test_a_gateway_that_is_removed_while_it_serves_first_gives_up_its_usage(mach
     assert billed(first) == cut.result() > 0
 
 
+def test_a_front_that_is_removed_while_it_serves_first_gives_up_its_usage(machines):
+    polled, other = gateways_of(machines, 2)
+    front = machines.join("front", polled.token("--front"), "--front", "--front-processes=1")
+    machines.wait_until(front.is_serving)
+    with ThreadPoolExecutor() as threads:
+        cut = threads.submit(tokens_from, front, 8000)
+        machines.wait_until(lambda: has_a_token(front))
+        assert (done := other.operate("remove", front.name)).returncode == 0, done.stderr
+        assert not front.child("front")
+
+    assert 0 < cut.result() < 8000
+    machines.wait_until(lambda: billed(other) == cut.result())
+
+
 @pytest.mark.parametrize("count", [3, 2])  # Of two, etcd loses its quorum with either's agent.
 def test_a_gateway_that_serves_while_its_agent_hangs_is_removed_only_once_it_has_stopped(machines, count):
     first, *_, hung = gateways_of(machines, count)

@@ -69,7 +69,7 @@ class AdminApi:
         self._drains = Drains(self._commands, gossiper, etcd, folder.gateway)
         self._models = Models(gossiper, steward, self._commands)
         self._config = Config(gossiper, self._models, steward.files, self._commands)
-        self._gossiper, self._own_file = gossiper, own_file
+        self._gossiper, self._own_file, self.fronts_pauses = gossiper, own_file, accountant.fronts_pauses
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
     def routes(self, check_caller: Callable[[web.Request], Holder]) -> list[web.RouteDef]:
@@ -104,6 +104,7 @@ class AdminApi:
             web.post("/contexts", _handler(self._contexts, check_caller)),
             web.post("/books", _handler(self._books, check_caller)),
             web.post("/pause", _handler(self._pause, check_caller)),
+            web.post("/pause-front", _handler(self._pause_front, check_caller)),
             web.post("/records", _handler(self._records, check_caller)),
             web.post("/limits", _handler(self._limits, check_caller)),
         ]
@@ -241,6 +242,9 @@ class AdminApi:
 
     async def _pause(self, _: web.Request) -> object:
         return self._accountant.pause()
+
+    async def _pause_front(self, request: web.Request) -> object:
+        return self.fronts_pauses.ask((await _body(request, _Node)).node, time.monotonic())
 
     async def _records(self, request: web.Request) -> object:
         return await self._accountant.own_parts(await _body(request, RecordsQuery))

@@ -84,10 +84,13 @@ class Agent:
         is_gateway = machine.identity.is_gateway
         self._follower = Follower(machine.folder, model_files, terminal, self._printer)
         self._witness = None if is_gateway or machine.identity.is_front else Witness(machine.folder)
-        self._poller = NewsPoller(machine, self._follower, self._witness, self._printer, self._lag_s)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self._front = Child("front", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
+        self._pause = Pause([self._front, self._gateway])
+        self._poller = NewsPoller(
+            machine, self._follower, self._witness, self._printer, self._lag_s, self._pause
+        )
         self.services: GatewayServices | None = None
         if machine.api and is_gateway:
             from relay.agent import gateway_services  # Other agents do without the libraries that it brings.
@@ -121,12 +124,10 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         self._loop.set_exception_handler(report)
         self._loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
-        pause = Pause([self._front, self._gateway])
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             if self.services:
                 chores = await self.services.begin(stack, self._persist)
-                chores.append(pause.run)
-                self.services.accountant.pause = pause.ask
+                self.services.accountant.pause = self._pause.ask
                 self._follower.own_core = self.machine.listeners.from_here(self.services.ports.core)
                 if self._served:
                     gossiper, lost = self.services.gossiper, self.services.lost_specs
@@ -139,7 +140,8 @@ class Agent:
                 self._poller.run,
                 self._follow,
                 self._keep_nodes,
-                partial(self._drain_when_asked, pause),
+                self._pause.run,
+                self._drain_when_asked,
             ]
             chores += [credentials.keep_fresh for credentials in self.machine.nodes_credentials]
             for chore in chores:
@@ -206,7 +208,7 @@ class Agent:
         self._has_lost_usage |= event.get("event") == USAGE_LOST
         self._printer.on_front_event(event)
 
-    async def _drain_when_asked(self, pause: Pause) -> None:
+    async def _drain_when_asked(self) -> None:
         await self._drain.wait()
         self._printer.on_leaving()
         with suppress(TimeoutError):
@@ -216,7 +218,7 @@ class Agent:
                 if self.services:
                     await self.services.accountant.leave(self._terminal.warn)
                 await self._worker.drain()
-                await pause.outlast()
+                await self._pause.outlast()
         self._stop.set()
 
 

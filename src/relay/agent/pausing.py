@@ -1,24 +1,45 @@
-"""Stops a gateway that is about to be removed, so that its usage is final when another takes it."""
+"""Stops a gateway or a front that is about to be removed, so that its usage is saved while it is believed."""
 
 import asyncio
+import math
 import time
 from collections.abc import Sequence
 
 from relay.agent.child import POLL_S, Child
 
 PAUSE_S = 20.0  # After it was last asked. If it has not been removed by then, it serves again.
+HEARD_S = 5.0  # A front's agent that runs calls for news much more often than this.
+
+
+class FrontsPauses:
+    """Nobody can call a machine with only a front. So it is asked in its news, and answers in its calls."""
+
+    def __init__(self) -> None:
+        self._asked_s: dict[str, float] = {}
+        self._running_s: dict[str, float] = {}  # When each last said that it had not stopped.
+
+    def ask(self, machine: str, now_s: float) -> bool:
+        """Whether it has stopped by now, or does not call this gateway."""
+        self._asked_s[machine] = now_s
+        return now_s > self._running_s.get(machine, -math.inf) + HEARD_S
+
+    def is_asked(self, machine: str, now_s: float) -> bool:
+        return now_s < self._asked_s.get(machine, -math.inf) + HEARD_S
+
+    def hear(self, machine: str, now_s: float, *, has_stopped: bool) -> None:
+        self._running_s[machine] = -math.inf if has_stopped else now_s
 
 
 class Pause:
     def __init__(self, children: Sequence[Child]) -> None:
-        self._children, self._until_s, self._has_stopped = children, 0.0, False
+        self._children, self._until_s, self.has_stopped = children, 0.0, False
         self._is_asked = asyncio.Event()
 
     def ask(self) -> bool:
         """Whether they have stopped by now."""
         self._until_s = time.monotonic() + PAUSE_S
         self._is_asked.set()
-        return self._has_stopped
+        return self.has_stopped
 
     async def outlast(self) -> None:
         """Whoever has asked for it has yet to take the last usage from our agent."""
@@ -29,10 +50,10 @@ class Pause:
         """For ever."""
         while await self._is_asked.wait():
             await asyncio.gather(*(each.hold() for each in self._children))
-            self._has_stopped = True
+            self.has_stopped = True
             while time.monotonic() < self._until_s:  # noqa: ASYNC110
                 await asyncio.sleep(POLL_S)
             self._is_asked.clear()
-            self._has_stopped = False
+            self.has_stopped = False
             for each in self._children:
                 each.is_held = False

@@ -14,6 +14,7 @@ from relay.agent import enrolment
 from relay.agent.following import Follower
 from relay.agent.join_handler import certificate_life
 from relay.agent.machine import Machine
+from relay.agent.pausing import Pause
 from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.control.joining.client import NewsSource, NoAnswerError
@@ -39,9 +40,10 @@ class NewsPoller:
         witness: Witness | None,
         printer: StatusPrinter,
         lag_s: Callable[[], float],
+        pause: Pause,
     ) -> None:
         """`lag_s` says how far behind the others this machine's own gateway may be."""
-        self._lag_s = lag_s
+        self._lag_s, self._pause = lag_s, pause
         self._machine, self._follower, self._printer = machine, follower, printer
         self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
         self._witness, self._renewed_s = witness, -math.inf
@@ -66,8 +68,9 @@ class NewsPoller:
     async def _ask(self, source: NewsSource) -> tuple[str, News]:
         """A machine with a front is not held, since what it prints depends on that front too."""
         addresses, hold_s = self._credentials.gateways(), 0 if self._machine.api else NEWS_HELD_S
+        told = {"has_stopped": str(self._pause.has_stopped)} if self._machine.identity.is_front else {}
         # A gateway's own registrar comes first, and knows best whether that gateway serves.
-        return await source.next(addresses[:1] if self._is_gateway else addresses, hold_s)
+        return await source.next(addresses[:1] if self._is_gateway else addresses, hold_s, **told)
 
     async def _keep_renewed(self) -> None:
         while True:
@@ -90,6 +93,8 @@ class NewsPoller:
             self._witness.on_news(source, news)
         self._printer.on_news(news.problem if news.edition == EDITION else OTHER_EDITION)
         self._follower.on_news(news, as_of_s)
+        if news.must_pause:
+            self._pause.ask()
         for credentials in self._machine.nodes_credentials:
             credentials.removed.add(news.removed)  # So a gateway that is behind cannot let a node back in.
         if not self._is_gateway:

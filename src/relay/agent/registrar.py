@@ -175,8 +175,12 @@ class Registrar:
             raise
 
     async def _news(self, request: web.Request) -> web.Response:
+        name = self._identify(request, FRONTS_TOO).name
+        if said := request.query.get("has_stopped"):
+            self._admin.fronts_pauses.hear(machine_of(name), time.monotonic(), has_stopped=said == str(True))
+
         def news() -> News:
-            name = self._identify(request, FRONTS_TOO).name
+            self._identify(request, FRONTS_TOO)  # It may have been removed since.
             if name != self._gossiper.name:  # Our own agent asks so as to tell the operator what is wrong.
                 self._caller(request, FRONTS_TOO)
             return self._news_for(machine_of(name))
@@ -190,7 +194,8 @@ class Registrar:
         wants_witness = machine not in gossiper.roster.machines or gossiper.awaited_workers
         sealed = b"" if wants_witness or self._host.lost_specs.asked_for else self._seal().digest
         silent = [gateways[name].address for name in gossiper.silent]
-        return replace(self._host.news(machine), sealed=sealed, silent=silent)
+        must_pause = self._admin.fronts_pauses.is_asked(machine, time.monotonic())
+        return replace(self._host.news(machine), sealed=sealed, silent=silent, must_pause=must_pause)
 
     async def _access(self, request: web.Request) -> web.Response:
         """Held until it differs from what the caller has."""

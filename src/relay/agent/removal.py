@@ -28,7 +28,7 @@ async def remove(
 ) -> None:
     """`caller` is the machine on which the command was given. Raises ApiError or UserError.
 
-    Unless it is forced, it has the last two, and a gateway that runs must first give up its usage.
+    Unless it is forced, it has the last two, and a gateway or a front that runs first gives up its usage.
     """
     if (name := machine_of(node)) not in gossiper.roster.everyone:
         await commands.sync()
@@ -47,4 +47,6 @@ async def remove(
             except ApiError as error:
                 why = f"nothing has changed: {error}. {_FORCE}"
                 raise ApiError(error.status, error.code, why) from None
+        if accountant and name in gossiper.roster.fronts:
+            await accountant.pause_front(name)
         await commands.confirm(change)

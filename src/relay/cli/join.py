@@ -139,7 +139,7 @@ def remove(
     state_dir: GatewaysFolder = None,
     # Off because it can lose usage (journal/usage.md). It is for a gateway that is not to be trusted.
     force: Annotated[
-        bool, Option("--force", help="Do not first take a running gateway's last usage.")
+        bool, Option("--force", help="Do not first take a running gateway's or front's last usage.")
     ] = False,
 ) -> None:
     """Shut a machine out of the cluster for good. A spare takes its stage."""

@@ -134,11 +134,11 @@ class NewsSource:
         self._timeout_s, self._last_tag = timeout_s, ""
         self._failed_s: dict[str, float] = {}
 
-    async def next(self, addresses: Iterable[str], hold_s: float) -> tuple[str, News]:
+    async def next(self, addresses: Iterable[str], hold_s: float, **told: str) -> tuple[str, News]:
         """And who gave it. Raises as `Registrars` does."""
         failures = []
         for address in sorted(addresses, key=lambda each: self._failed_s.get(each, 0)):
-            query, self._last_tag = {"last": self._last_tag, "hold_s": str(hold_s)}, ""
+            query, self._last_tag = {"last": self._last_tag, "hold_s": str(hold_s), **told}, ""
             try:
                 with _calling(address):
                     url, timeout_s = f"https://{address}/news", self._timeout_s + hold_s * bool(query["last"])

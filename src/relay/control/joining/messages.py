@@ -156,6 +156,7 @@ class News(Struct, frozen=True):
     sealed: bytes = b""  # The digest of the sealed copy. Empty if this gateway wants to see the caller's.
     silent: list[str] = []  # The registrars that this one does not hear.
     edition: int = EDITION
+    must_pause: bool = False  # For a machine with only a front, which is about to be removed.
 
 
 class EtcdState(Struct, frozen=True):
