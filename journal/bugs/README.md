@@ -419,6 +419,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H1032](h1032-a-drain-forgot-slowed-streams.md) | A drain forgot the streams that a limit had slowed | mended |  |
 | [H1033](h1033-a-slowed-stream-stalled-unseen.md) | A stream that got a token every second ended `stalled` | mended |  |
 | [H1035](h1035-a-spare-that-cannot-load-held-up-a-drain.md) | A spare that could not load held up a drain | mended |  |
+| [H1061](h1061-cancel-strands-waiting-requests.md) | Requests go on waiting for a change that was cancelled | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -462,6 +463,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S731](s731-reset-connections-fill-a-front.md) | Connections that were reset filled a front's memory | mended |  |
 | [S732](s732-half-written-once-and-for-ever.md) | After a start on a half-written keys file, every later half line was a key | mended |  |
 | [S1053](s1053-a-prefix-passed-for-part-of-a-key.md) | `relay keys revoke -` exited 0 for a key that grep or diff had given a prefix | mended |  |
+| [S1060](s1060-context-prefix-passed-for-a-key.md) | `relay keys revoke -` exited 0 for a key on one of grep's lines of context | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |

@@ -1,6 +1,7 @@
 """`relay keys revoke -` ends every key that it is given, or names the line that it could not read."""
 
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pytest
 
@@ -46,6 +47,23 @@ def test_an_id_that_the_cluster_lacks_does_not_pass_for_a_key(word: str) -> None
 def test_what_grep_or_diff_puts_before_a_key_does_not_pass_for_part_of_it(prefix: str, key: str) -> None:
     with suppress(UserError):
         assert read(f"{prefix}{key} bob").doubts == ["line 1"]
+
+
+@pytest.mark.parametrize("prefix", ["2-", "keys-", "etc/api-keys.txt-2-"])
+@pytest.mark.parametrize("key", [ONE, IN_A_FILE, "Production"])
+def test_nor_does_what_grep_puts_before_a_line_of_context(prefix: str, key: str) -> None:
+    with suppress(UserError):
+        assert read(f"{prefix}{key} bob").doubts == ["line 1"]
+
+
+def test_keys_with_hyphens_are_revoked_though_the_gateway_is_too_far_behind_to_list_any() -> None:
+    keys, every_key = (
+        [f"0c7f3a5b-8d2e-4149-91b0-c4d7e2a6f35{n}" for n in "12"],
+        Mock(side_effect=UserError("no")),
+    )
+
+    assert read_piped("\n".join(keys), every_key) == ([], [*map(digest_of, keys)], [])
+    assert every_key.call_count == 1
 
 
 @pytest.mark.parametrize("key", ["+Zk3u9Qm1x7VbT0aLw5e", "team:0c7f3a5b8d2e6149zz"])

@@ -1,9 +1,18 @@
 """Clusters that have the machines to serve, and do not, or not for a long while."""
 
+from msgspec.structs import replace
+
 from relay.control.joining.catalog import Phase
+from relay.control.orders import PoolOrder
 from relay.control.planner.sizing import fitting_order
+from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
+from relay.gateway.protocol.errands import HeldStream
+from relay.gateway.protocol.front import Front
+from relay.gateway.protocol.messages import Standing
+from relay.placement.timing import HEARTBEAT_S
 from tests.control.planning import tight_fit
 from tests.control.pool_world import FIRST, TICK_S, World, needs
+from tests.gateway.paper_cells import conversation
 from tests.gateway.paper_front import cut_off as cut_off
 from tests.known_issues.marks import known_issue
 
@@ -48,6 +57,24 @@ def test_a_gateway_of_a_new_edition_that_serves_one_model_serves_every_one() -> 
     world.run_for(TICK_S)
 
     assert set(world.served()) in (set(), {"main", "more"})
+
+
+@known_issue("H1061")
+def test_a_request_does_not_go_on_waiting_for_a_pool_that_was_cancelled_before_it_had_a_machine() -> None:
+    front, specs = Front(Home(FrontTiming())), {each: Spec(f"weights={each}", 2**31) for each in "ab"}
+    old, new = PoolOrder("a", "a", (), ("core",), 1), PoolOrder("b", "b", (), ("core",))
+    front.table.follow([replace(old, names=("main",))], specs, 0)
+    front.table.follow([old, replace(new, names=("main",))], specs, 0)
+    front.open(stream := HeldStream((), conversation(1, 2), [], since_s=0, spec=specs["b"]), 0)
+
+    front.table.follow([replace(old, names=("main",)), new], specs, 0)
+    for beat in range(int(30 / HEARTBEAT_S)):
+        front.tick(now_s := beat * HEARTBEAT_S)
+        for cell in front.table.linked:
+            standing = Standing(cell.spec.fingerprint, is_ready=cell.order.machines > 0)
+            front.receive(cell.cores["core"], [standing], now_s)
+
+    assert stream.failure or stream.cell is front.table.cells["a"]
 
 
 @known_issue("H546")

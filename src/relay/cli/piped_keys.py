@@ -5,7 +5,8 @@ or a key of the cluster's, or else one that a file could list.
 """
 
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
+from contextlib import suppress
 from functools import cache
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from relay.gateway.keys_file import parse_line, words_of
 
 _LIKE_AN_ID = re.compile(rf"[0-9a-f]{{{ID_DIGITS // 2},{ID_DIGITS}}}", re.IGNORECASE)
 _PREFIXED = re.compile(r"(?:.*:|[+-])(.+)")  # As by grep, or by diff.
+_ALWAYS_KEYS = ("sk-", "relay-")
 
 
 class Piped(NamedTuple):
@@ -28,6 +30,7 @@ class Piped(NamedTuple):
 def read_piped(text: str, every_key: Callable[[], Iterable[KeyInfo]]) -> Piped:
     """Raises UserError. The cluster is asked only in doubt, since a gateway that is behind lists nothing."""
     tenants = cache(lambda: {each.id: each.tenant for each in every_key()})
+    ids_if_listed = cache(lambda: _ids_if_listed(tenants))
     piped, unclear = Piped([], [], []), []
     for number, words in enumerate(map(words_of, text.splitlines()), 1):
         if not words:
@@ -43,7 +46,8 @@ def read_piped(text: str, every_key: Callable[[], Iterable[KeyInfo]]) -> Piped:
             unclear.append(f"line {number}")
         else:
             piped.digests.append(digest_of(word))
-            if (is_like_an_id or _hides_a_key(word, tenants)) and not tenants().get(key_id):
+            is_doubtful = is_like_an_id or _hides_a_key(word, tenants) or _is_context(word, ids_if_listed)
+            if is_doubtful and not tenants().get(key_id):
                 piped.doubts.append(f"line {number}")
     if unclear:
         raise UserError(f"nothing was revoked: each line must be one key or id alone ({some_of(unclear)})")
@@ -53,12 +57,24 @@ def read_piped(text: str, every_key: Callable[[], Iterable[KeyInfo]]) -> Piped:
 
 
 def _hides_a_key(word: str, tenants: Callable[[], dict[str, str | None]]) -> bool:
-    if not (prefixed := _PREFIXED.fullmatch(word)):
-        return False
-    rest = prefixed[1]
-    return rest.startswith(("sk-", "relay-")) or not tenants().keys().isdisjoint(
-        (rest, id_of(digest_of(rest)))
-    )
+    return (prefixed := _PREFIXED.fullmatch(word)) is not None and _is_a_key(prefixed[1], tenants)
+
+
+def _is_context(word: str, ids: Callable[[], Collection[str]]) -> bool:
+    """Grep ends the prefix of a line of context with a hyphen, which keys and files' names may have too."""
+    tails = (word[at + 1 :] for at, letter in enumerate(word) if letter == "-")
+    return any(_is_a_key(each, tuple if word.startswith(_ALWAYS_KEYS) else ids) for each in tails)
+
+
+def _is_a_key(word: str, ids: Callable[[], Collection[str]]) -> bool:
+    return word.startswith(_ALWAYS_KEYS) or any(each in ids() for each in (word, id_of(digest_of(word))))
+
+
+def _ids_if_listed(tenants: Callable[[], Collection[str]]) -> Collection[str]:
+    """A hyphen is too common to fail a revocation at a gateway that is behind."""
+    with suppress(UserError):
+        return tenants()
+    return ()
 
 
 def _is_tenant(words: list[str], key_id: str, tenants: dict[str, str | None]) -> bool:
