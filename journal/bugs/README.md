@@ -224,6 +224,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W1051](w1051-lost-gateway-hides-going-back.md) | A gateway that was lost hid that the cluster had gone back | mended |  |
 | [W1030](w1030-lower-limit-ends-the-pace.md) | A changed limit took an open stream's pace off, or gave it the wrong one | mended |  |
 | [W1031](w1031-new-arbiter-forgot-the-minute.md) | A gateway that joined let a tenant's minute begin again | mended |  |
+| [W1070](w1070-charged-for-a-drains-tokens.md) | A drain charged a slowed stream's limit for all of its `max_tokens` | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

@@ -41,4 +41,4 @@ Large prompts are expected to fail in `tests/known_issues/test_usage.py`.
 A tenant with long answers reaches its full number of streams more slowly. One that spends its savings and then its full rate is refused for the last seconds of that minute.
 
 Answers that would have passed the limit now take as long as it needs: 66 s for those above, where they took 3. A stream that has left its ring may have to be read again.
-If an answer ends among its held tokens, the rest of those count against the limit, though they are not billed.
+If an answer ends among its held tokens, up to 512 of those count against the limit, though they are not billed.

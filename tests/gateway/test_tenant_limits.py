@@ -425,6 +425,22 @@ def test_a_carried_stream_keeps_the_limit_that_it_began_under(first, sent):
         assert hold.pace.let_through(4000, 0) == sent
 
 
+@pytest.mark.parametrize(("sent", "may_start"), [(10, True), (12_000, False)])
+def test_a_slowed_stream_is_charged_as_it_is_sent_however_far_its_ring_has_run_ahead(sent, may_start):
+    arbiter, job = Arbiter(tokens_per_minute=9000), Job("acme", (1,), 12_000, Sampling(1))
+    hold = Hold(Start(1, (), job, (), Label()), 9000)
+    assert arbiter.allows(hold.claim, 0)
+    hold.on_told()
+    hold.set_pace(Load([11_000], 1), 9000)
+    hold.record = Record(job, [1] * 12_000, 0, 0)
+    arbiter.tell("asking", 0, hold.take_use())
+
+    hold.pace.sent, hold.is_open = sent, False
+    arbiter.tell("asking", 1, hold.take_use())
+
+    assert arbiter.allows(arbiter.new(), 1) == may_start
+
+
 def worst_minute(monkeypatch, change: Callable[[Arbiter, float], None], tokens_per_s: int = 3000) -> int:
     """Of one long stream, through a core. Its tenant begins with 60,000 a minute."""
 

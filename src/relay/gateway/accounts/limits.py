@@ -98,6 +98,8 @@ class Hold:
     def take_use(self) -> Use:
         """What it had before it came here, or before its tenant had a limit, is not charged now."""
         output = len(self.record.tokens) if self.record else self._carried
+        if output and self.pace.per_s:  # A ring that is draining runs ahead, for tokens that may not be sent.
+            output = min(output, self.pace.sent + RESERVED_TOKENS)
         paid = next(each for each in (self._paid, self._carried, output, 0) if each is not None)
         self.on_told(output)
         ahead = min(self._max_tokens, (output or 0) + RESERVED_TOKENS)
