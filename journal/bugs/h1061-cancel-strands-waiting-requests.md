@@ -4,7 +4,7 @@ State: open
 
 ## How it showed
 
-An independent test of the fix of [H942](h942-given-up-change-keeps-the-only-ring.md) found it, and 0.5 does the same. A replacement on the only ring was waiting for a long stream, and was cancelled. The old model served again at once. But the requests that had come in the pause, and one sent just after the command returned, went on waiting for the new one (P265, P269).
+An independent test of the fix of [H942](h942-given-up-change-keeps-the-only-ring.md) found it, and 0.5 does the same. A replacement on the only ring was waiting for a long stream, and was cancelled. The old model served again at once. But the requests that had come in the pause, and one sent just after the command returned, went on waiting for the new one, and ended `unavailable` after `--stall-s` (P265, P269).
 
 ## Cause
 

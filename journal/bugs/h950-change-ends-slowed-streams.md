@@ -22,4 +22,4 @@ Waiting for any open stream would have been simpler. But then one slow reader of
 
 ## Cost
 
-New requests wait for slowed streams too. The wait still ends after ten minutes, and a stream that is paused then ends `stalled`.
+The pause lasts as long as the slowed streams, where it ended after 30 s. Once it has passed `--stall-s`, every tenant's new requests fail, though the ring is mostly idle. In a real run, one stream at 2,500 tokens a minute made it 130 s ([D1062](d1062-the-pause-outlasts-stall-s.md)). The wait still ends after ten minutes, and a stream that is paused then ends `stalled`.
