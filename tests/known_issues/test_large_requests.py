@@ -41,4 +41,5 @@ def test_a_borrower_that_had_to_claim_its_pages_keeps_them_for_its_turn():
 
     pauses = [(a, b) for a, b in pairwise(borrower.arrivals_s) if b - a > OVERDUE_S]
     turns_s = [until_s - from_s for (_, from_s), (until_s, _) in pairwise(pauses)]
+    assert pauses
     assert all(each >= TURN_S - TRIP_S for each in turns_s), turns_s
