@@ -12,7 +12,10 @@ That text may be the rest of a file that holds the call's closing marks (W332). 
 
 ## Fix
 
-None yet. Dropping the trial would deliver half a file as a success, which is worse. A longer trial would leave the stream silent for longer, and only move the limit.
+None. Two changes were tried, and each makes this bug's test pass:
+
+- Dropping a trial that grows too long. Then half a file was delivered as a success, in all four formats with tags (`test_a_file_that_holds_the_end_of_the_call_too_is_an_error`), which is worse.
+- Trials of 256 tokens. That only moves the limit, and the simulated gap of [T303](t303-silent-during-a-trial.md) grew from 11 s to 44 s, which is near a stall.
 
 ## Test
 

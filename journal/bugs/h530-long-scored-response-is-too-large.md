@@ -12,7 +12,10 @@ Each of a Response's last four events repeats every score, so a front keeps them
 
 ## Fix
 
-None yet. Writing those events in pieces would raise the limit some fivefold, and not remove it. The error has its `committed`, so the rest can be had by `resume`.
+None. Charging less than 512 bytes a score was looked at, and is not sound. In a stream of 1,500 tokens with 20 rivals each, a score took 71 bytes, 390 once the last events were buffered, and 586 for a moment while they were made.
+
+Having those events share one copy would raise the limit some sevenfold, and not remove it, since P143 bounds a tenant's replies. It needs parts that the send buffer does not count, in the writer of every dialect, and was not built.
+The error has its `committed`, so the rest can be had by `resume`.
 
 ## Test
 

@@ -14,6 +14,9 @@ A number that is out of bounds may still be saved by an exponent, so its tokens 
 
 None. Sending those tokens would mean taking them back (P2), and a shorter trial would change valid answers (P109).
 
+Shorter trials were tried in the test's simulation. The gap is 11.2 s at 64 tokens, 4.4 s at 24, 3.1 s at 16, and under the test's 2.5 s only at 12.
+At 12, a valid `9.313225746154785e-10` under `maximum: 1` was replaced by another number, and delivered as a success.
+
 ## Test
 
 `test_a_stream_is_not_silent_while_a_number_is_on_trial`, in `tests/known_issues/test_answers.py`, is expected to fail.

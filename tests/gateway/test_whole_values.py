@@ -197,6 +197,38 @@ def test_nor_does_a_comment_and_a_missing_comma_drops_none(gateway_for, form, it
         assert delivered(gateway_for(form), call, {"type": "array", "items": items}, "strict") == FAILS, array
 
 
+OPTIONS = {"type": "object", "properties": {"path": TEXT, "n": NUMBER, "dry": {}}, "required": ["path"]}
+
+
+@EACH_FORMAT
+@pytest.mark.parametrize(
+    ("schema", "value"),
+    [
+        (OPTIONS, '{"path": "build", // the folder\n "dry": true}'),
+        (OPTIONS, '{"path": "build",\n # only pretend\n "dry": true}'),
+        (OPTIONS, '{"path": "build", "n": 1, /* or 2 */ "dry": true}'),
+        (OPTIONS, '{"path": "build"\n "dry": true}'),
+        (OPTIONS, '{"path": "build", "n": 1 "dry": true}'),
+        ({"type": "array", "items": NUMBER}, "[1\n2\n3]"),
+        ({"type": "array", "items": NUMBER}, "[1, 2 // two\n, 3]"),
+        ({"type": "array", "items": {"type": "boolean"}}, "[true false]"),
+    ],
+    ids=range(8),
+)
+def test_a_comment_or_a_missing_comma_drops_no_member_and_no_number(gateway_for, form, schema, value):
+    call = call_of(form, {"p": 777}).replace("777", value)
+
+    assert delivered(gateway_for(form), call, schema, "strict") == FAILS
+
+
+@EACH_FORMAT
+@pytest.mark.parametrize("value", ['{"path": "a",}', '{"path": "a" // all\n}'])
+def test_a_slip_after_an_objects_last_member_fails_nothing(gateway_for, form, value):
+    call = call_of(form, {"p": 777}).replace("777", value)
+
+    assert delivered(gateway_for(form), call, OPTIONS, "strict") == [{"p": {"path": "a"}}]
+
+
 TOO_SHORT = [
     (NUMBER | {"minimum": 10}, 4),
     (NUMBER | {"minimum": 10}, 4.5),

@@ -46,6 +46,15 @@ def test_a_bare_quote_that_reads_as_the_end_of_its_string_cuts_no_text(gateway_f
     assert delivered(gateway_for(TAGGED), call, TEXT, "required") == FAILS
 
 
+@known_issue("W1041")
+@pytest.mark.parametrize("value", ['{"path": "a", dry: true}', '{"path": "a" // here\n, "dry": true}'])
+def test_no_slip_drops_an_objects_later_members(gateway_for, value):
+    schema = {"type": "object", "properties": {"path": TEXT, "dry": {}}, "required": ["path"]}
+    call = call_of(TAGGED, {"p": 777}).replace("777", value)
+
+    assert delivered(gateway_for(TAGGED), call, schema, "strict") == FAILS
+
+
 @known_issue("H485")
 def test_a_forced_call_in_tags_may_be_followed_by_long_prose(gateway_for):
     text = call_of(XML, {"p": "ls"}) + "\nThis lists the folder, to show which files to change." * 10

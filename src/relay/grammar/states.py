@@ -90,7 +90,7 @@ SPOILED: State = _Spoiled()
 
 
 class TooShort(_Spoiled):
-    """A listed string or an array that is ended too soon. It is spoiled only if the model wrote all of it.
+    """A listed string, an array or an object that is ended too soon. It is spoiled only if the model wrote all of it.
 
     `is_within` says if a text that stops there holds all of it. Else `finished` counts as `otherwise`.
     """

@@ -5,6 +5,7 @@ White space is valid wherever JSON allows it. It is usual where `json.dumps` wri
 
 import re
 from collections.abc import Sequence
+from functools import partial
 from itertools import accumulate
 from typing import TypeVar
 
@@ -16,7 +17,7 @@ from relay.grammar.schema.progress import Items, Progress, Slot
 from relay.grammar.schema.scalars import BeforeDigit, InNumber, InString, Then, WordShape
 from relay.grammar.schema.stray_quotes import AfterQuote
 from relay.grammar.schema.strings import StringShape, Text
-from relay.grammar.states import Literal, State, TooShort
+from relay.grammar.states import SPOILED, Literal, State, TooShort
 from relay.grammar.work import spend
 
 MAX_SPACES = 64  # In a row. A model that is lost writes them without end.
@@ -25,9 +26,11 @@ SPACE, COMMA, COLON, OPEN_ARRAY, CLOSE_ARRAY, OPEN_OBJECT, CLOSE_OBJECT = b" ,:[
 _SPACES = frozenset(b" \t\r\n")
 _MARKS = b'",-0123456789:[]fnt{}'
 _BEGIN_NUMBERS = frozenset(b"-0123456789")
+_BEGIN_COMMENTS = b"/#"
 # These begin a closing mark, a comment or an ellipsis, or end the turn. Others may begin a misspelled item.
-_NO_ITEM = frozenset(b"]}</#.\0" + "…".encode()[:1])
+_NO_ITEM = frozenset(b"]}<.\0" + _BEGIN_COMMENTS + "…".encode()[:1])
 _WORDS = {word[0]: word for word in (b"true", b"false", b"null")}
+_BEGIN_SCALARS = _BEGIN_NUMBERS.union(_WORDS)
 _OPENINGS = {"string": b'"', "array": b"[", "object": b"{", "null": b"n"}
 _REVERSED_STRING = re.compile(rb'"(?:[^"]|"\\)*+"?')
 
@@ -172,16 +175,29 @@ class _InArray(_Between):
 
     def finished(self, byte: int) -> State | None:
         if byte == CLOSE_ARRAY and not self._items.closed():
-            return TooShort(_opens_array)
-        if self._items.length and byte in b'"[{':  # It lacks its comma, and a bracket there would drop it.
-            return TooShort(_opens_array)
+            return _CUT_ARRAY
+        if self._items.length and self._lacks_comma(byte):
+            return _CUT_ARRAY
         return super().finished(byte) or (None if self._items.length else _without_item(byte))
 
+    def _lacks_comma(self, byte: int) -> bool:
+        """Before an item or a comment. A bracket there would drop the item, and a comma might invent one."""
+        if byte in b'"[{':
+            return True
+        if byte not in _BEGIN_SCALARS and byte not in _BEGIN_COMMENTS:
+            return False
+        item = self.mark(COMMA, False)
+        return bool(item and (byte in _BEGIN_COMMENTS or item.step(byte, False)))
 
-def _opens_array(text: bytes) -> bool:
-    """Whether JSON that stops between an array's items has its `[`. It may begin even inside a string."""
+
+def _opens(opening: int, closing: int, text: bytes) -> bool:
+    """Whether JSON that stops between items or members has their bracket. It may begin inside a string."""
     marks = _REVERSED_STRING.sub(b"", text[::-1])
-    return 1 in accumulate((byte == OPEN_ARRAY) - (byte == CLOSE_ARRAY) for byte in marks)
+    return 1 in accumulate((byte == opening) - (byte == closing) for byte in marks)
+
+
+_CUT_ARRAY = TooShort(partial(_opens, OPEN_ARRAY, CLOSE_ARRAY))
+_CUT_OBJECT = TooShort(partial(_opens, OPEN_OBJECT, CLOSE_OBJECT))
 
 
 class _InObject(_Between):
@@ -206,6 +222,12 @@ class _InObject(_Between):
             return b"}"
         return b"" if self._progress.closed() else b"," if self._progress.seen else b'"'
 
+    def finished(self, byte: int) -> State | None:
+        progress = self._progress
+        if byte == QUOTE and progress.seen and progress.closed() and progress.next_keys():
+            return _CUT_OBJECT  # A key lacks its comma, and a brace there would drop its member.
+        return super().finished(byte)
+
     def _took_key(self, name: str, _: Sequence[Shape]) -> State | None:
         return _BeforeColon(slot, self._then) if (slot := self._progress.slot(name)) else None
 
@@ -220,6 +242,10 @@ class _BeforeKey(_Between):
 
     def mark(self, byte: int, usual: bool) -> State | None:
         return self._key if byte == QUOTE else None
+
+    def finished(self, byte: int) -> State | None:
+        """A comma on trial would be taken back for a comment, and with it all the members that follow."""
+        return SPOILED if byte in _BEGIN_COMMENTS and not self.is_settled else None
 
     def next_mark(self) -> bytes:
         return b'"'

@@ -1,0 +1,32 @@
+# W1041: A comment or a missing comma dropped an object's later members
+
+State: partly mended
+
+## How it showed
+
+An independent test of the clients found it, in 0.5 too. SmolLM2 360M wrote `{"path": "build", // the folder` and then `"dry_run": true}`, and the client got `{"path": "build"}` as a success.
+In arrays of numbers, three lines `1`, `2` and `3` with no commas arrived as `[1,3]`, and a comment after an item had a `0` invented.
+
+## Cause
+
+Relay adds no optional key. So once an object has its required keys, any refused token closes it, and a comma before that token is taken back.
+[W931](w931-items-invented-or-dropped.md) knew a missing comma only in an array, and only before a string, an array or an object.
+
+## Fix
+
+These are now dead ends, and the request ends with `invalid_output` (`grammar/schema/structure.py`):
+
+- a comment after a comma that is on trial
+- a key that lacks its comma, in an object that is all the model's own, could close and may take more
+- any allowed item that lacks its comma, or a comment after an item, in an array that is all the model's own and may take more
+
+Other slips still close the object: a key in single quotes or none, a key that the schema does not allow, and a comment before the comma. Their first byte does not show that a member would be lost, and to fail at it would fail `{"path": "a" // all` and a closing brace, which arrives right.
+Reading on, on trial, until a declared key shows would tell them apart. That was not built: after a string the same text is already on trial for a stray quote ([W930](w930-triple-quote-cut-a-file.md)), and the two would have to be joined.
+
+## Test
+
+`test_a_comment_or_a_missing_comma_drops_no_member_and_no_number`, in `tests/gateway/test_whole_values.py`. `test_no_slip_drops_an_objects_later_members`, in `tests/known_issues/test_ambiguous_outputs.py`, is expected to fail.
+
+## Cost
+
+Such requests fail, even if nothing followed the comment. Under 100 drawn schemas, at temperature 1 and for 80 tokens, the toy fails 44 answers where it failed 43. Under `{"type": "object"}` it fails the same 6 of 60.
