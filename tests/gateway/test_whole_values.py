@@ -332,12 +332,13 @@ def test_prose_may_end_with_a_tag_that_names_no_tool(gateway_for):
 
 @EACH_FORMAT
 @pytest.mark.parametrize("flaw", ["ends early", "breaks its schema"])
-def test_a_call_that_fails_streams_no_arguments_that_parse(gateway_for, form, flaw):
+@pytest.mark.parametrize("is_strict", [True, False], ids=["strict", "forced"])
+def test_a_call_that_fails_streams_no_arguments_that_parse(gateway_for, form, flaw, is_strict):
     marks, call = MARKS[form], call_of(form, {"p": "@"})
     early = marks.parameter[2] + marks.end_call if marks.parameter else '"}'
     (gateway := gateway_for(form)).says(call.replace("@", f"a{early} b") if flaw == "ends early" else call)
-    tools = [tool("f", False, properties={"p": TEXT | {"not": {"const": "@"}}}, required=["p"])]
-    fields = {"tools": tools, "tool_choice": "required", "stream": True}
+    tools = [tool("f", is_strict, properties={"p": TEXT | {"not": {"const": "@"}}}, required=["p"])]
+    fields = {"tools": tools, "tool_choice": "auto" if is_strict else "required", "stream": True}
     if parse(gateway.model, **fields).syntax.reasoning == "open":
         gateway.tokens[:0] = gateway.model.encode("</think>")
 
@@ -345,8 +346,11 @@ def test_a_call_that_fails_streams_no_arguments_that_parse(gateway_for, form, fl
 
     error = json.loads(re.findall('data: ({"error".*)', reply.text)[0])["error"]
     assert error["code"] == "invalid_tool_call"
-    with pytest.raises(json.JSONDecodeError):
-        json.loads(error["committed"]["tool_calls"][0]["arguments"])
+    if is_strict:
+        assert "tool_calls" not in error["committed"] and '"call_' not in reply.text
+    else:
+        with pytest.raises(json.JSONDecodeError):
+            json.loads(error["committed"]["tool_calls"][0]["arguments"])
 
 
 @pytest.mark.parametrize("header", ["<|channel|>final", "<|channel|>commentary ", "<|start|>assistant\n"])

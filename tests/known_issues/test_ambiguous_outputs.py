@@ -55,6 +55,21 @@ def test_no_slip_drops_an_objects_later_members(gateway_for, value):
     assert delivered(gateway_for(TAGGED), call, schema, "strict") == FAILS
 
 
+@known_issue("W1080")
+@pytest.mark.parametrize(
+    ("schema", "value"),
+    [
+        ({"type": "array", "items": {"type": "integer"}}, "[1; 2; 3]"),
+        ({"type": "array", "items": {"type": "boolean"}}, "[true\nTrue]"),
+    ],
+    ids=["semicolons", "misspelled"],
+)
+def test_no_other_slip_changes_an_array(gateway_for, schema, value):
+    call = call_of(TAGGED, {"p": 777}).replace("777", value)
+
+    assert delivered(gateway_for(TAGGED), call, schema, "strict") == FAILS
+
+
 @known_issue("H485")
 def test_a_forced_call_in_tags_may_be_followed_by_long_prose(gateway_for):
     text = call_of(XML, {"p": "ls"}) + "\nThis lists the folder, to show which files to change." * 10

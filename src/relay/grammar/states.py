@@ -90,7 +90,7 @@ SPOILED: State = _Spoiled()
 
 
 class TooShort(_Spoiled):
-    """A listed string, an array or an object that is ended too soon. It is spoiled only if the model wrote all of it.
+    """A listed string, array or object that is ended too soon. It is spoiled only if all is the model's own.
 
     `is_within` says if a text that stops there holds all of it. Else `finished` counts as `otherwise`.
     """
