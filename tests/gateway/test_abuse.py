@@ -203,7 +203,9 @@ def misbehave(question: bytes) -> bytes:
 
 @pytest.mark.long
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
-def test_a_helper_that_passes_its_limits_is_stopped_and_holds_up_no_other():
+def test_a_helper_that_passes_its_limits_is_stopped_and_holds_up_no_other(monkeypatch):
+    monkeypatch.setattr(process_pool, "PATIENCE", 100)  # A starved helper is not silent.
+
     async def story():
         pool = process_pool.ProcessPool(misbehave)
         spinning = asyncio.create_task(pool.run(b"spin"))

@@ -90,7 +90,8 @@ def test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed
 
 @pytest.mark.long
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
-def test_a_check_that_passes_its_limits_does_not_say_that_it_can_be_resumed(gateway):
+def test_a_check_that_passes_its_limits_does_not_say_that_it_can_be_resumed(gateway, monkeypatch):
+    monkeypatch.setattr("relay.gateway.api.process_pool.PATIENCE", 100)  # A starved helper is not silent.
     doubling = {str(n): {"allOf": [{"$ref": f"#/$defs/{n + 1}"}] * 2} for n in range(50)}
     schema = {"$ref": "#/$defs/0", "$defs": doubling | {"50": {"type": "integer"}}}
     model = opened(gateway.model, open_preprocessor(lambda: gateway.model))
