@@ -227,7 +227,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W1070](w1070-charged-for-a-drains-tokens.md) | A drain charged a slowed stream's limit for all of its `max_tokens` | mended |  |
 | [W1041](w1041-later-members-dropped.md) | A comment or a missing comma dropped an object's later members | **partly mended** |  |
 | [W1042](w1042-call-resumed-across-the-upgrade.md) | A call that is resumed across the upgrade from 0.5 has its start twice | **open** |  |
-| [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | **open** |  |
+| [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

@@ -20,7 +20,8 @@ These are now dead ends, and the request ends with `invalid_output` (`grammar/sc
 - a key that lacks its comma, in an object that is all the model's own, could close and may take more
 - any allowed item that lacks its comma, or a comment after an item, in an array that is all the model's own and may take more
 
-Other slips still close the object: a key in single quotes or none, a key that the schema does not allow, and a comment before the comma. Their first byte does not show that a member would be lost, and to fail at it would fail `{"path": "a" // all` and a closing brace, which arrives right.
+[W1080](w1080-other-slips-change-values.md) adds other slips before a comma, and a key in single quotes. A key with no quotes, or one that the schema does not allow, still closes the object.
+Failing at any text after a comma on trial was tried. It failed the toy's forced call in `test_a_forced_call_is_valid_in_every_format`, since a model that was driven so far means nothing by such text.
 Reading on, on trial, until a declared key shows would tell them apart. That was not built: after a string the same text is already on trial for a stray quote ([W930](w930-triple-quote-cut-a-file.md)), and the two would have to be joined.
 
 ## Test

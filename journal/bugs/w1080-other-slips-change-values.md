@@ -1,6 +1,6 @@
 # W1080: Other slips in JSON still drop or invent values
 
-State: open
+State: mended. The request ends with `invalid_output`.
 
 ## How it showed
 
@@ -15,16 +15,17 @@ An independent test of the fix of [W1041](w1041-later-members-dropped.md) found 
 
 ## Cause
 
-A missing comma is known only before a byte that begins a valid item, and a comment in an object only after a comma. Any other refused token is steered, as in [W422](w422-guidance-replaces-a-value.md).
+A missing comma was known only before a byte that begins a valid item, and a comment in an object only after a comma. Any other refused token was steered, as in [W422](w422-guidance-replaces-a-value.md).
 
 ## Fix
 
-None was tried: it was found too late for a change of guidance to be tested.
+The list of slips gave way to a list of what may follow a value: white space, a comma, or the start of some ending. Any other refused byte is a dead end, in an array or an object that is all the model's own and may take more (`grammar/schema/structure.py`).
 
 ## Test
 
-`test_no_other_slip_changes_an_array`, in `tests/known_issues/test_ambiguous_outputs.py`, is expected to fail.
+`test_a_comment_or_a_missing_comma_drops_no_member_and_no_number`, in `tests/gateway/test_whole_values.py`.
 
 ## Cost
 
-None.
+`{"path": "a" // all` and a closing brace now fails, where it arrived right: its first byte does not show whether a member follows. The test that had it arrive lost that case.
+SmolLM2 135M's replies to 120 requests with optional keys were the same before and after.

@@ -212,8 +212,16 @@ OPTIONS = {"type": "object", "properties": {"path": TEXT, "n": NUMBER, "dry": {}
         ({"type": "array", "items": NUMBER}, "[1\n2\n3]"),
         ({"type": "array", "items": NUMBER}, "[1, 2 // two\n, 3]"),
         ({"type": "array", "items": {"type": "boolean"}}, "[true false]"),
+        (OPTIONS, '{"path": "a" // here\n, "dry": true}'),
+        (OPTIONS, '{"path": "a", "n": 1; "dry": true}'),
+        (OPTIONS, '{"path": "a", \'dry\': true}'),
+        (OPTIONS | {"required": []}, '{\n// all\n"path": "a"}'),
+        ({"type": "array", "items": NUMBER}, "[1; 2; 3]"),
+        ({"type": "array", "items": NUMBER}, "[1 +2]"),
+        ({"type": "array", "items": {"type": "number"}}, "[1 .5]"),
+        ({"type": "array", "items": {"type": "boolean"}}, "[true\nTrue]"),
     ],
-    ids=range(8),
+    ids=range(16),
 )
 def test_a_comment_or_a_missing_comma_drops_no_member_and_no_number(gateway_for, form, schema, value):
     call = call_of(form, {"p": 777}).replace("777", value)
@@ -222,9 +230,8 @@ def test_a_comment_or_a_missing_comma_drops_no_member_and_no_number(gateway_for,
 
 
 @EACH_FORMAT
-@pytest.mark.parametrize("value", ['{"path": "a",}', '{"path": "a" // all\n}'])
-def test_a_slip_after_an_objects_last_member_fails_nothing(gateway_for, form, value):
-    call = call_of(form, {"p": 777}).replace("777", value)
+def test_a_comma_after_an_objects_last_member_fails_nothing(gateway_for, form):
+    call = call_of(form, {"p": 777}).replace("777", '{"path": "a",}')
 
     assert delivered(gateway_for(form), call, OPTIONS, "strict") == [{"p": {"path": "a"}}]
 

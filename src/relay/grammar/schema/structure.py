@@ -30,7 +30,8 @@ _BEGIN_COMMENTS = b"/#"
 # These begin a closing mark, a comment or an ellipsis, or end the turn. Others may begin a misspelled item.
 _NO_ITEM = frozenset(b"]}<.\0" + _BEGIN_COMMENTS + "…".encode()[:1])
 _WORDS = {word[0]: word for word in (b"true", b"false", b"null")}
-_BEGIN_SCALARS = _BEGIN_NUMBERS.union(_WORDS)
+# White space, a comma, or the start of an ending: a bracket, a closing mark, a fence or the end of the turn.
+_MAY_FOLLOW_A_VALUE = _SPACES.union(b",]})<`\0")
 _OPENINGS = {"string": b'"', "array": b"[", "object": b"{", "null": b"n"}
 _REVERSED_STRING = re.compile(rb'"(?:[^"]|"\\)*+"?')
 
@@ -181,13 +182,8 @@ class _InArray(_Between):
         return super().finished(byte) or (None if self._items.length else _without_item(byte))
 
     def _lacks_comma(self, byte: int) -> bool:
-        """Before an item or a comment. A bracket there would drop the item, and a comma might invent one."""
-        if byte in b'"[{':
-            return True
-        if byte not in _BEGIN_SCALARS and byte not in _BEGIN_COMMENTS:
-            return False
-        item = self.mark(COMMA, False)
-        return bool(item and (byte in _BEGIN_COMMENTS or item.step(byte, False)))
+        """Before what may be an item. A bracket there would drop it, and a comma might invent one."""
+        return byte in b'"[{' or (byte not in _MAY_FOLLOW_A_VALUE and self._items.slot() is not None)
 
 
 def _opens(opening: int, closing: int, text: bytes) -> bool:
@@ -224,8 +220,9 @@ class _InObject(_Between):
 
     def finished(self, byte: int) -> State | None:
         progress = self._progress
-        if byte == QUOTE and progress.seen and progress.closed() and progress.next_keys():
-            return _CUT_OBJECT  # A key lacks its comma, and a brace there would drop its member.
+        is_slip = byte not in _MAY_FOLLOW_A_VALUE and (progress.seen or byte != QUOTE)
+        if is_slip and progress.closed() and progress.next_keys():
+            return _CUT_OBJECT  # A member may follow, which a brace there would drop.
         return super().finished(byte)
 
     def _took_key(self, name: str, _: Sequence[Shape]) -> State | None:
@@ -244,8 +241,8 @@ class _BeforeKey(_Between):
         return self._key if byte == QUOTE else None
 
     def finished(self, byte: int) -> State | None:
-        """A comma on trial would be taken back for a comment, and with it all the members that follow."""
-        return SPOILED if byte in _BEGIN_COMMENTS and not self.is_settled else None
+        """A comma on trial would be taken back for a comment or `'`, and with it all later members."""
+        return SPOILED if byte in _BEGIN_COMMENTS + b"'" and not self.is_settled else None
 
     def next_mark(self) -> bytes:
         return b'"'
