@@ -576,5 +576,5 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D881](d881-audit-took-an-early-quote-for-a-cost.md) | The audit took a string that the model closed too soon for a costly grammar's wrong ending | mended |  |
 | [D933](d933-opencode-was-not-told-the-context.md) | The set-up of opencode did not give it the model's context | mended |  |
 | [D1054](d1054-going-back-with-a-later-gateway.md) | The steps to go back left out a gateway that joined after the upgrade | mended |  |
-| [D1062](d1062-the-pause-outlasts-stall-s.md) | The documents understated what a slowed stream costs a change | mended |  |
+| [D1062](d1062-the-pause-outlasts-stall-s.md) | One slowed stream held up a change, and with it every tenant | mended |  |
 | [D971](d971-two-tests-needed-a-fifth-of-a-core.md) | Two tests of a helper's limits needed a fifth of a core | mended |  |

@@ -1,4 +1,4 @@
-# D1062: The documents understated what a slowed stream costs a change
+# D1062: One slowed stream held up a change, and with it every tenant
 
 State: mended
 
@@ -8,16 +8,16 @@ An independent test of the fix of [H950](h950-change-ends-slowed-streams.md) fou
 
 ## Cause
 
-The documents said only that new requests wait. They do so for at most `--stall-s`, as P269 says.
+H950's first fix had the change wait for such streams at their own pace, with the ring mostly idle. In another run that took over ten minutes.
 
 ## Fix
 
-[The page](../../docs/changing-models.md#what-a-replacement-does) and H950's cost say so.
+They are computed at full speed, and the field with which a core reported them is gone. In the finder's run the change took 44 s, and the other tenant's waiting request was served.
 
 ## Test
 
-None: only documents have changed.
+That of H950.
 
 ## Cost
 
-None.
+That of H950.

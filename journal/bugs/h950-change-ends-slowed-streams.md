@@ -12,14 +12,14 @@ A paced stream leaves its ring while 512 of its tokens are held back. The change
 
 ## Fix
 
-The core of a retiring pool says whether it has paused streams, and those count as work. The ring must also have had no work for 5 s, since a stream on its way back is neither paused nor on it.
+The core of a retiring pool computes its slowed streams to their end, as in a drain, and holds the tokens for their clients. The ring must also have had no work for 5 s, since a stream on its way back is not on it.
 
-Waiting for any open stream would have been simpler. But then one slow reader of a finished answer would keep every new request waiting for ten minutes.
+Waiting for those streams at their own pace was tried first, and caused [D1062](d1062-the-pause-outlasts-stall-s.md).
 
 ## Test
 
-`test_the_only_ring_stays_for_a_stream_that_leaves_it_and_comes_back`, and the last of `tests/simulator/test_pacing.py`.
+`test_a_retiring_pool_computes_a_slowed_stream_at_once_and_then_needs_no_ring` in `tests/simulator/test_pacing.py`, and `test_the_only_ring_stays_for_a_stream_that_leaves_it_and_comes_back`.
 
 ## Cost
 
-The pause lasts as long as the slowed streams, where it ended after 30 s. Once it has passed `--stall-s`, every tenant's new requests fail, though the ring is mostly idle. In a real run, one stream at 2,500 tokens a minute made it 130 s ([D1062](d1062-the-pause-outlasts-stall-s.md)). The wait still ends after ten minutes, and a stream that is paused then ends `stalled`.
+A slowed stream is computed to its `max_tokens`, though its client may leave sooner. The pause lasts as long as that takes, as for any other stream.

@@ -75,7 +75,6 @@ class World:
         self.rings = defaultdict[str, list[list[Peer]]](list)
         self.refused = self.cut = 0
         self.are_streams_computed = False  # They only await their readers.
-        self.are_streams_paused = False
         self.said: dict[str, Step] = {}
         for _ in memories_gb:
             self._form_rings()
@@ -215,11 +214,8 @@ class World:
                 core = Member(
                     Peer(f"{name}-gateway", gateway.core, "g", ""), "gateway", 0, "", is_unnamed=is_unnamed
                 )
-                are_off_rings = self.are_streams_computed or self.are_streams_paused
-                first_idle = 1 if are_off_rings else 2  # All streams are on the first ring.
-                core = replace(
-                    core, idle=tuple(range(first_idle, 9)), has_paused_streams=self.are_streams_paused
-                )
+                first_idle = 1 if self.are_streams_computed else 2  # All streams are on the first ring.
+                core = replace(core, idle=tuple(range(first_idle, 9)))
                 members.append(
                     replace(
                         core,

@@ -353,15 +353,15 @@ def test_the_only_ring_stays_for_a_stream_that_has_just_lost_a_process(victim):
 
 
 def test_the_only_ring_stays_for_a_stream_that_leaves_it_and_comes_back():
-    """As one does that its tenant's limit has slowed. For a moment it is neither paused nor on the ring."""
+    """As one does that is placed again. For a moment it is not on the ring."""
     world = World(0, [2] * 2, needs(2))
     world.gateways["g-0"].streams.append((FIRST.id, 200))
     world.ask("g-0", "b", needs(2), may_interrupt=True)
 
     for _ in range(3):
-        world.are_streams_paused, world.are_streams_computed = True, False
+        world.are_streams_computed = False
         world.run_for(55)
-        world.are_streams_paused, world.are_streams_computed = False, True
+        world.are_streams_computed = True
         world.run_for(2)
 
     assert not world.catalog.postings

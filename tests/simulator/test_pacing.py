@@ -5,7 +5,6 @@ from itertools import pairwise
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.control.plan import Member
 from relay.gateway.rings import MAX_UNTAKEN_TOKENS
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
@@ -48,26 +47,6 @@ def test_a_slowed_stream_leaves_its_ring_and_comes_back(monkeypatch, crashed):
     assert not any(each.placer.admissions["recover"] for each in sim.gateways.values())
 
 
-def test_the_core_of_a_retiring_pool_says_that_a_stream_will_come_back_to_its_idle_ring(monkeypatch):
-    monkeypatch.setattr(nodes._Unmetered, "let_through", lambda _self, tokens: min(tokens, most))
-    sim = Simulation(
-        stages=2, front_count=1, speculation=SpeculationConfig("off"), checkpoint=tiny_checkpoint(1024)
-    )
-    most, (core,) = 10, sim.gateways.values()
-    sim.submit_job(Job("a", (1, 2, 3), 900, Sampling(1)), 0, retries=False)
-    sim.run_for(SLOW_S / 2)
-
-    def said() -> Member:
-        core.is_named, core.fronts_naming = False, {False}
-        core._publish_use()
-        return core.membership.member
-
-    assert said().idle and said().has_paused_streams
-    most, core.is_named = 900, True
-    sim.finish()
-    assert not said().has_paused_streams
-
-
 def slowed_stream(monkeypatch, until_s: float = SLOW_S, **settings) -> tuple[Simulation, Stream]:
     """Its client has a token a second until then. It has left its ring, with 300 tokens to go."""
 
@@ -103,6 +82,22 @@ def test_the_only_worker_does_not_leave_before_a_slowed_stream_has_its_tokens(mo
 
     assert_whole(sim, stream)
     assert not sim.workers[name].process.alive
+
+
+def test_a_retiring_pool_computes_a_slowed_stream_at_once_and_then_needs_no_ring(monkeypatch):
+    sim, stream = slowed_stream(monkeypatch)
+    (core,) = sim.gateways.values()
+    monkeypatch.setattr(
+        type(core), "fronts_naming", property(lambda _: {False}, lambda *_: None), raising=False
+    )
+    core.is_named = False
+
+    sim.run_until(lambda: core.placer.monitor.rings[0].placements and not core.membership.member.idle)
+    sim.run_until(lambda: core.membership.member.idle)
+    assert sim.clock.now_s < SLOW_S and len(stream.tokens) < SLOW_S
+    sim.crash(sim.stage(0))
+
+    assert_whole(sim, stream)
 
 
 def test_a_drain_gives_no_stage_to_a_spare_that_is_too_small_for_a_slowed_stream(monkeypatch):

@@ -67,7 +67,6 @@ class Member(Struct, frozen=True):
     lacks_room: bool = False  # This gateway has a stream that no ring's KV cache now holds.
     front_is_stopping: bool = False  # This gateway's machine has had SIGTERM, which reaches its core last.
     fetched_spec: Text = ""  # See `Orders`.
-    has_paused_streams: bool = False  # They are on no ring, and will come back. Said only with `idle`.
     failed_layer: Count | None = None  # The first of the layers that this spare last failed to load.
 
     def __post_init__(self) -> None:

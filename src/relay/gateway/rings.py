@@ -302,6 +302,7 @@ class Rings:
         """Only while a drain, a change of pools or a stream waits for it, so serving costs etcd nothing."""
         is_unnamed = not (self.is_named and all(self.fronts_naming))
         takes_requests = self.is_named or any(self.fronts_naming)
+        self._placer.is_retiring = not takes_requests
         holds_up_drain = self.membership.member.draining and (bool(self._readers) or self.front_has_streams)
         holds_up_closing = is_unnamed and (bool(self._readers) or self.is_used_by_fronts)
         self.membership.publish(
@@ -310,7 +311,6 @@ class Rings:
             is_unnamed=is_unnamed,
             is_ready=is_unnamed and self.ready,
             is_partly_named=is_unnamed and takes_requests,
-            has_paused_streams=not takes_requests and any(each.is_paused for each in self._readers.values()),
             idle=()
             if takes_requests
             else tuple(sorted(self._placer.monitor.observe().idle)[:MAX_IDLE_RINGS]),

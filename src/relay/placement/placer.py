@@ -53,6 +53,7 @@ class Placer:
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
         self._choices: dict[tuple[str, str], dict[Record, None]] = {}  # The same, by tenant and request.
         self._is_parked: dict[Record, bool] = {}  # Of those that are paused: whether it has left its ring.
+        self.is_retiring = False  # Its pool takes no new requests, and a change may be waiting for its rings.
         self._count = 0
         self._versions: dict[int, int] = {}
         self._most_slots_ever = 0  # In any ring, even before this gateway started.
@@ -173,7 +174,7 @@ class Placer:
         if record not in self._records.get(record.job.tenant, ()):
             return []
         self._is_parked[record] = False
-        return [] if _must_finish_now(record, *self.monitor.staying_and_leaving_slots) else self._park(record)
+        return [] if _must_finish_now(record, *self._lasting_slots()) else self._park(record)
 
     def unpause(self, record: Record, now_s: float) -> None:
         if self._is_parked.pop(record, False):
@@ -190,11 +191,16 @@ class Placer:
         record.advanced_s, record.deadline, self.placements.lost[record] = now_s, Deadline(now_s), None
         self._deadlines.watch(record, now_s)
 
+    def _lasting_slots(self) -> tuple[int, int]:
+        """The room that stays, and the room that is going. A retiring pool's is all going."""
+        staying_slots, leaving_slots = self.monitor.staying_and_leaving_slots
+        return (0, max(staying_slots, leaving_slots)) if self.is_retiring else (staying_slots, leaving_slots)
+
     def _review_paused(self, now_s: float) -> list[Effect]:
-        """A worker that is leaving waits only for the streams that are on its ring."""
+        """A change, or a worker that is leaving, waits only for the streams that are on its ring."""
         if not self._is_parked:
             return []
-        effects, slots = list[Effect](), self.monitor.staying_and_leaving_slots
+        effects, slots = list[Effect](), self._lasting_slots()
         for record, is_parked in self._is_parked.items():
             if (must_run := _must_finish_now(record, *slots)) and is_parked:
                 self._is_parked[record] = False
@@ -546,5 +552,5 @@ def _most_slots(rings: Iterable[Ring]) -> int:
 
 
 def _must_finish_now(record: Record, staying_slots: int, leaving_slots: int) -> bool:
-    """Whether it may outgrow the rings that stay, while one that is losing a worker has more room."""
+    """Whether it may outgrow the rings that stay, while one that is going has more room."""
     return staying_slots < min(len(record.job.prompt) + record.job.max_tokens, leaving_slots)

@@ -63,11 +63,6 @@ class Sight:
         gateways = self.views[pool].gateways
         return [x for x in self.sound_rings(pool) if not all(x.generation in each.idle for each in gateways)]
 
-    def has_work(self, pool: str) -> bool:
-        """Whether a stream still needs a ring of it, and does not only await its reader."""
-        has_paused_streams = any(each.has_paused_streams for each in self.views[pool].gateways)
-        return has_paused_streams or bool(self.busy_rings(pool))
-
     def may_get_requests(self, pool: str) -> bool:
         return any(each.is_partly_named or not each.is_unnamed for each in self.views[pool].gateways)
 

@@ -214,7 +214,7 @@ class Steps:
         if sight.catalog.takes_over_streams(id) or not has_streams:
             return False
         is_in_repair = not (any(map(sight.sound_rings, replaced)) or self._has_lasted("absent", id))
-        has_work = may_hide_streams or is_in_repair or any(map(sight.has_work, replaced))
+        has_work = may_hide_streams or is_in_repair or any(map(sight.busy_rings, replaced))
         # A ring looks idle for a moment while a stream is on its way back to it.
         is_done = self._has_lasted("quiet", f"{id} work", not has_work)
         return not (is_very_late or (is_late and is_done))
