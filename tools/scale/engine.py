@@ -38,7 +38,7 @@ class Stream:
 
 
 class HollowEngine:
-    task = loaded = store = None
+    task = loaded = store = failed_layer = None
 
     def __init__(self, pace: Pace) -> None:
         self.nan_guard, self.files = NanGuard(), FileIndex(0)
