@@ -198,6 +198,7 @@ By the same method, they too cost nothing that three runs can show. All streams 
 | `b231d692` | 13.51, 14.07, 13.95 | **13.95** | 10.45, 10.84, 10.74 | 2,504, 2,560, 2,556 | 0.72, 0.72, 0.61 |
 
 So did the later fixes to guided values, lent pages and tenants' drafts. `ca6bf287` made 13.78, 13.59 and 13.64, in turn with 13.34, 13.76 and 13.69 for `df50ad1e`, and took 1% more CPU time.
+After the round's last fix, `1432f9bd` made 13.96, 13.88 and 13.89, in turn with 13.84, 14.00 and 13.52. So the fixes have no cost that this can measure. No tenant had a limit, so no stream was slowed.
 
 ## The first real model
 

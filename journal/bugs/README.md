@@ -63,9 +63,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L783](l783-damaged-gguf-header-spread.md) | A damaged header of a GGUF file replaced every sound copy | mended | yes |
 | [L830](l830-damaged-first-part-spread.md) | A damaged first part of a split GGUF model still spread | mended | yes |
 | [L870](l870-old-gateway-learns-no-pool.md) | During an upgrade, a gateway of 0.5 learned no change of model from a worker | mended |  |
-| [L871](l871-damaged-unused-shard-spread.md) | A shard that no layer reads was not treated as weights | mended |  |
-| [L1050](l1050-second-upgrade-undoes-a-command.md) | A second upgrade let a flag undo a command | mended |  |
-| [L1052](l1052-removed-front-loses-its-last-usage.md) | `relay remove` of a running front lost its last usage | mended |  |
+| [L871](l871-damaged-unused-shard-spread.md) | A shard that no layer reads was not treated as weights | mended | yes |
+| [L1050](l1050-second-upgrade-undoes-a-command.md) | A second upgrade let a flag undo a command | mended | yes |
+| [L1052](l1052-removed-front-loses-its-last-usage.md) | `relay remove` of a running front lost its last usage | mended | yes |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -172,8 +172,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
 | [W470](w470-second-resume-never-ended.md) | A chat that was resumed twice got an error in place of `length` | mended |  |
 | [W471](w471-waiting-chat-never-ended.md) | A chat that waited for a new ring got an error in place of `length` | mended |  |
-| [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | mended |  |
-| [W381](w381-an-abandoned-twin-is-not-billed.md) | An abandoned answer is not billed if an identical one is resumed | **partly mended** |  |
+| [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | mended | yes |
+| [W381](w381-an-abandoned-twin-is-not-billed.md) | An abandoned answer is not billed if an identical one is resumed | **partly mended** | yes |
 | [W382](w382-a-resumes-reading-is-not-billed.md) | A resume's prompt, and the replay that checks it, are not billed | **partly mended** |  |
 | [W480](w480-slip-goes-into-value.md) | A slip after a closing tag went into the value | mended |  |
 | [W483](w483-nullable-takes-values-away.md) | `nullable` failed or replaced a valid answer | mended |  |
@@ -213,21 +213,22 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W762](w762-number-cut-at-a-comma.md) | A number was cut at a comma or a leading zero | mended | yes |
 | [W721](w721-cut-call-in-a-streamed-message.md) | A cut call stayed in a streamed Message | mended |  |
 | [W722](w722-committed-had-unstreamed-arguments.md) | An error's `committed` had arguments that were never streamed | mended |  |
-| [W804](w804-two-missed-endings.md) | An answer whose ending is missed twice at the same token counts again | mended |  |
+| [W804](w804-two-missed-endings.md) | An answer whose ending is missed twice at the same token counts again | mended | yes |
 | [W763](w763-client-resumes-another-prompt.md) | Relay's own client resumed with another prompt | mended | yes |
 | [W834](w834-spare-undoes-going-back.md) | A worker that was off undoes going back to 0.5 | mended | yes |
 | [W845](w845-trailing-comma-invented-items.md) | A trailing comma made Relay invent an array's items | mended | yes |
-| [W930](w930-triple-quote-cut-a-file.md) | A bare quote near the end of its line cut a guided file | **partly mended** |  |
-| [W931](w931-items-invented-or-dropped.md) | A comment in an array had items invented, and a missing comma dropped some | mended |  |
-| [W932](w932-cut-call-is-repaired-and-run.md) | Qwen Code ran the first half of a command | mended |  |
-| [W1040](w1040-text-splits-a-call.md) | Text after a call split that call in two, behind LiteLLM | mended |  |
-| [W1051](w1051-lost-gateway-hides-going-back.md) | A gateway that was lost hid that the cluster had gone back | mended |  |
-| [W1030](w1030-lower-limit-ends-the-pace.md) | A changed limit took an open stream's pace off, or gave it the wrong one | mended |  |
-| [W1031](w1031-new-arbiter-forgot-the-minute.md) | A gateway that joined let a tenant's minute begin again | mended |  |
-| [W1070](w1070-charged-for-a-drains-tokens.md) | A drain charged a slowed stream's limit for all of its `max_tokens` | mended |  |
-| [W1041](w1041-later-members-dropped.md) | A comment or a missing comma dropped an object's later members | **partly mended** |  |
+| [W930](w930-triple-quote-cut-a-file.md) | A bare quote near the end of its line cut a guided file | **partly mended** | yes |
+| [W931](w931-items-invented-or-dropped.md) | A comment in an array had items invented, and a missing comma dropped some | mended | yes |
+| [W932](w932-cut-call-is-repaired-and-run.md) | Qwen Code ran the first half of a command | mended | yes |
+| [W1040](w1040-text-splits-a-call.md) | Text after a call split that call in two, behind LiteLLM | mended | yes |
+| [W1051](w1051-lost-gateway-hides-going-back.md) | A gateway that was lost hid that the cluster had gone back | mended | yes |
+| [W1030](w1030-lower-limit-ends-the-pace.md) | A changed limit took an open stream's pace off, or gave it the wrong one | mended | yes |
+| [W1031](w1031-new-arbiter-forgot-the-minute.md) | A gateway that joined let a tenant's minute begin again | mended | yes |
+| [W1070](w1070-charged-for-a-drains-tokens.md) | A drain charged a slowed stream's limit for all of its `max_tokens` | mended | yes |
+| [W1041](w1041-later-members-dropped.md) | A comment or a missing comma dropped an object's later members | **partly mended** | yes |
 | [W1042](w1042-call-resumed-across-the-upgrade.md) | A call that is resumed across the upgrade from 0.5 has its start twice | **open** |  |
-| [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended |  |
+| [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended | yes |
+| [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | **open** |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -366,14 +367,14 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H531](h531-impossible-uri-got-a-500.md) | A required `uri` that no listed value fits got a 500, and not a 400 | mended |  |
 | [H532](h532-large-gbnf-is-too-costly.md) | A valid GBNF grammar that recurs and lists thousands of names is `too_costly` | **open** |  |
 | [H540](h540-one-machine-cannot-fetch.md) | A change that one machine cannot fetch stops the only ring for seven minutes | mended |  |
-| [H541](h541-stage-lost-in-a-change.md) | A stage that is lost during a change of model may have no spare | mended |  |
+| [H541](h541-stage-lost-in-a-change.md) | A stage that is lost during a change of model may have no spare | mended | yes |
 | [H542](h542-old-disk-restarts-every-worker.md) | A gateway that returned on a disk of 0.3 or 0.4 made every worker restart twice | mended |  |
 | [H543](h543-interrupted-hub-update.md) | After an interrupted update from the Hub, an offline start failed | mended |  |
 | [H544](h544-front-keeps-old-arithmetic.md) | A front uses no core once every core's arithmetic has changed | mended |  |
 | [H545](h545-two-slow-stages.md) | Two slow stages both stay, and one gateway's bad path replaces a sound one | **partly mended** |  |
 | [H546](h546-tight-fit-is-missed.md) | Many unlike machines that only just hold the model may form no ring | **partly mended** |  |
 | [H547](h547-unnamed-sites-found-no-cell.md) | Machines at sites that `--sites` does not name never found a cell | mended |  |
-| [H548](h548-replacement-never-loads.md) | A replacement that never finishes loading keeps its stage from a sound spare | mended |  |
+| [H548](h548-replacement-never-loads.md) | A replacement that never finishes loading keeps its stage from a sound spare | mended | yes |
 | [H549](h549-gateways-restart-on-full-disks.md) | If most gateways restart on full disks, no ring is formed or mended | **partly mended** | yes |
 | [H590](h590-built-in-calls-opened-invalid.md) | A streamed call of a built-in tool opened with an invalid item | mended |  |
 | [H592](h592-valid-file-and-choice-refused.md) | A file with a whole `<parameter name=...>` element failed under MiniMax, and a `choice` with DEL got a 400 | mended |  |
@@ -391,10 +392,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H750](h750-abandoned-jobs-held-pages.md) | Jobs that were abandoned at a failure held pages for minutes | mended |  |
 | [H710](h710-going-back-serves-nothing.md) | Going back to 0.5 after a change of settings served nothing | mended |  |
 | [H781](h781-distill-knew-only-the-oldest-model.md) | `relay distill --url` refused every model but the oldest | mended |  |
-| [H802](h802-spare-on-a-full-disk-crashed.md) | A spare on a full disk crashed over and over | mended |  |
+| [H802](h802-spare-on-a-full-disk-crashed.md) | A spare on a full disk crashed over and over | mended | yes |
 | [H733](h733-true-report-counted-as-deafness.md) | A stage that had reported a real death was taken for deaf at its next report | mended |  |
 | [H734](h734-late-step-of-a-change.md) | A gateway that was paused in a change could turn to a pool that had been given up | **partly mended** |  |
-| [H735](h735-agent-holds-every-hang-up.md) | A gateway's agent held every hang-up of the last days in memory | mended |  |
+| [H735](h735-agent-holds-every-hang-up.md) | A gateway's agent held every hang-up of the last days in memory | mended | yes |
 | [H736](h736-nginx-and-a-paused-front.md) | Nginx goes on giving requests to a front that is paused | mended | yes |
 | [H752](h752-damaged-weights-of-a-commands-model.md) | A new flag proposed damaged weights of a model that a command chose | mended | yes |
 | [H751](h751-waiting-behind-every-turn.md) | A request waited for as long as its tenant's long stream kept being preempted | mended |  |
@@ -409,21 +410,22 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H823](h823-props-of-an-unknown-model.md) | `/props` and `/tokenizer_info` answered for a model that is not served | mended | yes |
 | [H831](h831-resume-refused-while-the-old-model-finishes.md) | A resume was refused while its model was still finishing its streams | mended | yes |
 | [H833](h833-finishing-stream-failed-with-its-core.md) | A stream that was finishing on a replaced model failed with its core | mended | yes |
-| [H880](h880-stop-inside-a-number.md) | A stop string inside a bare number failed the request | mended |  |
-| [H941](h941-damage-spread-after-a-command-elsewhere.md) | A new flag proposed damaged weights, if another gateway had taken the command | mended |  |
-| [H970](h970-a-tag-was-taken-for-an-array.md) | A tag in brackets was taken for an array with a comment | mended |  |
-| [H920](h920-lost-process-ends-the-last-streams.md) | A lost core ended the streams that the only ring was finishing | mended |  |
-| [H921](h921-resume-waits-for-the-next-settings.md) | A resume went to a smaller KV cache, while the old ring could serve it | mended |  |
-| [H922](h922-old-pool-closes-under-a-long-stream.md) | A retiring pool closed, though a stream needed its larger KV cache | mended |  |
-| [H923](h923-lost-stage-ends-the-last-streams.md) | A lost stage ended the streams that the only ring was finishing | mended |  |
-| [H942](h942-given-up-change-keeps-the-only-ring.md) | A change that was given up kept the only ring's machines | mended |  |
-| [H943](h943-old-files-deleted-too-soon.md) | A worker deleted the last model's files while the change could still be given up | mended |  |
-| [H950](h950-change-ends-slowed-streams.md) | A change on the only ring ended the streams that a limit had slowed | mended |  |
-| [H940](h940-upgrade-takes-an-added-model-down.md) | An upgrade by the manual took an added model down | **partly mended** |  |
-| [H1032](h1032-a-drain-forgot-slowed-streams.md) | A drain forgot the streams that a limit had slowed | mended |  |
-| [H1033](h1033-a-slowed-stream-stalled-unseen.md) | A stream that got a token every second ended `stalled` | mended |  |
-| [H1035](h1035-a-spare-that-cannot-load-held-up-a-drain.md) | A spare that could not load held up a drain | mended |  |
+| [H880](h880-stop-inside-a-number.md) | A stop string inside a bare number failed the request | mended | yes |
+| [H941](h941-damage-spread-after-a-command-elsewhere.md) | A new flag proposed damaged weights, if another gateway had taken the command | mended | yes |
+| [H970](h970-a-tag-was-taken-for-an-array.md) | A tag in brackets was taken for an array with a comment | mended | yes |
+| [H920](h920-lost-process-ends-the-last-streams.md) | A lost core ended the streams that the only ring was finishing | mended | yes |
+| [H921](h921-resume-waits-for-the-next-settings.md) | A resume went to a smaller KV cache, while the old ring could serve it | mended | yes |
+| [H922](h922-old-pool-closes-under-a-long-stream.md) | A retiring pool closed, though a stream needed its larger KV cache | mended | yes |
+| [H923](h923-lost-stage-ends-the-last-streams.md) | A lost stage ended the streams that the only ring was finishing | mended | yes |
+| [H942](h942-given-up-change-keeps-the-only-ring.md) | A change that was given up kept the only ring's machines | mended | yes |
+| [H943](h943-old-files-deleted-too-soon.md) | A worker deleted the last model's files while the change could still be given up | mended | yes |
+| [H950](h950-change-ends-slowed-streams.md) | A change on the only ring ended the streams that a limit had slowed | mended | yes |
+| [H940](h940-upgrade-takes-an-added-model-down.md) | An upgrade by the manual took an added model down | **partly mended** | yes |
+| [H1032](h1032-a-drain-forgot-slowed-streams.md) | A drain forgot the streams that a limit had slowed | mended | yes |
+| [H1033](h1033-a-slowed-stream-stalled-unseen.md) | A stream that got a token every second ended `stalled` | mended | yes |
+| [H1035](h1035-a-spare-that-cannot-load-held-up-a-drain.md) | A spare that could not load held up a drain | mended | yes |
 | [H1061](h1061-cancel-strands-waiting-requests.md) | Requests go on waiting for a change that was cancelled | **open** |  |
+| [H1091](h1091-held-tokens-die-with-their-core.md) | A slowed stream's held tokens are lost with their core, once its model has no ring | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -463,11 +465,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S386](s386-a-grant-can-be-used-again.md) | A front that is taken over can run an admitted job again for a day | **partly mended** |  |
 | [S511](s511-swapped-pair-with-a-marked-name.md) | `key-bank sk-…` made the tenant's name a key | mended |  |
 | [S512](s512-forced-removal-needed-etcd.md) | `relay remove --force` of a running gateway was refused without etcd | mended |  |
-| [S730](s730-keyless-flood-holds-up-tenants.md) | A caller with no key could hold up every tenant | **partly mended** |  |
+| [S730](s730-keyless-flood-holds-up-tenants.md) | A caller with no key could hold up every tenant | **partly mended** | yes |
 | [S731](s731-reset-connections-fill-a-front.md) | Connections that were reset filled a front's memory | mended |  |
 | [S732](s732-half-written-once-and-for-ever.md) | After a start on a half-written keys file, every later half line was a key | mended |  |
-| [S1053](s1053-a-prefix-passed-for-part-of-a-key.md) | `relay keys revoke -` exited 0 for a key that grep or diff had given a prefix | mended |  |
-| [S1060](s1060-context-prefix-passed-for-a-key.md) | `relay keys revoke -` exited 0 for a key on one of grep's lines of context | mended |  |
+| [S1053](s1053-a-prefix-passed-for-part-of-a-key.md) | `relay keys revoke -` exited 0 for a key that grep or diff had given a prefix | mended | yes |
+| [S1060](s1060-context-prefix-passed-for-a-key.md) | `relay keys revoke -` exited 0 for a key on one of grep's lines of context | mended | yes |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -576,5 +578,5 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D881](d881-audit-took-an-early-quote-for-a-cost.md) | The audit took a string that the model closed too soon for a costly grammar's wrong ending | mended |  |
 | [D933](d933-opencode-was-not-told-the-context.md) | The set-up of opencode did not give it the model's context | mended |  |
 | [D1054](d1054-going-back-with-a-later-gateway.md) | The steps to go back left out a gateway that joined after the upgrade | mended |  |
-| [D1062](d1062-the-pause-outlasts-stall-s.md) | One slowed stream held up a change, and with it every tenant | mended |  |
+| [D1062](d1062-the-pause-outlasts-stall-s.md) | One slowed stream held up a change, and with it every tenant | mended | yes |
 | [D971](d971-two-tests-needed-a-fifth-of-a-core.md) | Two tests of a helper's limits needed a fifth of a core | mended |  |

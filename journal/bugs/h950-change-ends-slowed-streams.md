@@ -22,4 +22,4 @@ Waiting for those streams at their own pace was tried first, and caused [D1062](
 
 ## Cost
 
-A slowed stream is computed to its `max_tokens`, though its client may leave sooner. The pause lasts as long as that takes, as for any other stream.
+A slowed stream is computed to its `max_tokens`, though its client may leave sooner. The pause lasts as long as that takes, as for any other stream. Its held tokens are then only in its core ([H1091](h1091-held-tokens-die-with-their-core.md)).

@@ -20,6 +20,7 @@ A missing comma was known only before a byte that begins a valid item, and a com
 ## Fix
 
 The list of slips gave way to a list of what may follow a value: white space, a comma, or the start of some ending. Any other refused byte is a dead end, in an array or an object that is all the model's own and may take more (`grammar/schema/structure.py`).
+Slips that look like an ending are left: see [W1090](w1090-slips-that-look-like-an-ending.md).
 
 ## Test
 

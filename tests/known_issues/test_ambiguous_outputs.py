@@ -54,6 +54,14 @@ def test_no_slip_drops_an_objects_later_members(gateway_for):
     assert delivered(gateway_for(TAGGED), call, schema, "strict") == FAILS
 
 
+@known_issue("W1090")
+def test_a_slip_that_looks_like_an_ending_changes_no_array(gateway_for):
+    call = call_of(TAGGED, {"p": 777}).replace("777", "[1 << 2, 3]")
+    schema = {"type": "array", "items": {"type": "integer"}}
+
+    assert delivered(gateway_for(TAGGED), call, schema, "strict") == FAILS
+
+
 @known_issue("H485")
 def test_a_forced_call_in_tags_may_be_followed_by_long_prose(gateway_for):
     text = call_of(XML, {"p": "ls"}) + "\nThis lists the folder, to show which files to change." * 10
