@@ -14,6 +14,9 @@ Each of these had every node on one machine, whose cores were full or shared.
 | A first token beside [30 tenants that flood with many choices](t21-tokens-wait-behind-refusals.md), on three cores (P96 speaks of one) | 2 to 5 s | 2 |
 | [Other gateways' streams](../hollow-workers.md), when one is lost among 12,800 | A gap of 3.6 s | |
 
+The audit's `trials` has also missed P41 and P42 with two seeds: once on four shared cores, and [once on eight that were 82% busy](../audits/1b823a32.md). There 2.5 s passed between the gateways' reports of a silent stage and the new plan.
+That may be another bug, such as a slow etcd. It was not traced, and no test shows it.
+
 ## Cause
 
 The first three keep their bounds in virtual time, which charges nothing for Python's own work, and the first and third kept them on quiet cores. The last two were not traced or run again.
