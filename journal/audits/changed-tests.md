@@ -60,3 +60,15 @@ Another independent reader went through the changes up to `56561a41`. The last t
 | H300, H541, H544 | Each expected failure was replaced by a test with more real parts. Accepted. |
 | H353, H549 | Their new tests leave memory writable. The old cases are back, as expected failures. |
 | A cancel that gives back the only ring | It gained a front whose agent hangs, so that the worker still begins to drain. The same assertions. Accepted. |
+
+## From `c4d35e59` on
+
+Someone who did not write them read these changes.
+
+| test | change | verdict |
+|---|---|---|
+| The two fault tests of calls, in `test_dialects.py` | They find their place in a call by counting chunks, since arguments no longer stream ([W932](../bugs/w932-cut-call-is-repaired-and-run.md)). | As strict |
+| A test of pacing under a lowered limit | One case asserted W1030 itself, and was replaced. | As strict |
+| The expected failures of T901, H546 and T306 | The first and last failed for the wrong reason. H546's seed now passes, and another is marked. | As strict |
+| Two tests of a helper's processor time | Their deadline by the clock is out of reach (D971). | As strict |
+| A slip after an object's last member | It lost its case of a comment, which now fails the request ([W1080](../bugs/w1080-other-slips-change-values.md)). | **Looser,** so that no member is dropped in silence |
