@@ -580,3 +580,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D1054](d1054-going-back-with-a-later-gateway.md) | The steps to go back left out a gateway that joined after the upgrade | mended |  |
 | [D1062](d1062-the-pause-outlasts-stall-s.md) | One slowed stream held up a change, and with it every tenant | mended | yes |
 | [D971](d971-two-tests-needed-a-fifth-of-a-core.md) | Two tests of a helper's limits needed a fifth of a core | mended |  |
+| [D972](d972-two-tests-had-races.md) | Two tests had races | mended |  |

@@ -1,8 +1,10 @@
 """After any commands, flags, edits, reboots and bad disks, every gateway serves what was confirmed."""
 
+import asyncio
 import math
 import shutil
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from pathlib import Path
 from random import Random
@@ -89,7 +91,8 @@ class History:
         for values, answer in zip(asked, answers, strict=True):
             if isinstance(answer, Exception):
                 assert isinstance(answer, ApiError) and "nothing has changed" in str(answer), repr(answer)
-                assert is_full, repr(answer)
+                is_overtaken = values is settings and len(asked) == 2 and "under way" in str(answer)
+                assert is_full or is_overtaken, repr(answer)
                 continue
             pool = answer.pool if values is settings else answer
             if not pool or pool.pool in self.site.sealed.catalog.wanted:
@@ -127,8 +130,15 @@ class History:
         self.reboot()
 
 
+async def in_turn(work: Callable[..., Any], *args: Any, **options: Any) -> Any:
+    """In place of a thread, so that the seed alone says which of two commands is first."""
+    await asyncio.sleep(0)
+    return work(*args, **options)
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_every_gateway_serves_the_last_confirmed_state(seed: int, tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(asyncio, "to_thread", in_turn)
     history = History(site := open_site(tmp_path, (1, 3)[seed % 2], monkeypatch), rng := Random(seed))
     steps = {
         history.commands: 5,

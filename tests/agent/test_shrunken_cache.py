@@ -18,8 +18,17 @@ CONTEXT = 16_384
 SMALL_GB = 0.45  # Of memory. It holds about 10,000 of the toy's tokens.
 
 
-def context_of(machine: Machine) -> int:
-    return int(httpx.get(f"{machine.url}/health", timeout=None, trust_env=False).json()["max_model_len"])
+def context_of(machines: Machines, machine: Machine, above: int = 0) -> int:
+    """A ring that restarts with other memory may serve at its old size, and then pause to be resized."""
+    seen: list[int] = []
+
+    def has_it() -> bool:
+        health = httpx.get(f"{machine.url}/health", timeout=None, trust_env=False).json()
+        seen.append(health.get("max_model_len", 0))
+        return seen[-1] > above
+
+    machines.wait_until(has_it)
+    return seen[-1]
 
 
 @pytest.fixture
@@ -36,7 +45,7 @@ def test_a_new_setting_does_not_make_a_cut_answer_look_finished(machines: Machin
     power_off(machines, large)
     small = machines.serve(str(model), "--speculation=off", f"--memory-gb={SMALL_GB}", "--max-queue-s=200")
     machines.wait_until(small.is_serving)
-    room = context_of(small)
+    room = context_of(machines, small)
     assert room < CONTEXT
     body = {"prompt": [5] * (room - 8), "max_tokens": 100, "seed": 1, "allowed_token_ids": [5]}
 
@@ -79,7 +88,7 @@ def test_a_cut_prompt_is_resumed_as_it_was_cut_under_a_larger_cache(machines: Ma
     body = {
         "prompt": list(range(100, 199)),
         "truncate_prompt_tokens": -1,
-        "max_tokens": context_of(small) - 50,
+        "max_tokens": context_of(machines, small) - 50,
     }
     body |= {"seed": 1, "return_token_ids": True, "stop": " "}
     reply = ask(small, min_tokens=8).json()
@@ -90,7 +99,7 @@ def test_a_cut_prompt_is_resumed_as_it_was_cut_under_a_larger_cache(machines: Ma
     power_off(machines, small)
     large = machines.serve(str(model), "--speculation=off", "--memory-gb=0.48", "--max-queue-s=200")
     machines.wait_until(large.is_serving)
-    assert body["max_tokens"] + 99 < context_of(large) < CONTEXT
+    assert body["max_tokens"] + 99 < context_of(machines, large, above=body["max_tokens"] + 50) < CONTEXT
 
     (rest,) = ask(large, **resume).json()["choices"]
 
@@ -110,7 +119,7 @@ def test_the_last_of_two_gateways_cuts_a_prompt_as_the_other_did(machines: Machi
     body = {
         "prompt": list(range(100, 199)),
         "truncate_prompt_tokens": -1,
-        "max_tokens": context_of(first) - 50,
+        "max_tokens": context_of(machines, first) - 50,
     }
     body |= {"seed": 1, "return_token_ids": True, "stop": " ", "min_tokens": 8}
     reply = ask(first)
