@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from relay import migrations
 from relay.agent import enrolment, polling
 from relay.agent.admin import new_token
 from relay.agent.agent import Agent
@@ -76,6 +77,7 @@ def serve(
                 f"{folder.path} is a worker's or a front's, from `relay join`; choose another --state-dir"
             )
         _check_site(identity, node.site, folder)
+        migrations.migrate(folder.path, terminal.say)
         _set_aside_damaged(folder, terminal)
         migrate(folder, api.api_keys, terminal.say)
         migrate_record(folder, is_serve=True)
@@ -128,6 +130,7 @@ def join(
             hold_api_port(listeners, api.host, port)
         kind = "-".join(filter(None, [role, token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
+        migrations.migrate(folder.path, terminal.say)
         _set_aside_damaged(folder, terminal)
         migrate(folder, api.api_keys, terminal.say)
         migrate_record(folder, is_serve=False)
