@@ -45,7 +45,7 @@ class Clients:
             return await reply.read()
 
     async def add(self, tenants: dict[str, dict]) -> None:
-        keys = [{"sha256": digest_of(f"key-{name}"), "tenant": name} for name in tenants]
+        keys = [{"sha256": digest_of(f"key-of-the-tenant-{name}"), "tenant": name} for name in tenants]
         await self.admin("admin/keys/import", {"keys": keys})
         await self.admin(
             "admin/tenants", [{"name": name, "weight": 1} | own for name, own in tenants.items()]
@@ -55,7 +55,10 @@ class Clients:
     async def stream(self, url: str, tenant: str, body: dict, arrivals: list) -> dict | None:
         """Its usage, if it ends complete. Each token goes into `arrivals`, with its time."""
         body = body | {"stream": True, "stream_options": {"include_usage": True}, "return_token_ids": True}
-        asking = {"json": body | {"ignore_eos": True}, "headers": {"x-api-key": f"key-{tenant}"}}
+        asking = {
+            "json": body | {"ignore_eos": True},
+            "headers": {"x-api-key": f"key-of-the-tenant-{tenant}"},
+        }
         with suppress(aiohttp.ClientError):
             async with self._http.post(f"{url}/v1/completions", **asking) as reply:
                 async for line in reply.content:

@@ -91,13 +91,15 @@ def test_a_gateway_on_an_old_disk_catches_up_on_keys_before_it_answers(
         outside = [f"--etcd={','.join(etcd.endpoints)}", f"--etcd-tls-dir={credentials.directory}"]
         first = machines.serve("toy", "--stages=1", "--rings=1", "--site=a", "--host=0.0.0.0", *outside)
         token = first.token("--gateway")
-        import_keys(first, "sk-deleted alice\n")
+        import_keys(first, "sk-deleted-0123456789 alice\n")
         second = machines.join("b", token, "--gateway", "--site=b", "--host=0.0.0.0")
-        machines.wait_until(lambda: second.is_serving() and status_for(second, "sk-deleted") == 200)
+        machines.wait_until(
+            lambda: second.is_serving() and status_for(second, "sk-deleted-0123456789") == 200
+        )
         shutil.copytree(second.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.tmp"))
-        import_keys(first, "sk-kept bob\n")
-        assert revoke_key(first, "sk-deleted").returncode == 0
-        machines.wait_until(lambda: status_for(second, "sk-deleted") == 401)
+        import_keys(first, "sk-kept-0123456789 bob\n")
+        assert revoke_key(first, "sk-deleted-0123456789").returncode == 0
+        machines.wait_until(lambda: status_for(second, "sk-deleted-0123456789") == 401)
 
         # Both lose power, and the second is back first, with nobody to tell it that its disk is old.
         power_off(machines, first)
@@ -107,14 +109,18 @@ def test_a_gateway_on_an_old_disk_catches_up_on_keys_before_it_answers(
         shutil.rmtree(second.folder.logs)
         second.folder.logs.mkdir()
         machines.reboot(second)
-        machines.wait_until(lambda: second.has_said("API stays closed") or status_for(second, "sk-deleted"))
-        assert status_for(second, "sk-deleted") is None
+        machines.wait_until(
+            lambda: second.has_said("API stays closed") or status_for(second, "sk-deleted-0123456789")
+        )
+        assert status_for(second, "sk-deleted-0123456789") is None
         machines.wait_until((second.folder.logs / "worker.log").exists)
         assert not (second.folder.logs / "gateway.log").exists()
 
         def is_back() -> bool:
-            assert status_for(second, "sk-deleted") in (None, 401)
-            return first.is_serving() and second.is_serving() and status_for(second, "sk-kept") == 200
+            assert status_for(second, "sk-deleted-0123456789") in (None, 401)
+            return (
+                first.is_serving() and second.is_serving() and status_for(second, "sk-kept-0123456789") == 200
+            )
 
         machines.reboot(first)
         machines.wait_until(is_back)

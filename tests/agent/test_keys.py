@@ -38,7 +38,7 @@ def test_only_an_admin_key_changes_the_cluster(machines: Machines) -> None:
     first = machines.serve("toy", "--no-worker")
     machines.wait_until(lambda: status_for(first, "none") == 200)
     assert call(first, "", "POST", "/admin/keys", {"tenant": "thief", "admin": True}).status_code == 403
-    assert "never had a key" in first.operate("keys", "revoke", "-", given="sk-none").stderr
+    assert "never had a key" in first.operate("keys", "revoke", "-", given="sk-none-0123456789").stderr
     admin, operator = create(first, "ops", "--admin"), create(first, "operator")
     machines.wait_until(lambda: status_for(first, operator) == 200 and status_for(first, "none") == 401)
 
@@ -86,43 +86,45 @@ def test_a_joiner_beyond_loopback_lets_nobody_in_and_locks_no_other_gateway(mach
 def test_a_gateway_on_loopback_demands_a_key_once_another_has_a_file(
     machines: Machines, tmp_path: Path
 ) -> None:
-    (file := tmp_path / "own").write_text("sk-first alice\nsk-second bob\nsk-third carol\n")
+    (file := tmp_path / "own").write_text(
+        "sk-first-0123456789 alice\nsk-second-0123456789 bob\nsk-third-0123456789 carol\n"
+    )
     first = machines.serve("toy", "--no-worker", f"--api-keys={file}")
     second = machines.join("second", first.token("--gateway"), "--gateway", "--no-worker")
     machines.wait_until(lambda: status_for(second, "none"))
-    assert [status_for(second, key) for key in ("", "none", "sk-first")] == [401] * 3
+    assert [status_for(second, key) for key in ("", "none", "sk-first-0123456789")] == [401] * 3
     machines.wait_until(lambda: second.has_said("relay keys create TENANT"))
 
     # A key of a file can be revoked though the cluster never had it, and no import brings it back.
-    assert second.operate("keys", "revoke", "-", given="sk-third\n").returncode == 0
-    machines.wait_until(lambda: status_for(first, "sk-third") == 401)
+    assert second.operate("keys", "revoke", "-", given="sk-third-0123456789\n").returncode == 0
+    machines.wait_until(lambda: status_for(first, "sk-third-0123456789") == 401)
     assert "(line 3)" in first.operate("keys", "import", str(file)).stderr
-    import_keys(first, "sk-first alice\nsk-second bob\n")
-    machines.wait_until(lambda: status_for(second, "sk-second") == 200)
+    import_keys(first, "sk-first-0123456789 alice\nsk-second-0123456789 bob\n")
+    machines.wait_until(lambda: status_for(second, "sk-second-0123456789") == 200)
 
     # A line that is taken out ends its key only there, and the command that is still needed is named.
-    file.write_text(text := "sk-first alice\nsk-third carol\n")
-    command = f"relay keys revoke {id_of(digest_of('sk-second'))}"
+    file.write_text(text := "sk-first-0123456789 alice\nsk-third-0123456789 carol\n")
+    command = f"relay keys revoke {id_of(digest_of('sk-second-0123456789'))}"
     machines.wait_until(lambda: first.has_said(command))
-    assert [status_for(each, "sk-second") for each in (first, second)] == [401, 200]
+    assert [status_for(each, "sk-second-0123456789") for each in (first, second)] == [401, 200]
     status = subprocess.check_output([*RELAY, "status", f"--url={first.url}"], text=True)
     assert command in status
-    assert revoke_key(first, "sk-second").returncode == 0
-    machines.wait_until(lambda: status_for(second, "sk-second") == 401)
+    assert revoke_key(first, "sk-second-0123456789").returncode == 0
+    machines.wait_until(lambda: status_for(second, "sk-second-0123456789") == 401)
 
-    second.folder.old_api_keys.write_text("sk-stray eve\n")
+    second.folder.old_api_keys.write_text("sk-stray-0123456789 eve\n")
     machines.wait_until(lambda: second.has_said(f"relay keys import {second.folder.old_api_keys}"))
-    assert status_for(second, "sk-stray") == 401
+    assert status_for(second, "sk-stray-0123456789") == 401
     assert file.read_text() == text
 
 
 def test_many_keys_reach_a_newcomer_and_a_worker_and_come_back_from_that(machines: Machines) -> None:
     first = machines.serve("toy", "--no-worker")
-    import_keys(first, "".join(f"key-{number} tenant\n" for number in range(5000)))
+    import_keys(first, "".join(f"key-of-the-tenant-{number} tenant\n" for number in range(5000)))
     second = machines.join("second", first.token("--gateway"), "--gateway", "--no-worker")
     worker = machines.join("worker", first.token())
     machines.wait_until(lambda: status_for(second, "none"))
-    assert {status_for(second, f"key-{number}") for number in range(0, 5000, 100)} == {200}
+    assert {status_for(second, f"key-of-the-tenant-{number}") for number in range(0, 5000, 100)} == {200}
     machines.wait_until(
         lambda: len(list(worker.folder.sealed_keys.glob("??"))) == 256 == len(second.folder.keys.shards)
     )
@@ -157,8 +159,8 @@ def test_a_gateway_whose_agent_hangs_still_learns_of_keys_and_revocations(machin
 
 def test_a_lone_gateway_writes_its_keys_again_if_they_are_deleted_while_it_runs(machines: Machines) -> None:
     first = machines.serve("toy", "--no-worker")
-    import_keys(first, "sk-first alice\nsk-second bob\n")
-    assert revoke_key(first, "sk-second").returncode == 0
+    import_keys(first, "sk-first-0123456789 alice\nsk-second-0123456789 bob\n")
+    assert revoke_key(first, "sk-second-0123456789").returncode == 0
     before = first.folder.keys
 
     shutil.rmtree(first.folder.keys_folder)

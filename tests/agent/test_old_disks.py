@@ -39,38 +39,43 @@ def test_lost_files_lose_no_key_and_a_full_disk_keeps_none(machines: Machines) -
     first = machines.serve("toy", *OPEN)
     second = machines.join("second", first.token("--gateway"), "--gateway", *OPEN)
     machines.wait_until(lambda: status_for(second, "none"))
-    import_keys(first, "sk-kept alice\nsk-leaked bob\nsk-ended carol\n")
-    assert revoke_key(first, "sk-ended").returncode == 0
+    import_keys(first, "sk-kept-0123456789 alice\nsk-leaked-0123456789 bob\nsk-ended-0123456789 carol\n")
+    assert revoke_key(first, "sk-ended-0123456789").returncode == 0
 
     power_off(machines, second)
-    (second.folder.keys_folder / f"{digest_of('sk-kept')[:2]}.json").unlink()
-    (second.folder.keys_folder / f"{digest_of('sk-ended')[:2]}.json").write_bytes(bytes(100))
+    (second.folder.keys_folder / f"{digest_of('sk-kept-0123456789')[:2]}.json").unlink()
+    (second.folder.keys_folder / f"{digest_of('sk-ended-0123456789')[:2]}.json").write_bytes(bytes(100))
     machines.reboot(second)
-    machines.wait_until(lambda: status_for(second, "sk-kept"))
-    assert [status_for(second, key) for key in ("sk-kept", "sk-leaked", "sk-ended")] == [200, 200, 401]
+    machines.wait_until(lambda: status_for(second, "sk-kept-0123456789"))
+    assert [
+        status_for(second, key)
+        for key in ("sk-kept-0123456789", "sk-leaked-0123456789", "sk-ended-0123456789")
+    ] == [200, 200, 401]
     assert second.has_said("is damaged")
     machines.wait_until(lambda: second.folder.keys == first.folder.keys)
 
     psutil.Process(second.process.pid).rlimit(resource.RLIMIT_FSIZE, (0, 0))
-    unconfirmed, unmade = revoke_key(second, "sk-leaked"), first.operate("keys", "create", "dan")
+    unconfirmed, unmade = revoke_key(second, "sk-leaked-0123456789"), first.operate("keys", "create", "dan")
     assert (unconfirmed.returncode, unmade.returncode, unmade.stdout) == (1, 1, "")
     assert f"{second.name} cannot save it" in unconfirmed.stderr
-    machines.wait_until(lambda: status_for(first, "sk-leaked") == status_for(second, "sk-leaked") == 401)
-    assert status_for(second, "sk-kept") == 200
+    machines.wait_until(
+        lambda: status_for(first, "sk-leaked-0123456789") == status_for(second, "sk-leaked-0123456789") == 401
+    )
+    assert status_for(second, "sk-kept-0123456789") == 200
 
 
 def test_a_worker_reminds_the_only_gateway_of_all_that_its_old_disk_lacks(machines: Machines) -> None:
     first = machines.serve("toy", *OPEN)
     token = first.token()
-    import_keys(first, "sk-leaked eve\n")
+    import_keys(first, "sk-leaked-0123456789 eve\n")
     removed = machines.join("removed", token)
-    machines.wait_until(lambda: removed.folder.identity and status_for(first, "sk-leaked") == 200)
+    machines.wait_until(lambda: removed.folder.identity and status_for(first, "sk-leaked-0123456789") == 200)
     copy = copy_of(first)
     witness = machines.join("witness", token)
     machines.wait_until(lambda: witness.folder.identity)
-    import_keys(first, "sk-new alice\n")
-    assert revoke_key(first, "sk-leaked").returncode == 0
-    machines.wait_until(lambda: status_for(first, "sk-new") == 200)
+    import_keys(first, "sk-new-0123456789 alice\n")
+    assert revoke_key(first, "sk-leaked-0123456789").returncode == 0
+    machines.wait_until(lambda: status_for(first, "sk-new-0123456789") == 200)
     assert first.operate("token", f"--revoke={token}").returncode == 0
     assert first.operate("remove", removed.name).returncode == 0
     assert "has been removed" in removed.refusal()
@@ -81,9 +86,9 @@ def test_a_worker_reminds_the_only_gateway_of_all_that_its_old_disk_lacks(machin
 
     power_off(machines, first)
     restore(machines, first, copy)
-    machines.wait_until(lambda: status_for(first, "sk-leaked"))
+    machines.wait_until(lambda: status_for(first, "sk-leaked-0123456789"))
 
-    assert [status_for(first, key) for key in ("sk-leaked", "sk-new")] == [401, 200]
+    assert [status_for(first, key) for key in ("sk-leaked-0123456789", "sk-new-0123456789")] == [401, 200]
     assert ask(first, removed.folder.worker, "spec") == 403
     assert "has been revoked" in machines.join("thief", token).refusal()
     assert first.operate("remove", witness.name).returncode == 0
@@ -219,10 +224,12 @@ def test_gateways_that_change_places_wait_for_each_other_and_meet(machines: Mach
     first = machines.serve("toy", *OPEN)
     second = machines.join("second", first.token("--gateway"), "--gateway", *OPEN)
     machines.wait_until(lambda: status_for(second, "none"))
-    import_keys(first, "sk-kept alice\nsk-leaked bob\n")
-    machines.wait_until(lambda: status_for(first, "sk-leaked") == status_for(second, "sk-leaked") == 200)
+    import_keys(first, "sk-kept-0123456789 alice\nsk-leaked-0123456789 bob\n")
+    machines.wait_until(
+        lambda: status_for(first, "sk-leaked-0123456789") == status_for(second, "sk-leaked-0123456789") == 200
+    )
     power_off(machines, first)
-    assert "only 1 of 2 gateways have it" in revoke_key(second, "sk-leaked").stderr
+    assert "only 1 of 2 gateways have it" in revoke_key(second, "sk-leaked-0123456789").stderr
     power_off(machines, second)
     before = first.folder.roster
 
@@ -232,12 +239,16 @@ def test_gateways_that_change_places_wait_for_each_other_and_meet(machines: Mach
         moved = Gateway(roster.gateways[machine.name].stamp + 1, theirs.address, theirs.peer_url)
         machine.folder.save_roster(roster.merge(Roster(gateways={machine.name: moved})))
     machines.reboot(first)
-    machines.wait_until(lambda: first.has_said(f"Start {second.name}") or status_for(first, "sk-leaked"))
-    assert status_for(first, "sk-leaked") is None
+    machines.wait_until(
+        lambda: first.has_said(f"Start {second.name}") or status_for(first, "sk-leaked-0123456789")
+    )
+    assert status_for(first, "sk-leaked-0123456789") is None
 
     machines.reboot(second)
-    machines.wait_until(lambda: status_for(first, "sk-kept") == status_for(second, "sk-kept") == 200)
-    assert status_for(first, "sk-leaked") == 401
+    machines.wait_until(
+        lambda: status_for(first, "sk-kept-0123456789") == status_for(second, "sk-kept-0123456789") == 200
+    )
+    assert status_for(first, "sk-leaked-0123456789") == 401
 
 
 def test_a_stand_in_is_not_awaited_once_the_gateways_own_disk_is_back(machines: Machines) -> None:
@@ -245,17 +256,19 @@ def test_a_stand_in_is_not_awaited_once_the_gateways_own_disk_is_back(machines: 
     token = first.token("--gateway")
     second = machines.join("second", token, "--gateway", *OPEN)
     machines.wait_until(lambda: status_for(second, "none"))
-    import_keys(first, "sk-kept alice\n")
-    machines.wait_until(lambda: status_for(second, "sk-kept") == 200)
+    import_keys(first, "sk-kept-0123456789 alice\n")
+    machines.wait_until(lambda: status_for(second, "sk-kept-0123456789") == 200)
     third = machines.join("third", token, "--gateway", *OPEN)  # Or the stand-in could not be admitted.
-    machines.wait_until(lambda: all(status_for(each, "sk-kept") == 200 for each in (first, second, third)))
+    machines.wait_until(
+        lambda: all(status_for(each, "sk-kept-0123456789") == 200 for each in (first, second, third))
+    )
     machines.wait_until(lambda: len(first.folder.roster.current_gateways) == 3)
     names = first.folder.roster.current_gateways.keys()
     power_off(machines, second)
     own_disk = copy_of(second)
     shutil.rmtree(second.folder.path)
     machines.reboot(second)
-    machines.wait_until(lambda: status_for(second, "sk-kept") == 200)
+    machines.wait_until(lambda: status_for(second, "sk-kept-0123456789") == 200)
     machines.wait_until(lambda: first.folder.roster.current_gateways.keys() - names)
 
     power_off(machines, second)

@@ -23,9 +23,9 @@ ROUNDS = 60  # Of 20,000 questions on each link. Their replies take over 1 GB.
 @pytest.mark.long
 def test_links_that_never_read_share_one_bound(machines: Machines) -> None:
     first = machines.serve("toy", "--no-worker")
-    import_keys(first, "sk-alice alice\n")
+    import_keys(first, "sk-alice-0123456789 alice\n")
     front = machines.join("front", first.token("--front"), "--front")
-    machines.wait_until(lambda: status_for(front, "sk-alice") == 200)
+    machines.wait_until(lambda: status_for(front, "sk-alice-0123456789") == 200)
     power_off(machines, front)
     core, [pool] = first.child("gateway"), first.folder.roster.catalog.live
     address = split_address(first.folder.roster.gateways[first.name].core)
@@ -43,7 +43,7 @@ def test_links_that_never_read_share_one_bound(machines: Machines) -> None:
             most_bytes = max(most_bytes, core.memory_info().rss)
             assert most_bytes - before_bytes < 300e6
 
-    machines.wait_until(lambda: status_for(first, "sk-alice") == 200)
+    machines.wait_until(lambda: status_for(first, "sk-alice-0123456789") == 200)
 
 
 def test_a_frame_has_no_more_messages_than_an_honest_one_can() -> None:

@@ -28,7 +28,7 @@ from tests.gateway.readings import (
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("gateway-failover")]
 
-KEY, OPERATORS_KEY = "open-sesame", "master-key"
+KEY, OPERATORS_KEY = "key-of-ali-baba-0123", "key-of-an-operator"
 PHONE = {"width": 375, "height": 740}
 TOKENS = 120  # Without speculation that many trips, so a fault ordered at the first token lands mid-stream.
 
@@ -36,7 +36,7 @@ TOKENS = 120  # Without speculation that many trips, so a fault ordered at the f
 @pytest.fixture(scope="module")
 def running(tmp_path_factory):
     keys = tmp_path_factory.mktemp("keys") / "keys"
-    keys.write_text(f"# Who may ask.\n{KEY} ali-baba\nanother-key\n{OPERATORS_KEY} operator\n")
+    keys.write_text(f"# Who may ask.\n{KEY} ali-baba\nkey-with-no-tenant\n{OPERATORS_KEY} operator\n")
     with local_cluster(Options(profile="lan", gateways=2, api_keys=keys)) as started:
         yield started
 

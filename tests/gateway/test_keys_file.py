@@ -15,13 +15,14 @@ from relay.control.joining.messages import Access
 from relay.errors import UserError
 from relay.gateway.access import AgentsWord
 from relay.gateway.api.key_headers import keys_in
+from relay.gateway.errors import ApiError
 from relay.gateway.key_notices import KeyNotices
 from relay.gateway.keys import ApiKeys
 from relay.gateway.keys_file import read_keys
 from relay.options import ApiOptions
 from relay.transport.tls import Credentials
 
-BOTH = "sk-first alice\nsk-second bob\n"
+BOTH = "sk-first-0123456789 alice\nsk-second-0123456789 bob\n"
 GENERATED, UUID = "sk-91b0c4d7e2a6f353", "550e8400-e29b-41d4-a716-446655440000"
 
 
@@ -58,20 +59,23 @@ def word(credentials: Credentials) -> AgentsWord:
 @pytest.mark.parametrize(
     "content",
     [
-        b"sk-first alice\r\nsk-second bob\r\n",
-        b"sk-first alice\rsk-second bob",
-        b"\xef\xbb\xbfsk-first alice\nsk-second bob",
-        b"# Ours.\n\n  sk-first\talice  # laptop\n  # sk-third carol\nsk-second  bob #caf\xe9\n",
-        "sk-first\u00a0alice\nsk-second bob\nsk-second bob\n".encode(),
+        b"sk-first-0123456789 alice\r\nsk-second-0123456789 bob\r\n",
+        b"sk-first-0123456789 alice\rsk-second-0123456789 bob",
+        b"\xef\xbb\xbfsk-first-0123456789 alice\nsk-second-0123456789 bob",
+        b"# Ours.\n\n  sk-first-0123456789\talice  # laptop\n  # sk-third-0123456789 carol\n"
+        b"sk-second-0123456789  bob #caf\xe9\n",
+        "sk-first-0123456789\u00a0alice\nsk-second-0123456789 bob\nsk-second-0123456789 bob\n".encode(),
     ],
 )
 def test_a_file_as_people_save_it_gives_the_same_keys(content: bytes, tmp_path: Path) -> None:
     (tmp_path / "keys").write_bytes(content)
 
-    assert read_keys(tmp_path / "keys") == {"sk-first": "alice", "sk-second": "bob"}
+    assert read_keys(tmp_path / "keys") == {"sk-first-0123456789": "alice", "sk-second-0123456789": "bob"}
 
 
-@pytest.mark.parametrize("key", ["a1", "/k+Q==", "-x_Y", "p@ss#w0rd!"])
+@pytest.mark.parametrize(
+    "key", ["a1b2c3d4e5f6g7h8", "/k+Q7mX2vR9tLp4K==", "-x_Y7mX2vR9tLp4Kz", "p@ss#w0rd!7mX2vR9"]
+)
 def test_a_key_alone_is_a_tenant_of_its_own(key: str, tmp_path: Path) -> None:
     assert Gateway(tmp_path, f"{key}\n").tenants(key, "") == [id_of(digest_of(key)), None]
 
@@ -89,7 +93,7 @@ def test_a_key_alone_is_a_tenant_of_its_own(key: str, tmp_path: Path) -> None:
             "hidden\0\0",
             "KEY TENANT",
         ),
-        *("sk-first hidden", "Bearer hidden", "export TOKEN=hidden", "[hidden]", "<hidden>"),
+        *("sk-first-0123456789 hidden", "Bearer hidden", "export TOKEN=hidden", "[hidden]", "<hidden>"),
         *(f"{name} sk-hidden5d1c7e90ab34f268" for name in ("carol", "1.", "carol-and-daughters-ltd")),
     ],
 )
@@ -103,12 +107,12 @@ def test_a_line_that_is_not_plain_is_refused_by_its_number_and_not_quoted(line: 
 @pytest.mark.parametrize(
     "line",
     [
-        "sk-third 550e8400-e29b-41d4-a716-446655440000",
-        "sk-third customer-2024-001@example.com",
-        "sk-third internationalisation",
-        "hunter22 customer-2024-001@example.com",
-        "hunter22 internationalisation",
-        "hunter22 b2bplatform-staging",
+        "sk-third-0123456789 550e8400-e29b-41d4-a716-446655440000",
+        "sk-third-0123456789 customer-2024-001@example.com",
+        "sk-third-0123456789 internationalisation",
+        "hunter22-and-hunter23 customer-2024-001@example.com",
+        "hunter22-and-hunter23 internationalisation",
+        "hunter22-and-hunter23 b2bplatform-staging",
         f"7KQ2-M9XD-4TPA-Z8WN-3HRC {UUID}",
         f"gravel-otter-mandolin-quiver {UUID}",
         f"{UUID} relay-prod-8f3a9c21",
@@ -132,6 +136,7 @@ def test_a_long_tenant_is_not_taken_for_a_key_in_the_wrong_place(line: str, tmp_
             "2027-01-09",
             "Q1 customers",
             "acme-corp",
+            "acme-corporation-europe",
         ),
         *(
             "token\ttenant",
@@ -166,15 +171,17 @@ def test_a_title_a_header_or_a_muddled_pair_is_never_a_key(line: str, tmp_path: 
 def test_keys_that_are_commented_out_together_are_refused(opening: str, closing: str, tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, BOTH)
 
-    assert "line 2 is inside" in gateway.save(f"{opening}\nsk-first alice\n{closing}\nsk-second bob\n")
-    assert gateway.tenants("sk-first", "sk-second") == [None, "bob"]
+    assert "line 2 is inside" in gateway.save(
+        f"{opening}\nsk-first-0123456789 alice\n{closing}\nsk-second-0123456789 bob\n"
+    )
+    assert gateway.tenants("sk-first-0123456789", "sk-second-0123456789") == [None, "bob"]
 
 
 def test_a_weak_key_that_is_in_use_outlives_a_generated_one_below_it(tmp_path: Path) -> None:
-    gateway = Gateway(tmp_path, "open-sesame alice\n")
+    gateway = Gateway(tmp_path, "open-sesame-please alice\n")
 
-    assert "line 1 may be a title" in gateway.save(f"open-sesame alice\n{GENERATED} bob\n")
-    assert gateway.tenants("open-sesame", GENERATED) == ["alice", "bob"]
+    assert "line 1 may be a title" in gateway.save(f"open-sesame-please alice\n{GENERATED} bob\n")
+    assert gateway.tenants("open-sesame-please", GENERATED) == ["alice", "bob"]
 
 
 def test_no_generated_key_is_taken_for_a_word(tmp_path: Path) -> None:
@@ -188,17 +195,26 @@ def test_no_generated_key_is_taken_for_a_word(tmp_path: Path) -> None:
 
 
 def test_a_word_that_was_stored_as_a_key_lets_nobody_in_and_is_named(word: AgentsWord) -> None:
-    stored = {"Production": "keys", "globex-ltd": UUID, "open-sesame": id_of(digest_of("open-sesame"))}
+    stored = {
+        "X-Api-Access-Token": "owner",
+        "globex-holdings-ltd": UUID,
+        "open-sesame-please": id_of(digest_of("open-sesame-please")),
+    }
     word.keys = Keyring.of({digest_of(key): Issue(1, tenant) for key, tenant in stored.items()})
     keys = ApiKeys(ApiOptions(), 8000, word)
 
     with capture_logs() as logged:
-        assert [bool(keys.holder([key])) for key in (*stored, "Production")] == [False, False, True, False]
+        assert [bool(keys.holder([key])) for key in (*stored, "X-Api-Access-Token")] == [
+            False,
+            False,
+            True,
+            False,
+        ]
 
     assert [each["notice"].split()[-1] for each in logged] == [id_of(digest_of(key)) for key in stored][:2]
 
 
-@pytest.mark.parametrize("key", ["7KQ2-M9XD-4TPA", "Zq7mX2vR9tLp4K", "gravel-otter-mandolin-quiver-7"])
+@pytest.mark.parametrize("key", ["7KQ2-M9XD-4TPA-Z8", "Zq7mX2vR9tLp4K0w", "gravel-otter-mandolin-quiver-7"])
 @pytest.mark.parametrize("tenant", [UUID, "cus_Nf4rF3eUfNV2Hi"])
 def test_a_stored_key_that_nobody_could_guess_works_whatever_its_tenant(
     key: str, tenant: str, word: AgentsWord
@@ -208,18 +224,34 @@ def test_a_stored_key_that_nobody_could_guess_works_whatever_its_tenant(
     assert ApiKeys(ApiOptions(), 8000, word).holder([key]) == Issue(1, tenant)
 
 
-def test_the_terminal_is_told_once_of_a_short_key(tmp_path: Path) -> None:
-    gateway = Gateway(tmp_path, text := f"sk-dev dev\n{GENERATED} acme\n")
+def test_a_short_key_stops_a_start_or_an_import_and_an_edit_does_not_add_it(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, BOTH)
+
+    said = gateway.save(f"{GENERATED[:15]} dev\n{GENERATED[:16]} acme\n")
+
+    assert "line 1 has a key of under 16 characters" in said
+    assert gateway.tenants(GENERATED[:15], GENERATED[:16]) == [None, "acme"]
+    with pytest.raises(UserError, match="line 1 has a key of under 16 characters"):
+        read_keys(gateway.path)
+
+
+def test_a_short_key_that_is_stored_gets_the_401_of_any_short_word_and_is_named(word: AgentsWord) -> None:
+    word.keys = Keyring.of({digest_of("sk-1234"): Issue(1, "acme")})
+    keys, messages = ApiKeys(ApiOptions(), 8000, word), []
 
     with capture_logs() as logged:
-        gateway.save(text)
-        gateway.save(text)
+        for key in ("sk-1234", "sk-1235", GENERATED):
+            with pytest.raises(ApiError) as refusal:
+                keys.tenant_of([key], "/v1/models", is_demanded=True)
+            messages.append(str(refusal.value))
 
-    assert ["short enough to guess (line 1)" in each["notice"] for each in logged] == [True]
+    assert messages[0] == messages[1]
+    assert ["under 16 characters" in each for each in messages] == [True, True, False]
+    assert [each["notice"].split()[-1] for each in logged] == [id_of(digest_of("sk-1234"))]
 
 
 def test_a_lost_file_is_no_reason_to_revoke_its_keys(tmp_path: Path, word: AgentsWord) -> None:
-    word.keys = Keyring.of({digest_of("sk-first"): Issue(1, "alice")})
+    word.keys = Keyring.of({digest_of("sk-first-0123456789"): Issue(1, "alice")})
     gateway = Gateway(tmp_path, BOTH, word)
 
     said = gateway.save(None)
@@ -228,9 +260,9 @@ def test_a_lost_file_is_no_reason_to_revoke_its_keys(tmp_path: Path, word: Agent
     assert gateway.registry.get_sample_value("relay:keys_not_in_file") == 0
 
 
-@pytest.mark.parametrize("text", ["", "sk-second bob\n"])
+@pytest.mark.parametrize("text", ["", "sk-second-0123456789 bob\n"])
 def test_a_file_that_lets_nobody_in_is_noticed(text: str, tmp_path: Path, word: AgentsWord) -> None:
-    word.keys = Keyring.of(revoked=[digest_of("sk-second")])
+    word.keys = Keyring.of(revoked=[digest_of("sk-second-0123456789")])
     gateway = Gateway(tmp_path, BOTH, word)
 
     assert gateway.save(BOTH) == ""
@@ -253,9 +285,9 @@ def test_a_file_without_keys_does_not_leave_the_gateway_open(tmp_path: Path) -> 
 def test_a_line_that_is_switched_off_is_refused_and_the_rest_go_on(tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, BOTH)
 
-    said = gateway.save("// sk-first alice\nsk-second bob\n")
+    said = gateway.save("// sk-first-0123456789 alice\nsk-second-0123456789 bob\n")
 
-    assert gateway.tenants("sk-first", "//", "sk-second") == [None, None, "bob"]
+    assert gateway.tenants("sk-first-0123456789", "//", "sk-second-0123456789") == [None, None, "bob"]
     assert "line 1 is not KEY or KEY TENANT" in said
 
 
@@ -263,78 +295,87 @@ def test_a_lost_file_lets_nobody_in_and_loses_nothing(tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, BOTH)
 
     assert "is missing" in gateway.save(None)
-    assert gateway.keys.are_demanded and gateway.tenants("sk-first", "sk-second") == [None, None]
+    assert gateway.keys.are_demanded and gateway.tenants("sk-first-0123456789", "sk-second-0123456789") == [
+        None,
+        None,
+    ]
 
     assert gateway.save(BOTH) == ""
-    assert gateway.tenants("sk-first", "sk-second") == ["alice", "bob"]
+    assert gateway.tenants("sk-first-0123456789", "sk-second-0123456789") == ["alice", "bob"]
 
 
 def test_a_key_is_not_taken_under_half_of_its_tenants_name(tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, BOTH)
 
-    assert "line 3 has no line break" in gateway.save(BOTH + "sk-third car")
-    assert gateway.tenants("sk-third") == [None]
+    assert "line 3 has no line break" in gateway.save(BOTH + "sk-third-0123456789 car")
+    assert gateway.tenants("sk-third-0123456789") == [None]
 
-    gateway.save(BOTH + "sk-third carol\n")
-    assert gateway.save(BOTH + "sk-third carol") == ""
-    assert gateway.tenants("sk-third") == ["carol"]
+    gateway.save(BOTH + "sk-third-0123456789 carol\n")
+    assert gateway.save(BOTH + "sk-third-0123456789 carol") == ""
+    assert gateway.tenants("sk-third-0123456789") == ["carol"]
 
 
 def test_nor_is_one_after_the_file_was_half_written_at_the_start(tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, BOTH[:-2])
     gateway.save(BOTH)
 
-    gateway.save(BOTH + "sk-th")
+    gateway.save(BOTH + "sk-third-01234567")
 
-    assert gateway.tenants("sk-th") == [None]
+    assert gateway.tenants("sk-third-01234567") == [None]
 
 
 def test_a_secret_that_never_had_a_line_break_can_be_rotated(tmp_path: Path) -> None:
-    gateway = Gateway(tmp_path, "sk-first alice")
+    gateway = Gateway(tmp_path, "sk-first-0123456789 alice")
 
-    gateway.save("sk-second alice")
+    gateway.save("sk-second-0123456789 alice")
 
-    assert gateway.tenants("sk-first", "sk-second") == [None, "alice"]
+    assert gateway.tenants("sk-first-0123456789", "sk-second-0123456789") == [None, "alice"]
 
 
 def test_so_it_can_after_whole_lines_were_appended(tmp_path: Path) -> None:
-    gateway = Gateway(tmp_path, "sk-first alice")
-    gateway.save("sk-first alice\n")
-    gateway.save("sk-first alice\nsk-third carol\n")
+    gateway = Gateway(tmp_path, "sk-first-0123456789 alice")
+    gateway.save("sk-first-0123456789 alice\n")
+    gateway.save("sk-first-0123456789 alice\nsk-third-0123456789 carol\n")
 
-    gateway.save("sk-second alice")
+    gateway.save("sk-second-0123456789 alice")
 
-    assert gateway.tenants("sk-second") == ["alice"]
+    assert gateway.tenants("sk-second-0123456789") == ["alice"]
 
 
 def test_a_backup_that_is_copied_back_deletes_no_key(tmp_path: Path, word: AgentsWord) -> None:
-    word.keys = Keyring.of({digest_of("sk-third"): Issue(1, "carol")})
-    gateway = Gateway(tmp_path, BOTH + "sk-third carol\n", word)
+    word.keys = Keyring.of({digest_of("sk-third-0123456789"): Issue(1, "carol")})
+    gateway = Gateway(tmp_path, BOTH + "sk-third-0123456789 carol\n", word)
 
     said = gateway.save(BOTH)
 
-    assert gateway.tenants("sk-third") == [None]
-    assert said.endswith(f"relay keys revoke {id_of(digest_of('sk-third'))}")
+    assert gateway.tenants("sk-third-0123456789") == [None]
+    assert said.endswith(f"relay keys revoke {id_of(digest_of('sk-third-0123456789'))}")
     assert gateway.registry.get_sample_value("relay:keys_not_in_file") == 1
-    assert gateway.save(BOTH + "sk-third carol\n") == ""
-    assert gateway.tenants("sk-third") == ["carol"]
+    assert gateway.save(BOTH + "sk-third-0123456789 carol\n") == ""
+    assert gateway.tenants("sk-third-0123456789") == ["carol"]
 
 
 def test_a_tool_that_writes_the_whole_file_does_not_undo_a_revocation(
     tmp_path: Path, word: AgentsWord
 ) -> None:
     gateway = Gateway(tmp_path, BOTH, word)
-    word.keys = Keyring.of(revoked=[digest_of("sk-second")])
+    word.keys = Keyring.of(revoked=[digest_of("sk-second-0123456789")])
 
-    gateway.save(text := BOTH + "sk-third carol\n")
+    gateway.save(text := BOTH + "sk-third-0123456789 carol\n")
 
-    assert gateway.tenants("sk-first", "sk-second", "sk-third") == ["alice", None, "carol"]
+    assert gateway.tenants("sk-first-0123456789", "sk-second-0123456789", "sk-third-0123456789") == [
+        "alice",
+        None,
+        "carol",
+    ]
     assert gateway.path.read_text() == text
 
 
 def test_an_admin_key_commands_a_gateway_whose_file_lacks_it(tmp_path: Path, word: AgentsWord) -> None:
-    word.keys = Keyring.of({digest_of("sk-root"): Issue(1, "ops", is_admin=True)})
+    word.keys = Keyring.of({digest_of("sk-root-0123456789"): Issue(1, "ops", is_admin=True)})
     gateway = Gateway(tmp_path, BOTH, word)
 
-    assert gateway.tenants("sk-root", path="/admin/keys") + gateway.tenants("sk-root") == ["ops", None]
+    assert gateway.tenants("sk-root-0123456789", path="/admin/keys") + gateway.tenants(
+        "sk-root-0123456789"
+    ) == ["ops", None]
     assert gateway.save(BOTH) == ""

@@ -73,3 +73,7 @@ def test_a_files_key_may_begin_as_if_they_had(key: str) -> None:
 
 def test_a_key_is_revoked_without_asking_a_gateway_that_may_be_behind_for_its_list() -> None:
     assert read_piped(ONE, pytest.fail) == ([], [digest_of(ONE)], [])
+
+
+def test_a_key_that_is_too_short_to_work_holds_up_no_other() -> None:
+    assert read(f"sk-1234\n{ONE}\n") == ([], [digest_of("sk-1234"), digest_of(ONE)], [])

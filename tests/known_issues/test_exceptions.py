@@ -30,13 +30,13 @@ def test_a_gateway_with_keys_answers_503_while_it_catches_up(tmp_path: Path) -> 
     with closing(Machines(tmp_path)) as machines:
         first = machines.serve("toy", "--stages=1", "--rings=1", "--site=a")
         token = first.token("--gateway")
-        import_keys(first, "sk-kept alice\n")
+        import_keys(first, "sk-kept-0123456789 alice\n")
         second = machines.join("b", token, "--gateway", "--site=b")
-        machines.wait_until(lambda: status_for(second, "sk-kept") == 200)
+        machines.wait_until(lambda: status_for(second, "sk-kept-0123456789") == 200)
         power_off(machines, first)
         power_off(machines, second)
 
         machines.reboot(second)
         machines.wait_until(lambda: second.has_said("too few gateways are up to know"))
 
-        assert status_for(second, "sk-kept") == 503
+        assert status_for(second, "sk-kept-0123456789") == 503

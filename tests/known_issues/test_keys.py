@@ -2,10 +2,8 @@
 
 from pathlib import Path
 
-from relay.control.joining import key_commands
 from relay.control.joining.catching_up import PATIENCE_ROUNDS, CatchUp
-from relay.control.joining.key_commands import ImportedKey
-from relay.control.joining.keyring import Keyring, digest_of
+from relay.control.joining.keyring import digest_of
 from relay.control.joining.migration import StoredKey, StoredKeys
 from relay.control.joining.roster import Gateway, Roster
 from relay.gateway.keys_file import KeysFile
@@ -48,13 +46,6 @@ def test_a_file_that_is_half_written_at_the_start_gives_no_key_half_a_tenant(tmp
     (path := tmp_path / "keys").write_text(f"{KEY} acme\n"[:-3])
 
     assert KeysFile(path).tenants.get(DIGEST) != "ac"
-
-
-@known_issue("S413")
-def test_a_short_key_cannot_be_found_from_what_is_stored() -> None:
-    stored, _ = key_commands.import_keys(Keyring(), [ImportedKey(digest_of("sk-1234"), "acme")], 1)
-
-    assert not any(digest_of(f"sk-{guess}") in repr(stored) for guess in range(2000))
 
 
 @known_issue("S730")

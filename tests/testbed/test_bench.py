@@ -53,7 +53,7 @@ def test_behind_api_keys_each_tenant_is_still_its_own(tmp_path: Path) -> None:
     tenants = {request.tenant for request in find_workload("storm", 0, 3, None)}
     assert len(tenants) > 1
     keys = tmp_path / "keys"
-    keys.write_text("".join(f"key-of-{tenant} {tenant}\n" for tenant in tenants))
+    keys.write_text("".join(f"key-of-the-tenant-{tenant} {tenant}\n" for tenant in tenants))
 
     with local_cluster(
         Options(profile="lan", stages=1, spares=0, suspect_after_s=30, api_keys=keys)

@@ -269,7 +269,7 @@ def test_a_cluster_that_listens_beyond_loopback_makes_a_key_and_keeps_it(tmp_pat
 
 
 def test_with_keys_and_no_home_it_sees_its_cluster_serve(tmp_path: Path) -> None:
-    (keys := tmp_path / "keys").write_text("a-key alice\n")
+    (keys := tmp_path / "keys").write_text("key-of-alice-0123456789 alice\n")
     flags = ["--port=0", "--profile=lan", "--stages=1", "--spares=0", f"--state-dir={tmp_path / 'state'}"]
     with closing(ProcessGroup()) as group:
         home = {"XDG_STATE_HOME": str(keys / "home")}  # Nobody can make a folder inside a file.

@@ -23,7 +23,7 @@ from relay.control.joining.key_commands import (
     some_of,
 )
 from relay.errors import UserError
-from relay.gateway.keys_file import about_short_keys, read_lines
+from relay.gateway.keys_file import read_lines
 
 keys = typer.Typer(no_args_is_help=True, help="Make, list, revoke and import the cluster's API keys.")
 
@@ -108,8 +108,6 @@ def import_keys(
     request = ImportKeys([ImportedKey(line.digest, line.tenant, number) for number, line in lines.items()])
     counts = cluster.call("POST", "keys/import", Imported, request)
     typer.echo(f"Keys added: {counts.added:,}. Known already: {counts.known:,}.")
-    if warning := about_short_keys(lines.items()):
-        typer.echo(f"{warning} `relay keys create` makes safe keys.", err=True)
 
 
 def _table(found: Sequence[KeyInfo]) -> str:

@@ -1,7 +1,7 @@
 """What `relay keys revoke -` reads.
 
 A word that is misread would be revoked as a key, while the key that was meant lived on. So each must be an id
-or a key of the cluster's, or else one that a file could list.
+or a key of the cluster's, or else one that a file could list, whatever its length.
 """
 
 import re
@@ -14,7 +14,7 @@ from relay.control.joining.key_commands import KeyInfo, some_of
 from relay.control.joining.key_shapes import is_plain_word
 from relay.control.joining.keyring import ID_DIGITS, digest_of, id_of
 from relay.errors import UserError
-from relay.gateway.keys_file import parse_line, words_of
+from relay.gateway.keys_file import TOO_SHORT, parse_line, words_of
 
 _LIKE_AN_ID = re.compile(rf"[0-9a-f]{{{ID_DIGITS // 2},{ID_DIGITS}}}", re.IGNORECASE)
 _PREFIXED = re.compile(r"(?:.*:|[+-])(.+)")  # As by grep, or by diff.
@@ -42,7 +42,7 @@ def read_piped(text: str, every_key: Callable[[], Iterable[KeyInfo]]) -> Piped:
             unclear.append(f"line {number}")
         elif key_id != own_id:
             piped.ids.append(key_id)
-        elif parse_line(" ".join(words)).flaw and key_id not in tenants():
+        elif parse_line(" ".join(words)).flaw not in (None, TOO_SHORT) and key_id not in tenants():
             unclear.append(f"line {number}")
         else:
             piped.digests.append(digest_of(word))

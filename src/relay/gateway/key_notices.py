@@ -33,7 +33,7 @@ class KeyNotices:
             str, tuple[Shard, list[str]]
         ] = {}  # Each shard, and its ids that the file lacks.
         self._compared_with: object = None
-        self._was_keyless, self._warned = not is_exposed(keys.api), ""
+        self._was_keyless = not is_exposed(keys.api)
 
     def lines(self) -> list[str]:
         return list(self._notices.values())
@@ -60,9 +60,6 @@ class KeyNotices:
         self._notices = notices
         self._unlisted.set(len(unlisted))
         self._tell_of_demand()
-        if (file := self._keys.file) and file.warning not in ("", self._warned):
-            self._warned = file.warning
-            log.warning("keys", notice=f"{file.path}: {file.warning}")
 
     def _tell_of_demand(self) -> None:
         is_demanding = self._keys.are_demanded

@@ -5,11 +5,11 @@ takes none that is revoked. Once the cluster has had a key or such a file, it de
 """
 
 import hmac
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import structlog
 
-from relay.control.joining.key_shapes import why_no_key
+from relay.control.joining.key_shapes import MIN_KEY_CHARS, why_no_key
 from relay.control.joining.keyring import OPERATOR, Issue, Keyring, digest_of, id_of
 from relay.gateway.access import AgentsWord
 from relay.gateway.errors import ApiError
@@ -22,8 +22,14 @@ from relay.transport.tcp import is_loopback
 
 OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
 GUESSABLE = (
-    "A client was refused the key {0}, which is a word that anyone could guess. "
+    "A client was refused the key {0}, which is so short or so plain that anyone could guess it. "
     "If it is yours, give it one from `relay keys create TENANT`. Then: relay keys revoke {0}"
+)
+SEND_A_KEY = "Send a valid API key, as 'Authorization: Bearer KEY'."
+# Said of any short word, stored or not, so that it confirms no guess.
+SHORT_KEY = (
+    f"A key of under {MIN_KEY_CHARS} characters is never taken, since it could be guessed. "
+    "The operator can make another with `relay keys create TENANT`."
 )
 
 log = structlog.get_logger()
@@ -57,14 +63,15 @@ class ApiKeys:
         salt = self.word.access.salt if self.word else b""
         return hmac.digest(salt, self.file.digest, "sha256") if self.file else b""
 
-    def tenant_of(self, keys: Iterable[str], path: str, *, is_demanded: bool = False) -> str | None:
+    def tenant_of(self, keys: Sequence[str], path: str, *, is_demanded: bool = False) -> str | None:
         """None if no key is demanded, by the cluster or by the front that asks. Raises ApiError."""
         is_demanded = is_demanded or bool(self.file or (self.word and self.word.demands_keys))
         holder = self.holder(keys, path) if is_demanded else None
         if is_demanded and holder is None:
             if path == "/health":
                 return NOBODY
-            raise ApiError(401, "invalid_api_key", "Send a valid API key, as 'Authorization: Bearer KEY'.")
+            is_short = any(len(key) < MIN_KEY_CHARS for key in keys)
+            raise ApiError(401, "invalid_api_key", f"{SEND_A_KEY} {SHORT_KEY}" if is_short else SEND_A_KEY)
         if path.startswith(ADMIN_PREFIX) and not (holder and holder.is_admin):  # Even where none is demanded.
             advice = "Make one on a gateway's machine: relay keys create TENANT --admin"
             raise ApiError(403, "admin_only", f"Only an admin key may do that. {advice}")
@@ -76,9 +83,12 @@ class ApiKeys:
         return next(filter(None, (self._holder_of(key, path) for key in keys)), None)
 
     def _holder_of(self, key: str, path: str) -> Issue | None:
-        """Only digests are stored, so a title that an older version took shows only when it is used."""
-        issue, key_id = self._look_up(digest := digest_of(key), path), id_of(digest)
-        if not (issue and why_no_key(key, "" if issue.tenant == key_id else issue.tenant)):
+        """Only digests are stored, so a key that is a title, or too short, shows only when it is used."""
+        digest = digest_of(key)
+        issue, key_id = self._look_up(digest, path), id_of(digest)
+        if issue is None:
+            return None
+        if len(key) >= MIN_KEY_CHARS and not why_no_key(key, "" if issue.tenant == key_id else issue.tenant):
             return issue
         if key_id not in self._guessable:
             self._guessable.add(key_id)

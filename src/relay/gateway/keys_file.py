@@ -7,7 +7,7 @@ It is named by its number and never quoted, since it may hold one.
 import asyncio
 import hashlib
 import re
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,8 +15,8 @@ from msgspec import Struct
 
 from relay.control.joining.key_commands import some_of
 from relay.control.joining.key_shapes import (
-    GUESSABLE_BELOW_CHARS,
     KEY_SECOND,
+    MIN_KEY_CHARS,
     is_generated,
     is_readable,
     may_be_a_name,
@@ -28,6 +28,7 @@ from relay.errors import UserError
 
 LOOK_EVERY_S = 0.2
 SETTLE_S = 0.1  # For a writer that empties the file before it fills it.
+TOO_SHORT = f"has a key of under {MIN_KEY_CHARS} characters, which could be guessed"
 
 _REMARK = re.compile(r"(?:^|\s)#.*")
 # What a header can carry, less what would make it a comment, a section, a placeholder, a cell or a setting.
@@ -107,7 +108,9 @@ def _flaw_in(key: str, tenant: str = "", *rest: str) -> str | None:
     first, *others = _DIVIDER.split(key)
     if others and (not tenant or (is_readable(others[-1]) and is_generated(first))):
         return "seems to have : or | in place of the space before its tenant"
-    return KEY_SECOND if may_be_swapped(key, tenant) else why_no_key(key, tenant)
+    if may_be_swapped(key, tenant):
+        return KEY_SECOND
+    return why_no_key(key, tenant) or (TOO_SHORT if len(key) < MIN_KEY_CHARS else None)
 
 
 def read_lines(path: Path) -> dict[int, Line]:
@@ -120,18 +123,14 @@ def read_lines(path: Path) -> dict[int, Line]:
         ) from None
     if listing.flaws:
         raise UserError(
-            f"{path}: {some_of(listing.flaws)}. Write KEY TENANT on each line, and # before a remark."
+            f"{path}: {some_of(listing.flaws)}. Write KEY TENANT on each line, and # before a remark. "
+            "`openssl rand -hex 16` prints a good key."
         )
     if not listing.numbers:
         raise UserError(f"{path} holds no API key. Write one on each line, as KEY or KEY TENANT.")
     if len(listing.numbers) > MAX_KEYS:
         raise UserError(f"{path} has {len(listing.numbers):,} keys, and the limit is {MAX_KEYS:,}.")
     return dict(listing.items())
-
-
-def about_short_keys(lines: Iterable[tuple[int, Line]]) -> str:
-    short = [f"line {number}" for number, line in lines if len(line.key) < GUESSABLE_BELOW_CHARS]
-    return f"Some keys are short enough to guess ({some_of(short)})." if short else ""
 
 
 def read_keys(path: Path) -> dict[str, str]:
@@ -144,7 +143,7 @@ class KeysFile:
 
     def __init__(self, path: Path) -> None:
         self.path, self.tenants, self.problem = path, dict[str, str](), ""
-        self.warning, self.digest = "", b""
+        self.digest = b""
         self._text: str | None = ""
         self._parsed: dict[str, Line] = {}  # By their texts, so that an edit parses only what it changed.
         self._ends_its_lines = False  # Some tools never end the last.
@@ -187,7 +186,7 @@ class KeysFile:
                 else ""
             )
         self.digest = hashlib.sha256(repr(sorted(tenants.items())).encode()).digest()
-        self._text, self.tenants, self.warning = text, tenants, about_short_keys(listing.items())
+        self._text, self.tenants = text, tenants
 
     def _read(self) -> str | None:
         try:

@@ -5,7 +5,7 @@ Anyone could guess those, so none of them is ever a key, wherever it was written
 
 import re
 
-GUESSABLE_BELOW_CHARS = 16
+MIN_KEY_CHARS = 16  # A shorter key can be found from its digest or its id, by trying them all.
 RANDOM_RUN_CHARS = 8  # Of letters and digits. Nearly every generated key has one.
 RANDOM_CHARS = 12  # In all. Even a UUID has so many, and a name such as `b2b-prod-8f3a9c21` has not.
 PASSPHRASE_WORDS = 4
@@ -26,7 +26,7 @@ _OF_HEADERS = _MARKS - {"sk"} | {
 
 def is_readable(text: str) -> bool:
     """Whether it is made of words and short numbers, as no generated key is."""
-    return all(len(run) < GUESSABLE_BELOW_CHARS and _NAME.fullmatch(run) for run in _RUN.findall(text))
+    return all(len(run) < MIN_KEY_CHARS and _NAME.fullmatch(run) for run in _RUN.findall(text))
 
 
 def is_generated(text: str) -> bool:
@@ -60,7 +60,7 @@ def may_be_swapped(key: str, tenant: str) -> bool:
     """Reason enough to have a file's writer look again, but not to refuse a key that is stored."""
     if not _is_like_a_key(tenant):
         return False
-    is_short = len(key) < GUESSABLE_BELOW_CHARS and not _is_marked(key)
+    is_short = len(key) < MIN_KEY_CHARS and not _is_marked(key)
     return is_short or (tenant.startswith("sk-") and not key.startswith(("sk-", "relay-")))
 
 
@@ -68,14 +68,14 @@ def _is_more_of_a_key(word: str, *, than: str) -> bool:
     if not _is_like_a_key(word):
         return word.startswith("sk-") and not _is_marked(than)
     is_a_name = not _is_marked(than) and len(_RUN.findall(than)) < PASSPHRASE_WORDS
-    is_weak = len(than) < GUESSABLE_BELOW_CHARS or not any(map(str.isdigit, than))
-    has_a_long_run = max(map(len, _RUN.findall(word))) >= GUESSABLE_BELOW_CHARS
+    is_weak = len(than) < MIN_KEY_CHARS or not any(map(str.isdigit, than))
+    has_a_long_run = max(map(len, _RUN.findall(word))) >= MIN_KEY_CHARS
     return is_a_name or word.startswith("sk-") or (is_weak and has_a_long_run)
 
 
 def _is_like_a_key(word: str) -> bool:
     random_chars = sum(len(run) for run in _RUN.findall(word) if not _NAME.fullmatch(run))
-    return len(word) >= GUESSABLE_BELOW_CHARS and random_chars >= RANDOM_CHARS
+    return len(word) >= MIN_KEY_CHARS and random_chars >= RANDOM_CHARS
 
 
 def _is_marked(text: str) -> bool:
