@@ -93,6 +93,27 @@ def test_a_front_that_is_removed_while_it_serves_first_gives_up_its_usage(machin
     machines.wait_until(lambda: billed(other) == cut.result())
 
 
+@pytest.mark.parametrize("hung", ["its agent", "all of it"])
+def test_a_front_that_hangs_is_removed_only_once_it_has_stopped(machines, hung):
+    first, other = gateways_of(machines, 2)
+    front = machines.join("front", first.token("--front"), "--front", "--front-processes=1")
+    machines.wait_until(front.is_serving)
+    assert tokens_from(front, 5) == 5
+    agent = psutil.Process(front.process.pid)
+    frozen = [agent, *agent.children(recursive=True)] if hung == "all of it" else [agent]
+    for each in frozen:
+        each.suspend()
+    refused = other.operate("remove", front.name)
+    assert refused.returncode == 1 and "nothing has changed" in refused.stderr and "--force" in refused.stderr
+
+    for each in frozen:
+        each.resume()
+    machines.wait_until(lambda: billed(other) == 5)
+    assert front.name not in other.folder.roster.removed
+    power_off(machines, front)
+    machines.wait_until(lambda: other.operate("remove", front.name).returncode == 0)
+
+
 @pytest.mark.parametrize("count", [3, 2])  # Of two, etcd loses its quorum with either's agent.
 def test_a_gateway_that_serves_while_its_agent_hangs_is_removed_only_once_it_has_stopped(machines, count):
     first, *_, hung = gateways_of(machines, count)

@@ -19,7 +19,6 @@ from msgspec.structs import replace
 
 from relay.agent.accounts_folder import AccountsFolder
 from relay.agent.gossip import Gossiper
-from relay.agent.pausing import FrontsPauses
 from relay.control.joining.client import NoAnswerError, NotFoundError, RefusedError, Registrars
 from relay.gateway.accounts.database import Database, damage_notice, sync, those_set_aside
 from relay.gateway.accounts.limiter import TICK_S, Limiter
@@ -37,7 +36,6 @@ MAX_PAGES = 10_000  # In one exchange.
 ENDING_S = 0.3  # A request's record is written within this time of its reply.
 HAND_OVER_TRIES = 3  # A busy gateway may miss one call.
 PAUSING_S = 60.0  # For a gateway's front and core to stop.
-FRONT_PAUSING_S = 20.0  # For a front alone. It waits less long than this for its usage to be saved.
 
 SILENT = "it does not answer, so what it had not yet copied is missing until it is back"
 UNWRITTEN = "it holds usage in memory that no disk has taken; make room on its disk"
@@ -63,7 +61,6 @@ class Accountant:
         self.folder = AccountsFolder(folder, gossiper.name)
         self.limiter = Limiter(lambda name: gossiper.keys.tenant(name))
         self.pause: Callable[[], bool] = lambda: True  # Stops this gateway for a while. Says whether it has.
-        self.fronts_pauses = FrontsPauses()
         self._unwritten, self._unwritten_s = dict[str, int](), 0.0  # As our core last said, and until when.
 
     @property
@@ -185,22 +182,6 @@ class Accountant:
             problem = f"{machine} did not stop when asked, so its latest usage would be lost"
             raise ApiError(503, "not_confirmed", f"{problem}; send it SIGTERM first") from None
         await self.hand_over(machine)
-
-    async def pause_front(self, machine: str) -> None:
-        """Before it is removed. One that will not stop has no say in that."""
-
-        async def has_paused_for(address: str) -> bool:
-            with suppress(NoAnswerError, RefusedError):
-                return await self._ask(address, "pause-front", bool, {"node": machine})
-            return True
-
-        with suppress(TimeoutError):
-            async with asyncio.timeout(FRONT_PAUSING_S):
-                while True:
-                    theirs = await asyncio.gather(*map(has_paused_for, self._gossiper.answering))
-                    if self.fronts_pauses.ask(machine, time.monotonic()) and all(theirs):
-                        return
-                    await asyncio.sleep(ENDING_S)
 
     async def _has_paused(self, address: str) -> bool:
         try:

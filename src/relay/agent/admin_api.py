@@ -22,6 +22,7 @@ from relay.agent.commands import Commands
 from relay.agent.config import Config
 from relay.agent.draining import Drains
 from relay.agent.etcd_in_use import EtcdInUse
+from relay.agent.front_removal import FrontStopper
 from relay.agent.gossip import Gossiper
 from relay.agent.models import Models
 from relay.agent.state_folder import StateFolder
@@ -64,12 +65,13 @@ class AdminApi:
         etcd: EtcdInUse,
         steward: Steward,
         accountant: Accountant,
+        front_stopper: FrontStopper,
     ) -> None:
         self._accountant, self._commands = accountant, Commands(folder, gossiper, etcd)
         self._drains = Drains(self._commands, gossiper, etcd, folder.gateway)
         self._models = Models(gossiper, steward, self._commands)
         self._config = Config(gossiper, self._models, steward.files, self._commands)
-        self._gossiper, self._own_file, self.fronts_pauses = gossiper, own_file, accountant.fronts_pauses
+        self._gossiper, self._own_file, self.front_stopper = gossiper, own_file, front_stopper
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
     def routes(self, check_caller: Callable[[web.Request], Holder]) -> list[web.RouteDef]:
@@ -148,8 +150,8 @@ class AdminApi:
     async def _remove(self, caller_of: Callable[[web.Request], Holder], request: web.Request) -> object:
         """Not under `/admin`, since it takes a gateway's certificate, and no key."""
         body, caller = await _body(request, _Removal), machine_of(caller_of(request).name)
-        for_usage = () if body.force else (self._accountant, self._drains)
-        await removal.remove(self._commands, self._gossiper, body.node, caller, *for_usage)
+        guard = None if body.force else removal.UsageGuard(self._accountant, self._drains, self.front_stopper)
+        await removal.remove(self._commands, self._gossiper, body.node, caller, guard)
         return body
 
     async def _list_config(self, _: web.Request) -> object:
@@ -244,7 +246,7 @@ class AdminApi:
         return self._accountant.pause()
 
     async def _pause_front(self, request: web.Request) -> object:
-        return self.fronts_pauses.ask((await _body(request, _Node)).node, time.monotonic())
+        return await self.front_stopper.ask((await _body(request, _Node)).node)
 
     async def _records(self, request: web.Request) -> object:
         return await self._accountant.own_parts(await _body(request, RecordsQuery))

@@ -18,6 +18,7 @@ from relay.agent.etcd_in_use import Chore, EtcdInUse, Persist
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.etcd_tunnel import tunnel
 from relay.agent.first_keys import is_stray
+from relay.agent.front_removal import FrontStopper
 from relay.agent.gossip import Gossiper
 from relay.agent.lost_specs import LostSpecs
 from relay.agent.machine import GatewayPorts, HttpApi, Machine
@@ -143,6 +144,7 @@ class GatewayServices:
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys, editions=frozenset({EDITION})))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
+        pool_status = PoolStatus(self._api.url(LOOPBACK), self.gossiper, self._registrars)
         admin = AdminApi(
             folder,
             self.gossiper,
@@ -150,8 +152,8 @@ class GatewayServices:
             self._etcd_in_use,
             self.steward,
             self.accountant,
+            FrontStopper(self.gossiper, self._registrars, pool_status.linked_fronts),
         )
-        pool_status = PoolStatus(self._api.url(LOOPBACK), self.gossiper, self._registrars)
         registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin, pool_status)
         context = folder.registrar.server_context(clients=folder.worker.authority)
         await stack.enter_async_context(registrar.listening(listeners.bind, self.ports.registrar, context))

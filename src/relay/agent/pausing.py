@@ -1,33 +1,12 @@
 """Stops a gateway or a front that is about to be removed, so that its usage is saved while it is believed."""
 
 import asyncio
-import math
 import time
 from collections.abc import Sequence
 
 from relay.agent.child import POLL_S, Child
 
 PAUSE_S = 20.0  # After it was last asked. If it has not been removed by then, it serves again.
-HEARD_S = 5.0  # A front's agent that runs calls for news much more often than this.
-
-
-class FrontsPauses:
-    """Nobody can call a machine with only a front. So it is asked in its news, and answers in its calls."""
-
-    def __init__(self) -> None:
-        self._asked_s: dict[str, float] = {}
-        self._running_s: dict[str, float] = {}  # When each last said that it had not stopped.
-
-    def ask(self, machine: str, now_s: float) -> bool:
-        """Whether it has stopped by now, or does not call this gateway."""
-        self._asked_s[machine] = now_s
-        return now_s > self._running_s.get(machine, -math.inf) + HEARD_S
-
-    def is_asked(self, machine: str, now_s: float) -> bool:
-        return now_s < self._asked_s.get(machine, -math.inf) + HEARD_S
-
-    def hear(self, machine: str, now_s: float, *, has_stopped: bool) -> None:
-        self._running_s[machine] = -math.inf if has_stopped else now_s
 
 
 class Pause:

@@ -8,12 +8,14 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import httpx
+import msgspec
 from aiohttp import web
 
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import NotYetError
 from relay.control.joining.cell_gateways import gateways_of
 from relay.control.joining.client import NoAnswerError, Registrars
+from relay.gateway.monitoring.status import Status
 from relay.gateway.own_key import OwnKey
 from relay.transport.http_client import AsyncClient
 
@@ -33,6 +35,13 @@ class PoolStatus:
             return web.Response(body=await ask(pool), content_type="application/json")
 
         return [web.get("/status", answer)]
+
+    async def linked_fronts(self) -> list[str]:
+        """Those that have a link to this gateway's core. None, if that cannot be asked."""
+        with suppress(NotYetError, msgspec.DecodeError):
+            status = msgspec.json.decode(await self._ask_own_front(""), type=Status)
+            return [node.name for node in status.nodes if node.role == "front"]
+        return []
 
     async def _ask_its_gateways(self, pool: str) -> bytes:
         holders = gateways_of(self._gossiper.roster, pool)

@@ -177,7 +177,7 @@ class Registrar:
     async def _news(self, request: web.Request) -> web.Response:
         name = self._identify(request, FRONTS_TOO).name
         if said := request.query.get("has_stopped"):
-            self._admin.fronts_pauses.hear(machine_of(name), time.monotonic(), has_stopped=said == str(True))
+            self._admin.front_stopper.hear(machine_of(name), has_stopped=said == str(True))
 
         def news() -> News:
             self._identify(request, FRONTS_TOO)  # It may have been removed since.
@@ -194,7 +194,7 @@ class Registrar:
         wants_witness = machine not in gossiper.roster.machines or gossiper.awaited_workers
         sealed = b"" if wants_witness or self._host.lost_specs.asked_for else self._seal().digest
         silent = [gateways[name].address for name in gossiper.silent]
-        must_pause = self._admin.fronts_pauses.is_asked(machine, time.monotonic())
+        must_pause = self._admin.front_stopper.is_asked(machine)
         return replace(self._host.news(machine), sealed=sealed, silent=silent, must_pause=must_pause)
 
     async def _access(self, request: web.Request) -> web.Response:

@@ -4,49 +4,61 @@ A gateway that runs could be removing this one, so that takes the lock, unless i
 needs etcd, which may have lost its quorum with the very gateways that are to be removed.
 """
 
-from contextlib import nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
+from typing import NamedTuple
 
 from relay.agent.accounts import Accountant
 from relay.agent.admin import removal_of
 from relay.agent.commands import Commands
 from relay.agent.draining import Drains
+from relay.agent.front_removal import FrontStopper
 from relay.agent.gossip import Gossiper
 from relay.control.joining.roster import machine_of
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 
-_FORCE = "To remove it all the same, add --force"
+
+class UsageGuard(NamedTuple):
+    """What keeps a removal from losing usage. One that is forced does without."""
+
+    accountant: Accountant
+    drains: Drains
+    front_stopper: FrontStopper
 
 
 async def remove(
-    commands: Commands,
-    gossiper: Gossiper,
-    node: str,
-    caller: str,
-    accountant: Accountant | None = None,
-    drains: Drains | None = None,
+    commands: Commands, gossiper: Gossiper, node: str, caller: str, guard: UsageGuard | None
 ) -> None:
-    """`caller` is the machine on which the command was given. Raises ApiError or UserError.
-
-    Unless it is forced, it has the last two, and a gateway or a front that runs first gives up its usage.
-    """
+    """`caller` is the machine on which the command was given. Raises ApiError or UserError."""
     if (name := machine_of(node)) not in gossiper.roster.everyone:
         await commands.sync()
     change = removal_of(node, gossiper.roster)
-    takes_turn = accountant is not None and await gossiper.answers(name)
-    is_silent = name in gossiper.roster.current_gateways and not takes_turn
-    if drains and is_silent and await drains.has_a_core(name):
-        why = f"{name} still serves, but its agent does not answer, so its latest usage would be lost"
-        raise ApiError(503, "not_confirmed", f"nothing has changed: {why}; stop it first. {_FORCE}")
-    async with commands.exclusively() if takes_turn else nullcontext():
+    is_running_gateway = guard is not None and await gossiper.answers(name)
+    if guard and name in gossiper.roster.current_gateways and not is_running_gateway:
+        with _as_refusal():
+            await _check_silent_gateway(guard, name)
+    async with commands.exclusively() if is_running_gateway else nullcontext():
         if caller in gossiper.roster.removed:
             raise UserError(f"nothing has changed: {caller} has just been removed")
-        if accountant and takes_turn and name != gossiper.name:
-            try:
-                await accountant.take_over(name)
-            except ApiError as error:
-                why = f"nothing has changed: {error}. {_FORCE}"
-                raise ApiError(error.status, error.code, why) from None
-        if accountant and name in gossiper.roster.fronts:
-            await accountant.pause_front(name)
+        with _as_refusal():
+            if guard and is_running_gateway and name != gossiper.name:
+                await guard.accountant.take_over(name)
+            if guard and name in gossiper.roster.fronts:
+                await guard.front_stopper.stop(name)
         await commands.confirm(change)
+
+
+async def _check_silent_gateway(guard: UsageGuard, name: str) -> None:
+    if await guard.drains.has_a_core(name):
+        why = f"{name} still serves, but its agent does not answer, so its latest usage would be lost"
+        raise ApiError(503, "not_confirmed", f"{why}; stop it first")
+
+
+@contextmanager
+def _as_refusal() -> Iterator[None]:
+    try:
+        yield
+    except ApiError as error:
+        why = f"nothing has changed: {error}. To remove it all the same, add --force"
+        raise ApiError(error.status, error.code, why) from None
