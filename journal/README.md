@@ -194,6 +194,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 
 ## The API
 
+- [A resume by tokens alone guesses nothing](resume-by-tokens-alone.md). Where its tokens do not say how its answer began, it gets an error.
 - [Five dialects, one request path](one-request-path.md). The Responses and Messages APIs are rewritten as chats, and
   one incremental parser reads tool calls.
 - [One table of fields](fields-and-histories.md). A request's settings are strict, and nothing in its history is refused.

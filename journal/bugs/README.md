@@ -163,7 +163,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W366](w366-settings-in-config-json.md) | Sampling settings in `config.json` were dropped | mended |  |
 | [W368](w368-llama-cpp-chunks-had-no-fingerprint.md) | Llama.cpp's streams had their fingerprint only at the end | mended |  |
 | [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | mended |  |
-| [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | **partly mended** |  |
+| [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
 | [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | **open** |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | **open** |  |
 | [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | **partly mended** |  |
@@ -226,7 +226,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W1031](w1031-new-arbiter-forgot-the-minute.md) | A gateway that joined let a tenant's minute begin again | mended | yes |
 | [W1070](w1070-charged-for-a-drains-tokens.md) | A drain charged a slowed stream's limit for all of its `max_tokens` | mended | yes |
 | [W1041](w1041-later-members-dropped.md) | A comment or a missing comma dropped an object's later members | **partly mended** | yes |
-| [W1042](w1042-call-resumed-across-the-upgrade.md) | A call that is resumed across the upgrade from 0.5 has its start twice | **open** |  |
+| [W1042](w1042-call-resumed-across-the-upgrade.md) | A call that is resumed across the upgrade from 0.5 has its start twice | mended |  |
 | [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended | yes |
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | **open** |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
@@ -292,7 +292,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H69](h69-catching-up-in-one-piece.md) | A stage followed up to 4,096 costly tokens without a pause | mended |  |
 | [H56](h56-reset-ends-the-agent.md) | Interrupting one gateway ended its agent, and all of `relay up` | mended |  |
 | [H57](h57-more-logprobs-than-tokens.md) | A commit with more log-probabilities than tokens failed its request with a traceback | mended |  |
-| [H75](h75-resume-needs-a-fingerprint.md) | A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone | **open** |  |
+| [H75](h75-resume-needs-a-fingerprint.md) | A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone | mended |  |
 | [H90](h90-front-drops-its-own-links.md) | Large grammars made a front drop every link, and ended other tenants' streams | mended |  |
 | [H100](h100-drain-stopped-the-service.md) | `relay drain` could stop the service | mended |  |
 | [H101](h101-idle-pages-fill-a-container.md) | Workers that shared a container could fill it with idle pages | mended |  |

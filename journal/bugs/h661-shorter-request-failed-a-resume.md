@@ -16,7 +16,7 @@ That of [W662](w662-resume-took-a-shorter-requests-prompt.md).
 
 ## Test
 
-`tests/gateway/test_origins.py`.
+A `resume` [no longer asks the accounts](../resume-by-tokens-alone.md), so this code and its test are gone.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A `resume` whose answer is unknown asks again for 5 s.
 
 ## Test
 
-The last of `tests/gateway/test_resume_checks.py`.
+A `resume` [no longer asks the accounts](../resume-by-tokens-alone.md), so this code and its test are gone. Such a chat ends `cache_too_small` unless it sends its fingerprint.
 
 ## Cost
 

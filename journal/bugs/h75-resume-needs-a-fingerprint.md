@@ -1,6 +1,6 @@
 # H75: A stream whose prompt was cut to a small cache cannot be resumed by its tokens alone
 
-State: open
+State: mended. The promise was narrowed, since no fix can exist
 
 ## How it showed
 
@@ -14,12 +14,14 @@ It is the cost of mending [W75](w75-resume-of-a-cut-prompt.md), which gave wrong
 
 One was made, and undone. The accounts name each answer by its prompt as it was cut, so a `resume` could be given the cut of the one such answer that they knew.
 But they cannot tell it from an identical request that began on another cluster, or just before its gateway died. That resume got the wrong prompt, and a 200.
-It also broke P169, which promises this 400. P26 and P169 cannot both hold here, and we keep the one that never answers wrongly. Send the stream's `system_fingerprint` with the `resume`.
+It also broke P169, which promises this 400. P26 and P169 cannot both hold here, and we keep the one that never answers wrongly.
+
+P26 [now says](../resume-by-tokens-alone.md) that under `-1` a `resume` needs its `system_fingerprint`, whatever sizes the cache has had.
 
 ## Test
 
-`tests/known_issues/test_resuming.py` is expected to fail. `tests/gateway/test_truncation.py` expects the 400 for the same two cases.
+`tests/gateway/test_truncation.py` expects the 400.
 
 ## Cost
 
-None.
+A prompt that was never cut needs the fingerprint too.

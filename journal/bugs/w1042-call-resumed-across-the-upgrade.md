@@ -1,6 +1,6 @@
 # W1042: A call that is resumed across the upgrade from 0.5 has its start twice
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -13,14 +13,13 @@ The parts joined into `{"cmd": "rm -r project"cmd": "rm -r project/build", "n": 
 
 ## Fix
 
-None was built. The request is byte for byte that of a client whose stream began on 0.6, and which needs all the arguments.
-Refusing both would break P173 and P175 on every cluster that has ever run 0.5. Undoing W932 would bring back a worse bug.
-A `resume` with its `system_fingerprint` names its version, and an error's `committed` and `relay.client` send that.
+The request is byte for byte that of a client whose stream began on 0.6, and which needs all the arguments. So both get a 400: once a call has begun, a `resume` needs its `system_fingerprint`, which names its version.
+That [narrows P173 and P175](../resume-by-tokens-alone.md). Undoing W932 would have brought back a worse bug.
 
 ## Test
 
-`test_a_call_that_was_cut_on_the_last_release_is_refused_or_joins`, in `tests/known_issues/test_cut_calls.py`, is expected to fail.
+`test_once_a_call_has_begun_a_resume_needs_the_fingerprint`, in `tests/gateway/test_resume_checks.py`.
 
 ## Cost
 
-None.
+A client that keeps only token ids must keep the fingerprint too, or ask again. An error's `committed` and `relay.client` already send it.

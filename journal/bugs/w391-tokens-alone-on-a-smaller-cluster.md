@@ -1,6 +1,6 @@
 # W391: a chat that is resumed by its tokens alone on a smaller cluster ends `length` early
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -12,21 +12,14 @@ Nothing in the request says what room its answer began with, and the tokens are 
 
 ## Fix
 
-The same request must end `length` on the cluster that began it, so a cluster has to know which answers it began. Its accounts already did. Each line of usage now has the size that its reply's fingerprint had (`gateway/accounts/origins.py`).
-A `resume` by tokens alone that may fill the cache asks for it, and goes on as if it had brought that fingerprint. One that the accounts do not know is owed the model's whole context, and so ends `cache_too_small`.
+Such a `resume` is owed all the room that it could have had, so it ends `cache_too_small` if it fills the KV cache. That [narrows P26](../resume-by-tokens-alone.md).
 
-That also mends what [W42](w42-new-setting-cuts-an-answer.md) cost: an answer that began under the smaller cache ends `length`, though the cluster once had a larger.
+The first fix looked the room up in the accounts. It took a resume from another cluster for an identical request that had begun on this one, and so could still end `length` early.
 
 ## Test
 
-`test_a_chat_that_began_elsewhere_is_not_given_this_clusters_room_even_by_a_second_resume`, and the first of `tests/agent/test_shrunken_cache.py`.
+`test_tokens_alone_are_not_given_the_room_of_an_identical_request_even_by_a_second_resume`, in `tests/gateway/test_resume_checks.py`, and the first of `tests/agent/test_shrunken_cache.py`.
 
 ## Cost
 
-An index on the accounts, and one question to a core. An answer whose gateway died before its first line reached another gets `cache_too_small` where `length` was right.
-
-## What is left
-
-If one tenant sent the same request, seed included, to both clusters, the resume is taken for the one that began here, and ends `length` where that did.
-No fix is possible. The two resumes are the same bytes, sent to a cluster in the same state, and P26 demands `length` for the one that began here.
-`tests/known_issues/test_resuming.py` has the expected failure.
+An answer that began under this very cache gets the error where `length` was right. With its fingerprint it still ends `length`.

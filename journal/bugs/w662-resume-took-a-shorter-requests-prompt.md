@@ -16,7 +16,7 @@ Each line has its `max_tokens`, and only those with the same count.
 
 ## Test
 
-The last of `tests/gateway/test_truncation.py`.
+A `resume` [no longer asks the accounts](../resume-by-tokens-alone.md), so this code and its test are gone.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # W75: A stream whose prompt was cut to a small cache was resumed from another prompt
 
-State: mended.
+State: mended. The record of sizes has since given way to [a refusal of every such `resume`](../resume-by-tokens-alone.md).
 
 ## How it showed
 

@@ -168,8 +168,7 @@ def test_the_core_decides_whose_key_opens_what(fronted):
         (Ask(1, (KEY,), "/status"), 403),
         (Ask(1, (KEY,), "/admin/keys"), 403),
         (Ask(1, (KEY,), "/gossip", "POST"), 404),
-        (Ask(1, (KEY,), "contexts", "PUT", body=b"77"), 503),
-        (Ask(1, (KEY,), "contexts", body=bytes(PART_BYTES)), 413),
+        (Ask(1, (KEY,), "/health", body=bytes(PART_BYTES)), 413),
         (Ask(1, (), "/health", body=b"a", has_more=True), 413),
     ],
 )
@@ -217,7 +216,6 @@ def test_its_certificate_opens_nothing_of_workers_etcd_or_the_roster_even_once_r
         "access",
         "readmit",
         "admin/keys",
-        "contexts",
     ):
         assert links.ask(credentials, path, {}).status_code == 403, path
     assert not any(

@@ -72,11 +72,13 @@ def test_a_new_setting_does_not_make_a_cut_answer_look_finished(machines: Machin
 
     words = 100
     words += room - 8 - chat(max_tokens=1)["usage"]["prompt_tokens"]
-    (whole,) = chat(return_token_ids=True)["choices"]
-    resume = {"token_ids": whole["token_ids"][:2]}
+    first = chat(return_token_ids=True)
+    (whole,) = first["choices"]
+    tokens_alone = {"token_ids": whole["token_ids"][:2]}
+    resume = tokens_alone | {"system_fingerprint": first["system_fingerprint"]}
     (rest,) = chat(return_token_ids=True, resume=resume)["choices"]
     assert (rest["token_ids"], rest["finish_reason"]) == (whole["token_ids"][2:], "length")
-    assert chat(resume=resume, user="began elsewhere")["error"]["code"] == "cache_too_small"
+    assert chat(resume=tokens_alone)["error"]["code"] == "cache_too_small"
 
 
 def test_a_cut_prompt_is_resumed_as_it_was_cut_under_a_larger_cache(machines: Machines, model: Path) -> None:

@@ -1,9 +1,7 @@
 """A gateway's request path in this process, over a ring that gives the tokens which a test chooses."""
 
 import asyncio
-import math
 import time
-from collections import defaultdict
 from collections.abc import Sequence
 from functools import cache
 
@@ -24,7 +22,6 @@ from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.gateway.monitoring.shared_counts import SharedCounts
-from relay.gateway.protocol.details import tenants_digest
 from relay.placement.record import Reason
 
 END = 0  # The toy's end-of-text.
@@ -60,30 +57,6 @@ async def _check_schema(question: bytes) -> str | None:
     return flaw_under_schema(question)
 
 
-class History:
-    """Implements `ContextHistory`."""
-
-    lag_s = 0.0
-
-    def __init__(self) -> None:
-        self._contexts, self._sizes = set[int](), defaultdict(set)
-
-    async def record_context(self, context: int) -> None:
-        self._contexts.add(context)
-
-    async def past_contexts(self) -> set[int]:
-        return self._contexts
-
-    async def began_under(self, digest: str, max_tokens: int) -> int | None:
-        return max(self._sizes[digest, max_tokens], key=lambda size: size or math.inf, default=None)
-
-    def on_report(self, report) -> None:
-        for line in report.lines:
-            if not line.resumed_tokens:
-                key = tenants_digest(line.digest, report.tenant), line.detail.max_tokens
-                self._sizes[key].add(line.detail.began_under)
-
-
 class ScriptedGateway:
     """The model writes `tokens`, whatever the prompt or the grammar."""
 
@@ -91,7 +64,7 @@ class ScriptedGateway:
         self.model, self.tokens = model, list[int]()
         self.coming_slots: Sequence[int] = ()  # Of rings that are heard of only as a stream is accepted.
         self.age_s = 0.0  # Of each request, once it has been parsed. An old one has a slow ring.
-        self.ring_count, self.cache_slots, self._history = 0, (), History()
+        self.ring_count, self.cache_slots = 0, ()
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
         self.check_schema = _check_schema
         self._admissions = AdmissionControl(self, model.context)
@@ -118,7 +91,7 @@ class ScriptedGateway:
         return True
 
     def report(self, report, bill) -> None:
-        self._history.on_report(report)
+        pass
 
     async def serve(self, path: str, body: bytes, send) -> None:
         has_ended, self.out_of_time, self.has_closed_a_stream = (asyncio.Event() for _ in range(3))
@@ -133,7 +106,7 @@ class ScriptedGateway:
                 has_ended.set()
 
         try:
-            request = await fitted(self._parsed(path, body), self.model.name, self._admissions, self._history)
+            request = fitted(self._parsed(path, body), self._admissions.context)
             self._admissions.check_share(request)
             request = self._admissions.with_room(request)
             choices = make_choices(request, self.model)

@@ -18,7 +18,7 @@ from relay.gateway.api.truncation import fitted
 from relay.gateway.cores import Cores
 from relay.gateway.errors import ApiError
 from tests.gateway.conversations import CHECKPOINT, HELLO, allows, check_room_in_a_cache_of_64, parse
-from tests.gateway.scripted import History, ScriptedGateway
+from tests.gateway.scripted import ScriptedGateway
 
 SCHEMA = {"type": "object", "additionalProperties": {"type": "integer"}, "not": {"required": ["c"]}}
 FORMAT = {"type": "json_schema", "schema": SCHEMA}
@@ -108,9 +108,7 @@ def test_the_echo_of_a_prompt_that_is_cut_to_the_cache_is_what_was_kept(gateway)
     parsed = ROUTES["/v1/completions"].prepare(json.dumps(body).encode(), gateway.model, None)
     model = opened(gateway.model, open_preprocessor(lambda: gateway.model))
 
-    cut = asyncio.run(
-        model.with_echoes_cut(asyncio.run(fitted(parsed, "toy", AdmissionControl(gateway, 64), History())))
-    )
+    cut = asyncio.run(model.with_echoes_cut(fitted(parsed, AdmissionControl(gateway, 64).context)))
 
     assert cut.prompts[0].echo == gateway.model.decode(body["prompt"][-60:])
 

@@ -172,4 +172,5 @@ def test_a_resumed_stream_delivers_the_same_calls(gateway_for, text, kept):
         (choice,) = gateway.http.post("/v1/chat/completions", json=body | fields).json()["choices"]
         return choice["finish_reason"], choice["message"].get("tool_calls", [])[-1:]
 
-    assert calls(resume={"token_ids": gateway.tokens[:kept]}) == calls() != ("stop", [])
+    resume = {"token_ids": gateway.tokens[:kept], "system_fingerprint": gateway.model.system_fingerprint}
+    assert calls(resume=resume) == calls() != ("stop", [])

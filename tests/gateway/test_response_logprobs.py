@@ -52,7 +52,8 @@ def test_they_are_the_texts_whether_whole_streamed_or_resumed(served, parts):
         whole, gateway.tokens = gateway.tokens, gateway.tokens[:cut]
         first, committed = until_it_stalls(gateway)
         gateway.tokens = whole
-        for resume in committed, {"token_ids": whole[:cut]}:
+        is_in_a_call = "<tool_call>" in gateway.model.decode(whole[:cut])
+        for resume in [committed] if is_in_a_call else [committed, {"token_ids": whole[:cut]}]:
             rest = gateway.gpt.responses.create(**ASK, extra_body={"seed": 1, "resume": resume})
             assert first + reported(rest) == expected
 

@@ -1,13 +1,13 @@
 """A `resume` goes on only with its own model, and with the room that its answer began with."""
 
-from unittest.mock import AsyncMock
-
 import pytest
 
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.writers import EventWriter
+from tests.gateway.calls import TAGGED, tool, written
+from tests.gateway.calls import gateway_for as gateway_for
 from tests.gateway.conversations import CHECKPOINT
-from tests.gateway.scripted import History, ScriptedGateway, ScriptedStream
+from tests.gateway.scripted import ScriptedGateway, ScriptedStream
 
 CHAT = "/v1/chat/completions"
 BODY = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 500, "seed": 1}
@@ -127,16 +127,15 @@ def test_llama_cpps_first_chunk_has_the_fingerprint_to_resume_with(gateway):
     assert gateway.model.system_fingerprint in reply.text.split("\n\n")[0]
 
 
-def test_a_resume_by_tokens_alone_passes_its_room_on_to_the_next(gateway):
+def test_tokens_alone_are_not_given_the_room_of_an_identical_request_even_by_a_second_resume(gateway):
     gateway.cache_slots = [256]
     gateway.http.post(CHAT, json=BODY)
-    committed = gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7]}}).json()["error"][
-        "committed"
-    ]
+    error = gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7]}}).json()["error"]
+    room = gateway.terms.room_slots
 
-    gateway.http.post(CHAT, json=BODY | {"resume": committed})
+    gateway.http.post(CHAT, json=BODY | {"resume": error["committed"]})
 
-    assert gateway.terms.room_slots == 256
+    assert gateway.terms.room_slots == room > 500
 
 
 def test_a_chat_that_comes_before_any_ring_is_known_has_the_room_of_the_one_that_takes_it(gateway):
@@ -147,11 +146,23 @@ def test_a_chat_that_comes_before_any_ring_is_known_has_the_room_of_the_one_that
     assert gateway.terms.room_slots == 0 and reply.text.count("_cut256") == reply.text.count("fp_") > 2
 
 
-def test_a_resume_waits_for_its_answers_line_to_come_from_another_gateway(gateway, monkeypatch):
-    monkeypatch.setattr(History, "lag_s", 600)
-    monkeypatch.setattr(History, "began_under", AsyncMock(side_effect=[None, 256]))
-    gateway.cache_slots = [256]
+@pytest.mark.parametrize("is_streamed", [True, False])
+def test_once_a_call_has_begun_a_resume_needs_the_fingerprint(gateway_for, is_streamed):
+    (gateway := gateway_for(TAGGED)).says(written(TAGGED, [("f", {"cmd": "rm -r the/build/of/last/week"})]))
+    body = BODY | {"tools": [tool(required=["cmd"])], "stream": is_streamed}
+    alone = {"token_ids": gateway.tokens[:-12]}
+    named = alone | {"system_fingerprint": gateway.model.system_fingerprint}
 
-    gateway.http.post(CHAT, json=BODY | {"resume": {"token_ids": [7]}})
+    refused, served = (gateway.http.post(CHAT, json=body | {"resume": each}) for each in (alone, named))
 
-    assert gateway.terms.room_slots == 256
+    assert refused.status_code == 400 and "system_fingerprint" in refused.json()["error"]["message"]
+    assert served.status_code == 200 and "the/build/of/last/week" in served.text
+
+
+def test_tokens_alone_are_enough_before_a_call_and_once_the_answer_has_ended(gateway_for):
+    (gateway := gateway_for(TAGGED)).says("Let me look. " + written(TAGGED, [("f", {"cmd": "ls"})]))
+    body = BODY | {"tools": [tool(required=["cmd"])]}
+
+    for tokens in gateway.tokens[:2], gateway.tokens:
+        reply = gateway.http.post(CHAT, json=body | {"resume": {"token_ids": tokens}})
+        assert reply.json()["choices"][0]["finish_reason"] == "tool_calls"

@@ -35,23 +35,11 @@ def test_a_stream_resumes_from_the_prompt_that_it_began_with(gateway, began_unde
     assert reply["system_fingerprint"] == committed["system_fingerprint"]
 
 
-@pytest.mark.parametrize(
-    ("served_under", "resumed_under", "kept"),
-    [
-        ([128, 256], 200, 99),
-        ([], 128, 99),
-        ([64], 64, None),
-        ([64], 128, None),
-        ([64, 128], 128, None),
-        ([64, 80], 80, None),
-        ([64], CHECKPOINT.config.context, None),
-        ([64, CHECKPOINT.config.context], 64, None),
-    ],
-)
-def test_a_resume_by_its_tokens_alone_is_refused_if_a_past_size_would_cut_its_prompt(
-    gateway, served_under, resumed_under, kept
+@pytest.mark.parametrize("served_under", [[], [64], [128], [64, CHECKPOINT.config.context]])
+@pytest.mark.parametrize("resumed_under", [64, 128, CHECKPOINT.config.context])
+def test_a_resume_by_its_tokens_alone_is_refused_since_nothing_says_where_its_prompt_was_cut(
+    gateway, served_under, resumed_under
 ):
-    gateway.tokens = [7, 8, 9, 10]
     for slots in served_under:
         gateway.cache_slots = [slots]
         gateway.http.post("/v1/completions", json=BODY).raise_for_status()
@@ -59,28 +47,15 @@ def test_a_resume_by_its_tokens_alone_is_refused_if_a_past_size_would_cut_its_pr
 
     reply = gateway.http.post("/v1/completions", json=BODY | {"resume": {"token_ids": [7]}})
 
-    if kept:
-        assert reply.json()["choices"][0]["prompt_token_ids"] == PROMPT[-kept:]
-    else:
-        assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]
-
-
-def test_tokens_alone_are_refused_if_their_prompt_may_have_been_cut_and_nothing_says_whether(gateway):
-    gateway.http.post("/v1/completions", json=BODY | {"user": "another"}).raise_for_status()
-
-    reply = gateway.http.post("/v1/completions", json=BODY | {"resume": {"token_ids": [7]}})
-
     assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]
 
 
-def test_a_shorter_request_with_the_same_prompt_does_not_say_where_this_ones_was_cut(gateway):
-    gateway.cache_slots = [101]
-    gateway.http.post("/v1/completions", json=BODY | {"max_tokens": 1}).raise_for_status()
-    gateway.http.post("/v1/completions", json=BODY | {"user": "another"}).raise_for_status()
+def test_a_prompt_that_is_cut_to_a_given_length_is_resumed_by_its_tokens_alone(gateway):
+    body = BODY | {"truncate_prompt_tokens": 50, "resume": {"token_ids": [7]}}
 
-    reply = gateway.http.post("/v1/completions", json=BODY | {"resume": {"token_ids": [7]}})
+    (choice,) = gateway.http.post("/v1/completions", json=body).json()["choices"]
 
-    assert reply.status_code == 400 and "system_fingerprint" in reply.json()["error"]["message"]
+    assert (choice["prompt_token_ids"], choice["token_ids"]) == (PROMPT[-50:], [8, 9, 10])
 
 
 @pytest.mark.parametrize("began_under", [64, 128])

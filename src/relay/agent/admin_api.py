@@ -8,7 +8,6 @@ gateway forwards to them what an admin key sends it. A route that changes anythi
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -103,31 +102,12 @@ class AdminApi:
                 for verb, path, route in table
             ),
             web.post("/remove", _handler(partial(self._remove, check_caller), check_caller)),
-            web.post("/contexts", _handler(self._contexts, check_caller)),
             web.post("/books", _handler(self._books, check_caller)),
             web.post("/pause", _handler(self._pause, check_caller)),
             web.post("/pause-front", _handler(self._pause_front, check_caller)),
             web.post("/records", _handler(self._records, check_caller)),
             web.post("/limits", _handler(self._limits, check_caller)),
         ]
-
-    async def _contexts(self, request: web.Request) -> object:
-        """For a gateway's own use. It records a new one, or else learns of all that are confirmed."""
-        if new := await request.json():
-            await self._confirm_context(int(new))
-        else:
-            await self._commands.sync()
-            if 2 * len(self._gossiper.silent) > len(self._gossiper.roster.current_gateways):
-                raise ApiError(503, "catching_up", "most of the gateways do not answer")
-        return self._gossiper.roster.fitted_contexts
-
-    async def _confirm_context(self, context: int) -> None:
-        """Once for the cluster, so that a gateway which outlives the others can go on using it."""
-        if context not in self._gossiper.roster.confirmed_contexts:
-            await self._commands.confirm(Roster(fitted_contexts=frozenset({context})))
-            with suppress(OSError):  # It holds, and is saved later.
-                self._gossiper.merge(Roster(confirmed_contexts=frozenset({context})))
-            await self._gossiper.spread()
 
     async def _list_models(self, _: web.Request) -> object:
         await self._commands.sync()

@@ -33,7 +33,6 @@ def gateway(
     from relay.control.host import RealHost
     from relay.control.orders import OrdersFile
     from relay.gateway.access import AgentsWord
-    from relay.gateway.accounts.origins import Origins
     from relay.gateway.accounts.tabs import Accounts
     from relay.gateway.core import run_core
     from relay.gateway.keys import ApiKeys
@@ -49,5 +48,4 @@ def gateway(
     )
     pools = Pools(host, GatewaySettings(name, site, advertise, emulated), OrdersFile(orders))
     accounts = Accounts(name, accounts_dir)
-    origins = Origins(accounts_dir, accounts.book)
-    uvloop.run(run_core(host, pools, ApiKeys(api, port, word), word, accounts, origins, drain_s))
+    uvloop.run(run_core(host, pools, ApiKeys(api, port, word), word, accounts, drain_s))

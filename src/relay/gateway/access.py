@@ -6,7 +6,7 @@ It comes from the agent's memory, by way of the registrar, and so does not depen
 import asyncio
 import itertools
 import time
-from collections.abc import Callable, Set
+from collections.abc import Callable
 
 import httpx
 import msgspec
@@ -16,8 +16,6 @@ from relay.control.joining.keyring import Keyring, Offer
 from relay.control.joining.messages import ACCESS_HELD_S, Access
 from relay.gateway.accounts.limiter import Call, Ruling
 from relay.gateway.accounts.pages import Books
-from relay.gateway.errors import NOT_SERVING, ApiError
-from relay.placement.record import Reason
 from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials
 
@@ -25,7 +23,6 @@ RETRY_S = 0.1
 TIMEOUT_S = 10.0
 SILENT_S = 1.5 * ACCESS_HELD_S  # An agent that works has answered by then.
 ASK_ANOTHER_S = 0.2  # While it is silent.
-CONTEXTS_TIMEOUT_S = 30.0
 BOOKS_TIMEOUT_S = 4.0
 
 
@@ -34,7 +31,6 @@ class AgentsWord:
         self.access, self.keys = Access("the gateway is starting"), Keyring()
         self.has_opened = asyncio.Event()
         self._credentials, self._heard_s, self._others_demand_keys = credentials, 0.0, False
-        self._recorded_contexts, self._asking = set[int](), asyncio.Lock()
         self.http = AsyncClient(
             base_url=f"https://{registrar}",
             verify=credentials.registrar_context(),
@@ -119,27 +115,3 @@ class AgentsWord:
             return msgspec.json.decode(reply.raise_for_status().content, type=Books)
         except (httpx.HTTPError, msgspec.DecodeError) as error:
             raise OSError(error) from None
-
-    async def record_context(self, context: int) -> None:
-        if context not in self._recorded_contexts:
-            await self._ask_about_contexts(context)
-
-    async def past_contexts(self) -> Set[int]:
-        return msgspec.json.decode(await self._ask_about_contexts(None), type=frozenset[int])
-
-    async def _ask_about_contexts(self, new: int | None) -> bytes:
-        """One at a time, so that clients cannot take all of the agent's connections."""
-        try:
-            async with asyncio.timeout(CONTEXTS_TIMEOUT_S), self._asking:
-                if new in self._recorded_contexts:
-                    return b""
-                reply = await self.http.post("/contexts", json=new or 0, timeout=None)
-                reply.raise_for_status()
-                self._recorded_contexts |= {new} if new else set()
-                return reply.content
-        except (httpx.HTTPError, OSError):
-            problem = (
-                "too few gateways answer to agree on where truncate_prompt_tokens: -1 cuts. Give it a number"
-            )
-            advice = "." if new else ", or resume with the stream's system_fingerprint."
-            raise ApiError(503, Reason.UNAVAILABLE.value, f"{NOT_SERVING}{problem}{advice}") from None

@@ -15,7 +15,6 @@ from relay.control.host import RealHost
 from relay.gateway.access import AgentsWord
 from relay.gateway.accounts.courier import Courier
 from relay.gateway.accounts.limits import Limits
-from relay.gateway.accounts.origins import Origins
 from relay.gateway.accounts.tabs import Accounts
 from relay.gateway.core_routes import CoreRoutes
 from relay.gateway.desk import ModelLimits, RealDesk, open_form_checker
@@ -41,7 +40,6 @@ async def run_core(
     keys: ApiKeys,
     word: AgentsWord,
     accounts: Accounts,
-    origins: Origins,
     drain_s: float,
 ) -> None:
     """Returns after SIGTERM once its streams have ended or moved, or after SIGINT once its own front has."""
@@ -64,7 +62,7 @@ async def run_core(
 
     def desk_for(pool: OpenPool) -> RealDesk:
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)
-        routes = CoreRoutes(pool.rings, word, limits.context, status, registry, origins)
+        routes = CoreRoutes(pool.rings, word, limits.context, status, registry)
         return RealDesk(
             pool.rings, keys, limits, form_checker, routes.answer, accounts, tenants_limits, pool.facts.name
         )

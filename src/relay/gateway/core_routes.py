@@ -10,9 +10,8 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, gener
 
 from relay.control.joining.keyring import OPERATOR
 from relay.gateway.access import AgentsWord
-from relay.gateway.accounts.origins import Origins
 from relay.gateway.errors import ApiError, not_serving
-from relay.gateway.interface import ADMIN_PREFIX, CONTEXTS_PATH, ORIGINS_PATH, Problem
+from relay.gateway.interface import ADMIN_PREFIX, Problem
 from relay.gateway.monitoring.status import Status
 from relay.gateway.protocol.messages import Answer, Ask
 from relay.gateway.rings import Rings
@@ -29,10 +28,9 @@ class CoreRoutes:
         most_context: int,
         status: Callable[[str], Status | None],
         registry: CollectorRegistry,
-        origins: Origins,
     ) -> None:
         self._rings, self._word, self._most_context = rings, word, most_context
-        self._status, self._registry, self._origins = status, registry, origins
+        self._status, self._registry = status, registry
         self._turn = asyncio.Lock()
 
     async def answer(self, ask: Ask, tenant: str | None) -> Answer:
@@ -41,10 +39,6 @@ class CoreRoutes:
             if problem := self._rings.problem:
                 raise not_serving(problem, to_operator=tenant in (None, OPERATOR))  # With no keys, all are.
             return _json(ask, {"status": "ok", "max_model_len": self._context})
-        if ask.path == CONTEXTS_PATH:
-            return _json(ask, await self._contexts(ask))
-        if ask.path == ORIGINS_PATH and ask.body.isdigit():
-            return _json(ask, await self._origins.began_under(ask.query, int(ask.body)))
         if ask.path.startswith(ADMIN_PREFIX) and {".", ".."}.isdisjoint(ask.path.split("/")):
             return await self._ask_agent(ask)  # Dots would lead to its other routes.
         async with self._turn:  # Each takes milliseconds, so only one runs in a pass of the event loop.
@@ -67,15 +61,6 @@ class CoreRoutes:
         if query.keys() == {"pool"}:
             return await self._ask_agent(ask)
         raise not_serving(Problem("this gateway is between two models"), to_operator=False)
-
-    async def _contexts(self, ask: Ask) -> object:
-        if ask.method == "GET":
-            return await self._word.past_contexts()
-        # It goes into the roster, so a front's word for it is not enough.
-        if ask.body not in (b"%d" % slots for slots in self._rings.cache_slots):
-            raise not_serving(Problem("the KV cache has just changed its size; try again"), to_operator=False)
-        await self._word.record_context(int(ask.body))
-        return None
 
     async def _ask_agent(self, ask: Ask) -> Answer:
         try:

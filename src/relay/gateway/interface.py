@@ -9,8 +9,6 @@ from relay.ring.messages import TraceEvent
 
 ADMIN_PREFIX = "/admin/"
 MAX_ADMIN_BYTES = 64 * 2**20  # Enough to import as many keys as a cluster may have.
-CONTEXTS_PATH = "contexts"  # Not a client's. By it a front asks a core about `api.truncation`'s history.
-ORIGINS_PATH = "origins"  # Likewise.
 
 
 class Problem(NamedTuple):

@@ -46,8 +46,6 @@ class Roster(Struct, frozen=True, omit_defaults=True):
     successors: dict[str, Gateway] = {}
     etcd_choice: EtcdChoice = EtcdChoice()
     longest_context: int = 0  # That any gateway has shown. An answer that is resumed may have begun with it.
-    fitted_contexts: frozenset[int] = frozenset()  # KV caches' sizes, under which a prompt may have been cut.
-    confirmed_contexts: frozenset[int] = frozenset()  # Those of them that most gateways are known to have.
     fronts: dict[str, str] = {}  # As `machines`, for those that run only a front. They witness nothing.
     catalog: Catalog = Catalog()
     editions: frozenset[int] = frozenset()  # That its gateways have had.
@@ -64,8 +62,6 @@ class Roster(Struct, frozen=True, omit_defaults=True):
             successors=greatest(self.successors, other.successors),
             etcd_choice=max(self.etcd_choice, other.etcd_choice),
             longest_context=max(self.longest_context, other.longest_context),
-            fitted_contexts=self.fitted_contexts | other.fitted_contexts,
-            confirmed_contexts=self.confirmed_contexts | other.confirmed_contexts,
             fronts=greatest(self.fronts, other.fronts),
             catalog=self.catalog.merge(other.catalog),
             editions=self.editions | other.editions,

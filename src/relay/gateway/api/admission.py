@@ -53,6 +53,7 @@ class AdmissionControl:
         """With the context that its answers must fill, to end with `length` short of their limit.
 
         Where a KV cache sets that, the reply's fingerprint says so, and a `resume` brings it back.
+        One by tokens alone is owed all the room that it could have had, so no KV cache ends it with `length`.
         """
         self.check_room(request)
         needed = self._needed_slots(request)
@@ -66,9 +67,6 @@ class AdmissionControl:
         context = request.cut_to or self.context
         began_under = context if request.cut_to or context < needed else None
         return replace(request, room_slots=min(needed, context), began_under=began_under)
-
-    def may_fill_cache(self, request: ParsedRequest) -> bool:
-        return max(self.cluster.cache_slots, default=0) < self._needed_slots(request)
 
     def began_under(self, request: ParsedRequest, room_slots: int) -> int | None:
         """As in `ParsedRequest`, for one whose room a core has had to say."""

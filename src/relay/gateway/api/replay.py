@@ -19,6 +19,8 @@ NOT_ITS_TOKENS = "has tokens that this model would not have written for this req
 NO_TOKENS_TO_CHECK = (
     "needs its stream's system_fingerprint, since another model may have given its first scores"
 )
+# The same tokens release more or less of a call in other versions, and no replay shows which the client had.
+INSIDE_A_CALL = "needs its stream's system_fingerprint, since a tool call has begun among these tokens"
 REPLAY_TERMS = Terms(queued_s=None, was_queued=True)  # A resumed stream is never refused for a wait.
 _FIRST = -(2**31)  # Among its tenant's.
 

@@ -21,7 +21,7 @@ from relay.gateway.api.choice import PIECE_TOKENS, Choice, Piece
 from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.receipts import Receipt
-from relay.gateway.api.replay import NO_TOKENS_TO_CHECK, REPLAY_TERMS, check_replay, replay_of
+from relay.gateway.api.replay import INSIDE_A_CALL, NO_TOKENS_TO_CHECK, REPLAY_TERMS, check_replay, replay_of
 from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.tools.checks import SchemaCheck
@@ -162,6 +162,8 @@ class RequestHandler(Response):
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
         if self._request.is_by_tokens_alone:
+            if choice.calls and not choice.has_ended:
+                raise bad_field("resume", INSIDE_A_CALL)
             await self._begin_check(choice, keys, trusted=0)
         elif self._request.scored_tokens and not self._request.has_fingerprint:
             raise bad_field("resume", NO_TOKENS_TO_CHECK, "fingerprint_mismatch")

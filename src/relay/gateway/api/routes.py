@@ -32,7 +32,7 @@ from relay.gateway.api.request_handler import RequestHandler
 from relay.gateway.api.send_buffer import DirectResponse
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import flaw_under_schema
-from relay.gateway.api.truncation import ClustersHistory, fitted
+from relay.gateway.api.truncation import fitted
 from relay.gateway.errors import not_serving
 from relay.gateway.interface import DRAINING
 from relay.gateway.protocol.messages import Ask
@@ -144,11 +144,10 @@ class Api:
                 whole.headers.update(ignored_header(parsed.ignored))
                 return whole
             assert route.reply is not None
-            if parsed.truncation or parsed.is_by_tokens_alone:
+            parsed = fitted(parsed, admissions.context)
+            if parsed.cut_to:
                 admissions.check_share(parsed)
-                with model.in_use(), admissions.counting(parsed):  # It may wait for the other gateways.
-                    history = ClustersHistory(admissions.cluster, request.scope["keys"])
-                    parsed = await fitted(parsed, model.facts.name, admissions, history)
+                with admissions.counting(parsed):  # It may wait for a helper.
                     parsed = await model.with_echoes_cut(parsed)
             admissions.check_share(parsed)
             parsed = admissions.with_room(parsed)
