@@ -17,6 +17,43 @@ or is put back to its earlier disk. The machines that start have the same bytes 
 must, they serve in the second. So a gateway waits for every other that it knows of, and for any that a worker knows of
 ([L2](bugs/l2-old-disk-acts-alone.md)), and can do no more. A counter in hardware or in an outside service would be a witness, and Relay has neither.
 
+## A gateway that reaches no witness
+
+The witness may also live, and be out of reach. A gateway that is cut off, or restarts on an old disk while its only spare is off, hears just what one hears whose
+other machines are gone for good. That one must go on serving (P78, P297), so this one takes a revoked key, or renews a removed machine, until it meets a machine that knows
+([S411](bugs/s411-out-of-reach-of-every-witness.md)). Serving only with a majority would end it, and would let the loss of two gateways in three stop every request.
+
+## A key that 0.3 deleted, in a backup of its file
+
+0.3 kept only the last text of its keys, so nothing records that a key was ever in it. A file with such a key and a file with a new key give Relay the same
+input, and the second must be taken ([S410](bugs/s410-old-copies-bring-keys-back.md)). `relay keys revoke -` ends such a key for good.
+
+## A keys file that is half written at a start
+
+`KEY ac` is the whole file of the tenant `ac`, as many stores of secrets write it, and also what a writer of `KEY acme` has written so far. A file with no last line break must be
+taken (P187), so both are ([S412](bugs/s412-half-written-at-the-start.md)). The whole line holds within a second of its end. Half a key works only if it has 16 characters.
+
+## A front is trusted
+
+Usage is what clients were told (P113), and only the front that holds their sockets knows that. A front that lies sends the same messages as one that was
+killed with a reply unsent, or that carried a stream from a lost core ([S385](bugs/s385-a-front-can-misreport.md)). Likewise a core cannot tell a job that is run again from one whose
+last core was cut off, and a limit must not cut that one ([S386](bugs/s386-a-grant-can-be-used-again.md)). No check would protect a tenant in any case: the front has seen its key.
+
+## A flood of callers with no key
+
+Until its bytes have been read, a tenant's connection is like each of the flood's. Until a core has judged it, so is a key that the front has not seen, from the flood's own address
+([S730](bugs/s730-keyless-flood-holds-up-tenants.md)). Each waits its turn, for about 2 s in our trial. A firewall or a proxy, which sees the real addresses first, can do more.
+
+## A quoted call
+
+The formats of calls have no escapes, so a whole call that an answer shows as an example has the same tokens as one that the model means. Models write prose around both
+([W420](bugs/w420-quoted-call-is-a-call.md)).
+
+## A value with no type, in the formats with tags
+
+These formats write a string without quotes, so `"12"` and `12` are the same tokens. If the parameter's schema allows both, nothing says which was meant
+([W421](bugs/w421-untyped-value-in-tags.md)). To fail such calls would also fail every `null` of an optional string.
+
 ## A file of keys that looks just like an edit
 
 A text that only lacks the newest keys is what an operator writes to delete them. It is also what `cp` of a backup leaves, or a writer that is killed at the end of a

@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was mended, which test shows it, and what the fix cost. Most were found at `bdec4ca`.
 The letter is the class, worst first: **L**ost data, a **W**rong answer, a **H**ang or an outage, **S**ecurity, speculation's **F**loor, other
-promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someone who did not write it has tried to break it.
+promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left of it [can have no fix](../limits.md), and the manual says so. A fix has been *attacked* if someone who did not write it has tried to break it.
 
 | bug | what happened | state | attacked |
 |---|---|---|---|
@@ -164,8 +164,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W368](w368-llama-cpp-chunks-had-no-fingerprint.md) | Llama.cpp's streams had their fingerprint only at the end | mended |  |
 | [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | mended |  |
 | [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
-| [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | **open** |  |
-| [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | **open** |  |
+| [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | a limit |  |
+| [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | a limit |  |
 | [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | **partly mended** |  |
 | [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | **open** |  |
 | [W367](w367-replace-moves-the-commit.md) | `relay model replace` by a Hub id with no revision took the newest commit | mended |  |
@@ -455,17 +455,17 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S303](s303-scaled-out-gateway-opens-alone.md) | After scaling out, a gateway on an old disk opened alone and took a revoked key | mended |  |
 | [S306](s306-costs-with-no-bound.md) | A front, a schema or a large body could cost more than its bound | mended |  |
 | [S410](s410-old-copies-bring-keys-back.md) | A key that was deleted under 0.3 or 0.4 can come back from a copy of that time | **open** |  |
-| [S411](s411-out-of-reach-of-every-witness.md) | A gateway that reaches no machine which knows of a revocation or a removal goes on without it | **open** |  |
-| [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | **open** |  |
+| [S411](s411-out-of-reach-of-every-witness.md) | A gateway that reaches no machine which knows of a revocation or a removal goes on without it | a limit |  |
+| [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | a limit |  |
 | [S413](s413-short-keys-can-be-guessed.md) | A short imported key can be found from its digest | mended |  |
 | [S378](s378-another-port-dropped-the-keys.md) | `relay serve` with another `--port` served anyone | mended |  |
 | [S460](s460-own-key-goes-to-any-listener.md) | The local operator's key goes to whatever listens on the port | mended |  |
 | [S461](s461-damaged-secret-gave-a-known-key.md) | An emptied `operator-secret` gave an operator's key that anyone could work out | mended |  |
-| [S385](s385-a-front-can-misreport.md) | A front that is taken over can misreport usage | **open** |  |
-| [S386](s386-a-grant-can-be-used-again.md) | A front that is taken over can run an admitted job again for a day | **partly mended** |  |
+| [S385](s385-a-front-can-misreport.md) | A front that is taken over can misreport usage | a limit |  |
+| [S386](s386-a-grant-can-be-used-again.md) | A front that is taken over can run an admitted job again for a day | mended |  |
 | [S511](s511-swapped-pair-with-a-marked-name.md) | `key-bank sk-…` made the tenant's name a key | mended |  |
 | [S512](s512-forced-removal-needed-etcd.md) | `relay remove --force` of a running gateway was refused without etcd | mended |  |
-| [S730](s730-keyless-flood-holds-up-tenants.md) | A caller with no key could hold up every tenant | **partly mended** | yes |
+| [S730](s730-keyless-flood-holds-up-tenants.md) | A caller with no key could hold up every tenant | a limit | yes |
 | [S731](s731-reset-connections-fill-a-front.md) | Connections that were reset filled a front's memory | mended |  |
 | [S732](s732-half-written-once-and-for-ever.md) | After a start on a half-written keys file, every later half line was a key | mended |  |
 | [S1053](s1053-a-prefix-passed-for-part-of-a-key.md) | `relay keys revoke -` exited 0 for a key that grep or diff had given a prefix | mended | yes |

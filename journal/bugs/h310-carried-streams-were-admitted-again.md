@@ -23,5 +23,5 @@ That core accepts it at once. A front's bare word that a stream is carried now c
 ## Cost
 
 A hash of each job at its core, and a message for each queued stream 16 times in `--max-queue-s`.
-A front that is taken over can run an admitted job again for a day, from any tokens, once at a time on each core, even after its key is revoked. That counts against the tenant's limits, but is not refused by them.
+A front that is taken over could run an admitted job again, even after its key was revoked. So a revoked key's stream is no longer carried ([S386](s386-a-grant-can-be-used-again.md)).
 Fronts and cores of different editions exchange only greetings, so there is no code for protocol 10's `Start`.

@@ -1,6 +1,6 @@
 # S385: A front that is taken over can misreport usage
 
-State: open
+State: a limit. See [the limits](../limits.md#a-front-is-trusted).
 
 ## How it showed
 
@@ -24,7 +24,7 @@ Nor would a cap protect a tenant: the front has its key, and can spend real toke
 
 ## Test
 
-`tests/known_issues/test_usage.py` is expected to fail.
+None: it is what `docs/fronts.md` says of a front.
 
 ## Cost
 

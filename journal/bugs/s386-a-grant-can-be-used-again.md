@@ -1,6 +1,6 @@
 # S386: A front that is taken over can run an admitted job again for a day
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -16,15 +16,18 @@ A front could also send any text as the stream's committed tokens, and so have n
 
 Each core remembers where a carried stream went on from. The grant is then good there only for those tokens and more, and for 32 runs from one place. An honest front's tokens only grow, and it gives up after nine losses.
 
-The rest has no fix. A core that is cut off may finish a job whose tokens never reach the front. The next core must take that stream on, whatever has become of its key or limit (P114, P213),
-and it sees just what a lying front would show it. So each life of each core can be made to go on with one text of that job, within its `max_tokens`. `relay remove` shuts the front out.
+A core also refuses a grant whose key has been revoked. An honest stream of that key then ends with `invalid_api_key` and its prefix, which is billed, so P110 no longer covers it.
+That undoes a part of [H310](h310-carried-streams-were-admitted-again.md) on purpose: the two fronts send the same messages, and the operator has said that the key must end.
 
-Two more designs were worked through, and neither was built. A core could refuse a grant once it has had that request's last report. That would pass the test below and stop nobody, since such a front need only withhold the report.
-And grants could last minutes, and be renewed while their streams are open. But a core must renew one whatever has become of its key, so that front could renew its own, and an honest stream would lose its grant in a long outage.
+A tenant's limits are still not checked, since a limit never cuts a stream (P114, P213). That is [a limit](../limits.md#a-front-is-trusted): each life of each core can be made to go on with one text of a job whose key is in use, within its `max_tokens`.
+
+Two more designs were worked through, and neither was built. A core could refuse a grant once it has had that request's last report. That would stop nobody, since such a front need only withhold the report.
+And grants could last minutes, and be renewed while their streams are open. But that front could renew its own, and an honest stream would lose its grant in a long outage.
 
 ## Test
 
-`test_a_grant_carries_its_stream_only_onwards` and the next, in `tests/gateway/test_grants.py`. The rest is expected to fail in `tests/known_issues/test_usage.py`.
+`test_a_grant_carries_its_stream_only_onwards` and `test_a_grant_ends_with_its_keys_revocation`, in `tests/gateway/test_grants.py`, and
+`test_a_revoked_keys_stream_ends_with_its_prefix_when_it_loses_its_core`, in `tests/agent/test_fronts.py`.
 
 ## Cost
 

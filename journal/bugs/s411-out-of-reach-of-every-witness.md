@@ -1,6 +1,6 @@
 # S411: A gateway that reaches no machine which knows of a revocation or a removal goes on without it
 
-State: open
+State: a limit. See [the limits](../limits.md#a-gateway-that-reaches-no-witness).
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Likewise a gateway that is cut off cannot tell that from the loss of the others,
 
 ## Test
 
-`tests/known_issues/test_keys.py` is expected to fail.
+`test_a_lone_gateway_opens_without_a_silent_worker_that_it_does_not_need`, in `tests/agent/test_roster.py`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # S412: A keys file that is half written as its gateway starts gives a key half of its tenant's name
 
-State: open
+State: a limit. See [the limits](../limits.md#a-keys-file-that-is-half-written-at-a-start).
 
 ## How it showed
 
@@ -18,7 +18,7 @@ A writer that lives is done long before the gateway opens, and the whole line ho
 
 ## Test
 
-`tests/known_issues/test_keys.py` is expected to fail.
+`test_a_last_line_with_no_line_break_is_taken_at_a_start_and_mended_by_its_end`, in `tests/gateway/test_keys_file.py`.
 
 ## Cost
 

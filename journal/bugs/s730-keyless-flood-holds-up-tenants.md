@@ -1,6 +1,6 @@
 # S730: A caller with no key could hold up every tenant
 
-State: partly mended
+State: a limit. See [the limits](../limits.md#a-flood-of-callers-with-no-key).
 
 ## How it showed
 
@@ -19,7 +19,7 @@ What is left cannot be told from the flood. A key's first request, and a `/healt
 
 ## Test
 
-`tests/gateway/test_keyless_floods.py`. The rest is expected to fail in `tests/known_issues/test_keys.py`.
+`tests/gateway/test_keyless_floods.py`.
 
 ## Cost
 

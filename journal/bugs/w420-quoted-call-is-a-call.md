@@ -1,6 +1,6 @@
 # W420: A whole call that an answer quotes is a call
 
-State: open. No reader can fix it.
+State: a limit. See [the limits](../limits.md#a-quoted-call).
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The quote and the call are the same tokens, so any rule gets one of them wrong. 
 
 ## Test
 
-`test_a_call_that_an_answer_quotes_is_not_made`, in `tests/known_issues/test_ambiguous_outputs.py`, is expected to fail.
+`test_a_whole_call_that_an_answer_quotes_is_a_call`, in `tests/gateway/test_ambiguous_calls.py`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # W421: In the formats with tags, a value with no type may change its type
 
-State: open. No reader can fix it.
+State: a limit. See [the limits](../limits.md#a-value-with-no-type-in-the-formats-with-tags).
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Both values are the same tokens. [W39](w39-values-in-tags.md) tried the other re
 
 ## Test
 
-`test_a_string_of_digits_in_tags_stays_a_string`, in `tests/known_issues/test_ambiguous_outputs.py`, is expected to fail.
+`test_digits_in_tags_are_a_number_unless_their_parameter_is_only_a_string`, in `tests/gateway/test_ambiguous_calls.py`.
 
 ## Cost
 

@@ -127,6 +127,25 @@ def test_nor_the_restart_of_every_core(fronted):
     assert harmed(calls, TOKENS) == []
 
 
+def test_a_revoked_keys_stream_ends_with_its_prefix_when_it_loses_its_core(fronted):
+    key, core = fronted.far.operate("keys", "create", "dora").stdout.strip(), fronted.near.child("gateway")
+    with connect(fronted.front.url, key) as http:
+        fronted.machines.wait_until(lambda: status_for(fronted.near, key) == 200)
+        stream = Reading(http, max_tokens=900).until(1)
+        (stage := fronted.far.child("worker")).suspend()  # So that the stream cannot finish first.
+        try:
+            assert revoke_key(fronted.far, key).returncode == 0
+            fronted.machines.wait_until(lambda: status_for(fronted.far, key) == 401)
+            core.kill()
+            stream.until()
+        finally:
+            stage.resume()
+
+    assert stream.error and stream.error["code"] == "invalid_api_key"
+    assert stream.error["committed"]["token_ids"] == stream.tokens == reference(len(stream.tokens))
+    fronted.machines.wait_until(lambda: has_ended(core))
+
+
 def test_its_processes_share_a_port_and_their_counts_and_one_that_dies_is_replaced(fronted):
     def served() -> float:
         with connect(fronted.front.url, fronted.admin_key) as http:

@@ -67,6 +67,17 @@ def test_a_gateway_that_is_only_down_is_awaited_by_one_that_restarts_at_its_addr
     assert list(roster.reachable_gateways) == ["a"]
 
 
+def test_a_lone_gateway_opens_without_a_silent_worker_that_it_does_not_need() -> None:
+    roster = Roster(machines={"only": "", "silent": ""}, gateways={"only": Gateway(1, "here", "")})
+    catching_up, problems = CatchUp("only", is_new=False, needs_company=False), []
+
+    for _ in range(PATIENCE_ROUNDS):
+        catching_up.on_round(roster)
+        problems.append(catching_up.problem(roster))
+
+    assert all(problems[:-1]) and problems[-1] is None
+
+
 def after_homecoming(name: str, *starts: tuple[str, str]) -> Roster:
     roster = after_starts(*starts, (name, "here"))
     return roster.merge(roster.homecoming(name))

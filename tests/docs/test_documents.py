@@ -21,6 +21,7 @@ DOCUMENTS = [
 ]
 ENTRIES = sorted(ROOT.glob("journal/*.md"))
 BUGS = sorted(ROOT.glob("journal/bugs/*.md"))
+UNMENDED = ("open", "partly mended")
 
 
 def missing_files(text: str, folder: Path) -> list[str]:
@@ -93,13 +94,13 @@ def test_the_journal_lists_every_entry():
 
 
 def state_of(bug: Path) -> str | None:
-    found = re.search(r"^State: \**(open|partly mended|mended)", bug.read_text(), re.MULTILINE)
+    found = re.search(r"^State: \**(open|partly mended|mended|a limit)", bug.read_text(), re.MULTILINE)
     return found and found[1]
 
 
 def test_every_bug_is_in_the_index_and_each_open_one_in_the_readme():
     index, readme = (ROOT / "journal/bugs/README.md").read_text(), (ROOT / "README.md").read_text()
-    unmended = [bug for bug in BUGS if state_of(bug) not in ("mended", None)]
+    unmended = [bug for bug in BUGS if state_of(bug) in UNMENDED]
 
     assert [bug.name for bug in BUGS if f"]({bug.name})" not in index] == ["README.md"]
     assert [bug.name for bug in unmended if f"](journal/bugs/{bug.name})" not in readme] == []
@@ -113,9 +114,17 @@ def test_the_index_has_each_bugs_own_state_and_just_the_open_ones_are_expected_t
     assert {file: state for _, file, state in rows} == {
         bug.name: state_of(bug) for bug in BUGS if bug.name != "README.md"
     }
-    assert {name for name, _, state in rows if state != "mended"} == set(
+    assert {name for name, _, state in rows if state in UNMENDED} == set(
         re.findall(r'known_issue\(\s*"([A-Z]\d+)', tests)
     ) | {figure.bug for figure in FIGURES}
+
+
+def test_a_bug_that_is_called_a_limit_is_among_the_limits():
+    limits = (ROOT / "journal/limits.md").read_text()
+
+    assert [
+        bug.name for bug in BUGS if state_of(bug) == "a limit" and f"](bugs/{bug.name})" not in limits
+    ] == []
 
 
 def test_stale_names_are_noticed():

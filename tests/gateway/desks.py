@@ -1,11 +1,14 @@
 """A core's desk, and a front's request to it."""
 
+from collections.abc import Iterable
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
 
 from relay.backend.interface import Sampling
+from relay.control.joining.keyring import Keyring, digest_of
+from relay.control.joining.messages import Access
 from relay.control.plan import View
 from relay.gateway.desk import ModelLimits, RealDesk
 from relay.gateway.keys import ApiKeys
@@ -21,11 +24,12 @@ START = Start(1, (KEY,), Job("anyone", (1, 2), 9, Sampling(1, prompt_logprobs=1)
 
 @pytest.fixture
 def desk_with(tmp_path):
-    def desk(keys: str, accounts=None) -> RealDesk:
+    def desk(keys: str, accounts=None, revoked: Iterable[str] = ()) -> RealDesk:
         (path := tmp_path / "keys").write_text(f"{keys}\n")
         rings, api = SimpleNamespace(view=View()), ApiOptions(api_keys=path)
+        word = SimpleNamespace(keys=Keyring.of(revoked=map(digest_of, revoked)), access=Access(None))
         return RealDesk(
-            rings, ApiKeys(api, 1), ModelLimits(100, 100), None, None, accounts, MagicMock(), "toy"
+            rings, ApiKeys(api, 1, word), ModelLimits(100, 100), None, None, accounts, MagicMock(), "toy"
         )
 
     return desk

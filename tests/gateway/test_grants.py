@@ -23,12 +23,25 @@ def grant(desk_with) -> Grant:
 
 
 @pytest.mark.parametrize("keys", [f"{KEY} renamed", f"{KEY}0 acme"], ids=["renamed", "rotated"])
-def test_a_carried_stream_stays_its_tenants_whatever_becomes_of_its_key(desk_with, grant, keys):
+def test_a_carried_stream_stays_its_tenants_whatever_becomes_of_the_file(desk_with, grant, keys):
     scored = replace(START.job, sampling=Sampling(1))
 
     found = desk_with(keys).grant_for(FRONT, replace(START, job=scored, committed=(5,), grant=grant))
 
     assert found == grant and found.tenant == "acme"
+
+
+@pytest.mark.parametrize("keys", [(KEY,), ()], ids=["shown", "withheld"])
+def test_a_grant_ends_with_its_keys_revocation(desk_with, grant, keys):
+    with pytest.raises(ApiError, match="has been revoked"):
+        desk_with(f"{KEY} acme", revoked=[KEY]).grant_for(FRONT, replace(START, keys=keys, grant=grant))
+
+
+def test_a_revoked_key_beside_the_one_that_was_taken_ends_no_stream(desk_with):
+    desk, start = desk_with(f"{KEY} acme", revoked=[f"{KEY}0"]), replace(START, keys=(f"{KEY}0", KEY))
+    grant = desk.grant_for(FRONT, start)
+
+    assert desk.grant_for(FRONT, replace(start, grant=grant)) == grant
 
 
 @pytest.mark.parametrize(
@@ -88,6 +101,6 @@ def test_a_grant_lapses(grant):
 def test_a_report_is_billed_to_the_tenant_that_was_admitted(desk_with, grant, keys):
     report = replace(report_of("serial"), keys=(KEY,), grant=grant)
 
-    asyncio.run(desk_with(keys, accounts := AsyncMock()).on_report(FRONT, report))
+    asyncio.run(desk_with(keys, accounts := AsyncMock(), revoked=[KEY]).on_report(FRONT, report))
 
     assert accounts.on_report.call_args.args[1].tenant == "acme"

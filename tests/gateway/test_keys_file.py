@@ -315,7 +315,16 @@ def test_a_key_is_not_taken_under_half_of_its_tenants_name(tmp_path: Path) -> No
     assert gateway.tenants("sk-third-0123456789") == ["carol"]
 
 
-def test_nor_is_one_after_the_file_was_half_written_at_the_start(tmp_path: Path) -> None:
+def test_a_last_line_with_no_line_break_is_taken_at_a_start_and_mended_by_its_end(tmp_path: Path) -> None:
+    gateway = Gateway(tmp_path, f"{GENERATED} ac")
+    assert gateway.tenants(GENERATED) == ["ac"]
+
+    gateway.save(f"{GENERATED} acme\n")
+
+    assert gateway.tenants(GENERATED) == ["acme"]
+
+
+def test_half_a_key_is_not_taken_after_the_file_was_half_written_at_the_start(tmp_path: Path) -> None:
     gateway = Gateway(tmp_path, BOTH[:-2])
     gateway.save(BOTH)
 

@@ -8,18 +8,6 @@ from tests.gateway.delivery import FAILS, call_of, delivered
 from tests.known_issues.marks import known_issue
 
 
-@known_issue("W420")
-def test_a_call_that_an_answer_quotes_is_not_made(gateway_for):
-    answer = f"A call would look like this:\n{call_of(TAGGED, {'p': 'a'})}"
-
-    assert delivered(gateway_for(TAGGED), answer, TEXT, "auto") == []
-
-
-@known_issue("W421")
-def test_a_string_of_digits_in_tags_stays_a_string(gateway_for):
-    assert delivered(gateway_for(XML), call_of(XML, {"p": "12"}), {}, "auto") == [{"p": "12"}]
-
-
 @known_issue("W422")
 @pytest.mark.parametrize(
     ("schema", "value"),

@@ -1,10 +1,8 @@
 """Usage that is billed twice, or not at all."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
-from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -13,13 +11,10 @@ from relay.control.joining.tenants import Tenant
 from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.limiter import Call, Limiter, Use
 from relay.gateway.accounts.totals import Counts
-from relay.gateway.desk import RealDesk
-from relay.gateway.errors import ApiError
 from tests.gateway.billed import bill as bill
-from tests.gateway.billing import Gateways, report_of, save, total
-from tests.gateway.desks import FRONT, KEY, START
+from tests.gateway.billing import Gateways, total
 from tests.gateway.desks import desk_with as desk_with
-from tests.gateway.old_pages import ACME, plain_pages
+from tests.gateway.old_pages import plain_pages
 from tests.known_issues.marks import known_issue
 
 pytestmark = pytest.mark.untimed
@@ -44,28 +39,6 @@ def test_a_prompt_is_not_read_again_and_again_for_nothing(bill: Bill) -> None:
             await (last := await cluster.ask(resume=last.resume())).generate(1).end()
 
     assert bill(story).prompt_tokens > 10
-
-
-@known_issue("S385")
-def test_a_front_cannot_bill_tokens_that_no_ring_made(bill: Bill) -> None:
-    async def story(cluster: Gateways) -> None:
-        with cluster.cores[0].metering(START, ACME, Tenant("acme")):
-            pass
-        await save(cluster.cores[0], report_of(START.label.serial))
-
-    assert bill(story).output_tokens == 0
-
-
-@known_issue("S386")
-def test_a_finished_job_cannot_be_run_again_once_its_key_is_revoked(
-    desk_with: Callable[..., RealDesk],
-) -> None:
-    grant = desk_with(f"{KEY} acme").grant_for(FRONT, START)
-    revoked = desk_with(f"{KEY}0 other", AsyncMock())
-    asyncio.run(revoked.on_report(FRONT, replace(report_of(START.label.serial), grant=grant)))
-
-    with suppress(ApiError):
-        assert not revoked.grant_for(FRONT, replace(START, grant=grant))
 
 
 @known_issue("W521")

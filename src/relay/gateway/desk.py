@@ -1,7 +1,7 @@
 """What a core decides about each request of a front: whose it is, whether it may run, and any answer.
 
-A front is trusted with nothing. So this takes the tenant from the key or from a core's grant, and holds every
-job to the limits that an honest front has already held it to.
+A front is believed only about what its clients were sent. So this takes the tenant from the key or from a
+core's grant, and holds every job to the limits that an honest front has already held it to.
 """
 
 import hashlib
@@ -118,6 +118,8 @@ class RealDesk:
         asked, shown = (start.label.serial, start.choice, digest_of_job(start.job)), start.grant
         is_good = shown and shown.admits(*asked, time.time()) and shown.is_sealed(self._secret)
         if shown and is_good and self._carried.may_go_on(shown, start.committed):
+            if shown.key and self._keys.is_revoked(shown.key):
+                raise ApiError(401, "invalid_api_key", "The API key of this request has been revoked.")
             return shown
         of_key, key = self.tenant_of(front, start.keys, JOBS_PATH), self._keys.id_among(start.keys)
         tenant = start.job.tenant if of_key is None else of_key

@@ -95,12 +95,15 @@ class ApiKeys:
             log.warning("keys", notice=GUESSABLE.format(key_id))
         return None
 
-    def id_among(self, keys: Iterable[str]) -> str | None:
-        """That of the first which is, or was, a key. Anything else may be a secret of the client's."""
-        for digest in map(digest_of, keys):
-            if self._look_up(digest, "") or digest in self.of_cluster.shard(digest).refused:
-                return id_of(digest)
-        return None
+    def id_among(self, keys: Sequence[str]) -> str | None:
+        """That of the first which is a key, or else was one. Anything else may be a client's own secret."""
+        digests = [digest_of(key) for key in keys if len(key) >= MIN_KEY_CHARS]
+        in_use = [digest for digest in digests if self._look_up(digest, "")]
+        ended = [digest for digest in digests if digest in self.of_cluster.shard(digest).refused]
+        return next(map(id_of, in_use + ended), None)
+
+    def is_revoked(self, key_id: str) -> bool:
+        return any(digest.startswith(key_id) for digest in self.of_cluster.shard(key_id).refused)
 
     def _look_up(self, digest: str, path: str) -> Issue | None:
         if digest == self._own:

@@ -1,8 +1,8 @@
 """A *grant* is a core's word that it has admitted one stream, and for whom. No I/O.
 
-The front keeps it, and shows it to any core that it carries the stream to, which then checks neither the key
-nor the tenant's limits again. It is sealed with a secret that only gateways have, so a front can make none,
-nor use one for another job.
+The front keeps it, and shows it to any core that it carries the stream to, which then checks only that its
+key has not been revoked, and not the tenant's limits. It is sealed with a secret that only gateways have, so
+a front can make none, nor use one for another job.
 """
 
 import hashlib
