@@ -184,7 +184,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W491](w491-an-empty-resume-counted-again.md) | A resume with no token counted again | mended |  |
 | [W492](w492-a-resume-behind-many-alike.md) | A resume counted again if 32 shorter requests of its prompt came between | mended |  |
 | [W493](w493-identical-streams-that-break-twice.md) | Identical streams that each break twice are billed too much | mended |  |
-| [W521](w521-long-answers-passed-the-limit.md) | Long answers passed a limit on tokens by up to twice | **partly mended** | yes |
+| [W521](w521-long-answers-passed-the-limit.md) | Long answers passed a limit on tokens by up to twice | mended |  |
 | [W570](w570-an-ended-stream-held-its-place.md) | A stream that had ended held its place at a lost core | mended |  |
 | [W602](w602-a-move-drops-the-override.md) | Moving a model dropped `--override-generation-config` in silence | mended |  |
 | [W612](w612-flags-for-a-removed-model.md) | Flags for a removed model did nothing, in silence | mended |  |

@@ -1,6 +1,6 @@
 # W521: Long answers passed a limit on tokens by up to twice
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -14,8 +14,6 @@ A stream's first 512 tokens were paid at its start. Until it had passed them it 
 
 The next 512 tokens of an open stream always count. So it is charged at its real speed from its first token.
 
-A tenant also has no tokens left while its last minute has had 1.05 times its limit. Before that, savings and one prompt of an eighth of the limit could pass 1.3. Now it takes over a quarter.
-
 Ten seconds' savings still start a set of long answers (P216), which passed 1.3 if each got over 66 tokens a second. So open streams are now *paced*:
 
 - With each ruling, a core learns how fast each of a tenant's streams may be sent its tokens. That falls to one a second as what was sent in the last minute nears 1.2 times the limit.
@@ -24,17 +22,12 @@ Ten seconds' savings still start a set of long answers (P216), which passed 1.3 
 Through three real gateways, two answers of 4,000 tokens made a minute of 2.00 times a limit of 4,000. Now it is 1.22, also if a core is killed meanwhile. Their tokens are exact, and no gap is over 1.0 s.
 In virtual time, the worst of 108 mixes of speed, length and prompt is 1.27.
 
-What is left is a request that costs over a quarter of the limit as it starts. A tenant with any tokens left may start one of any size (P215), and no limit cuts it (P114):
-
-- An idle tenant's one prompt of twice its limit must be read, so no mechanism keeps all three promises.
-- A smaller one could wait until the minute had room. That takes up to 52 s, and a stream must have its 200 within 25 s (P28). Refusing it breaks P215.
-
-Such a request is not paced either. The tenant waits off all of the debt, so it gains nothing over a longer time.
+That left a request that cost over a quarter of the limit as it started, since a tenant with any tokens left could start one of any size (P215). Two prompts of 45,000 made a minute of 1.5 times 60,000.
+Now [a request starts only if its starting cost fits](../starting-cost.md), and every stream is paced.
 
 ## Test
 
-In `tests/gateway/test_tenant_limits.py`: `test_long_answers_that_start_together_keep_to_the_limit` and the three after it, and `test_prompts_of_up_to_a_quarter_of_the_limit_keep_to_it`. Also `tests/simulator/test_pacing.py`.
-Large prompts are expected to fail in `tests/known_issues/test_usage.py`.
+In `tests/gateway/test_tenant_limits.py`: `test_long_answers_that_start_together_keep_to_the_limit` and the three after it, and `test_prompts_of_any_size_keep_to_the_limit_even_if_they_claim_to_resume`. Also `tests/simulator/test_pacing.py`.
 
 ## Cost
 

@@ -132,8 +132,8 @@ def test_usage_is_what_clients_were_told_as_soon_as_they_were(billed):
 )
 def test_streams_that_are_carried_to_another_core_count_once_and_pass_any_limit(billed, fault):
     http, core = billed.client(fault.name), billed.core(1)
-    billed.gateways[0].operate("tenants", "set", fault.name, "--max-streams=2", "--tokens-per-minute=1")
-    stream = Stream(http, billed.gateways[1], fault.name, n=2).until(200)
+    billed.gateways[0].operate("tenants", "set", fault.name, "--max-streams=2", "--tokens-per-minute=700")
+    stream = Stream(http, billed.gateways[1], fault.name, n=2).until(200)  # It leaves its tenant in debt.
 
     core.send_signal(fault)
     stream.until()
@@ -207,19 +207,38 @@ def test_a_client_with_one_stream_may_start_its_next_at_once_on_any_gateway(bill
 
 def test_a_limit_on_tokens_cuts_no_stream_and_refuses_the_next_everywhere(billed):
     http = billed.client("thrifty")
-    billed.gateways[0].operate("tenants", "set", "thrifty", "--tokens-per-minute=60")
+    billed.gateways[0].operate("tenants", "set", "thrifty", "--tokens-per-minute=400")
     billed.gateways[1].operate("tenants", "set", "thrifty", "--weight=2.5")
 
+    for too_large in {"max_tokens": 400}, {"n": 2}, {"prompt": [[5] * 200] * 2, "max_tokens": 1}:
+        refusal = http.post(f"{billed.front.url}/v1/completions", json=LONG | too_large)
+        assert (refusal.status_code, refusal.json()["error"]["code"]) == (400, "larger_than_limit")
     assert len(Stream(http, billed.front).until().tokens) == 300
     for through in billed.gateways:
         refusal = http.post(f"{through.url}/v1/completions", json=LONG)
         assert (refusal.status_code, refusal.headers["x-ratelimit-remaining-tokens"]) == (429, "0")
-        assert int(refusal.headers["retry-after"]) > 200
+        assert 0 < int(refusal.headers["retry-after"]) <= 60
     listed = json.loads(billed.gateways[2].operate("tenants", "list", "--json").stdout)
-    assert {"name": "thrifty", "weight": 2.5, "max_streams": None, "tokens_per_minute": 60} in listed
+    assert {"name": "thrifty", "weight": 2.5, "max_streams": None, "tokens_per_minute": 400} in listed
 
     billed.gateways[0].operate("tenants", "set", "thrifty", "--tokens-per-minute=0")
     assert Stream(http, billed.gateways[0], max_tokens=2).until().usage
+
+
+@pytest.mark.parametrize("has_fingerprint", [False, True])
+def test_a_resume_that_is_larger_than_its_limit_is_served_and_then_paid_off(billed, has_fingerprint):
+    url, body = f"{billed.front.url}/v1/completions", LONG | {"prompt": [5] * 900, "max_tokens": 4}
+    whole = billed.client(f"free-{has_fingerprint}").post(url, json=body).json()
+    tokens, http = whole["choices"][0]["token_ids"], billed.client(name := f"large-{has_fingerprint}")
+    billed.gateways[0].operate("tenants", "set", name, "--tokens-per-minute=100")
+    resume = {"token_ids": tokens[:2]}
+    if has_fingerprint:
+        resume["system_fingerprint"] = whole["system_fingerprint"]
+
+    new, first, second = (http.post(url, json=body | {"resume": each}) for each in (None, resume, resume))
+
+    assert new.status_code == 400 and first.json()["choices"][0]["token_ids"] == tokens[2:]
+    assert second.status_code == 429 and int(second.headers["retry-after"]) > 400
 
 
 def test_every_request_has_a_record_under_its_callers_id_and_none_has_its_text(billed):

@@ -17,7 +17,17 @@ from relay.control.joining.key_commands import set_tenants
 from relay.control.joining.keyring import Keyring
 from relay.control.joining.tenants import SetTenant, Tenant
 from relay.errors import UserError
-from relay.gateway.accounts.limiter import FORGET_S, KEPT_S, TICK_S, Call, Limiter, Load, Ruling, Use
+from relay.gateway.accounts.limiter import (
+    FORGET_S,
+    KEPT_S,
+    RETRY_WITHIN_S,
+    TICK_S,
+    Call,
+    Limiter,
+    Load,
+    Ruling,
+    Use,
+)
 from relay.gateway.accounts.limits import Hold, Limits, over_limit
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label
@@ -61,6 +71,17 @@ class Arbiter:
     def new(self, prompt: int = 1, reserved: int = 0, choices: int = 1) -> Use:
         return Use("acme", str(next(self._serials)), 0, prompt, None, reserved, None, choices)
 
+    def resume(self, prompt: int) -> Use:
+        return replace(self.new(prompt), is_resume=True)
+
+    def refusal(self, claim: Use, at_s: float) -> ApiError | None:
+        """If there is none, the request runs, and ends at once with no output."""
+        (denial,) = self.limiter.hear(Call("asking", [], True, [claim]), at_s).denials
+        if denial:
+            return over_limit(denial, claim)
+        self.tell("asking", at_s, ended(claim, 0))
+        return None
+
     def allows(self, claim: Use, at_s: float, core: str = "asking", held: tuple[Use, ...] = ()) -> bool:
         return self.limiter.hear(Call(core, list(held), True, [claim]), at_s).denials == [None]
 
@@ -94,39 +115,95 @@ def test_a_greedy_tenant_gets_its_tokens_a_minute_through_three_cores_and_little
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_prompts_of_up_to_a_quarter_of_the_limit_keep_to_it(seed):
+@pytest.mark.parametrize(("large", "least_s"), [(15_000, 4000), (45_000, 4000), (60_000, 3800)])
+@pytest.mark.parametrize("is_resume", [False, True])
+def test_prompts_of_any_size_keep_to_the_limit_even_if_they_claim_to_resume(seed, large, least_s, is_resume):
     arbiter, rng, by_second = Arbiter(tokens_per_minute=60_000), Random(seed), Counter()
     for tick in range(12_000):
-        claim, is_resting = arbiter.new(rng.choice([1000, 15_000])), tick % 300 > 200
-        if not is_resting and arbiter.allows(claim, tick / 2):
+        claim, is_resting = arbiter.new(rng.choice([1000, large])), tick % 300 > 200
+        if not is_resting and not arbiter.refusal(replace(claim, is_resume=is_resume), tick / 2):
             by_second[tick // 2] += claim.prompt_tokens
-            arbiter.tell("asking", tick / 2, ended(claim, 0))
 
     minutes = [sum(by_second[start + second] for second in range(60)) for start in range(6000)]
-    assert max(minutes) <= 1.3 * 60_000 and by_second.total() >= 4000 * 1000
+    assert max(minutes) <= 1.3 * 60_000 and by_second.total() >= least_s * 1000
 
 
-def test_a_tenant_that_has_had_its_minutes_tokens_is_told_when_it_has_more():
+def test_a_request_that_the_minute_has_no_room_for_is_told_when_it_will():
     arbiter = Arbiter(tokens_per_minute=600)
-    for at_s, claim in ((0, arbiter.new(500)), (50, arbiter.new(140))):
-        assert arbiter.allows(claim, at_s)
-        arbiter.tell("asking", at_s, ended(claim, 0))
+    assert not arbiter.refusal(arbiter.new(500), 0)
 
-    (denial,) = arbiter.limiter.hear(Call("asking", [], True, [arbiter.new()]), 55).denials
+    refusal = arbiter.refusal(arbiter.new(140), 55)
 
-    assert (denial.tokens_left, over_limit(denial).retry_after_s) == (0, 5)
-    assert arbiter.allows(arbiter.new(), 60)
+    assert (refusal.status, refusal.retry_after_s) == (429, 5)
+    assert not arbiter.refusal(arbiter.new(100), 55) and not arbiter.refusal(arbiter.new(140), 60)
 
 
-def test_a_request_larger_than_the_limit_starts_and_its_retry_after_is_long_enough():
+@pytest.mark.parametrize(
+    ("prompts", "max_tokens", "choices", "status"),
+    [(599, 1, 1, None), (600, 1, 1, 400), (88, 9000, 1, None), (89, 9000, 1, 400), (200, 100, 5, 400)],
+)
+def test_a_request_that_costs_more_than_the_limit_as_it_starts_gets_a_400(
+    prompts, max_tokens, choices, status
+):
+    label = Label(choices=choices, prompt_tokens=prompts)
+    hold = Hold(Start(1, (), Job("acme", (1,), max_tokens, Sampling(1)), (), label))
+
+    refusal = Arbiter(tokens_per_minute=600).refusal(hold.claim, 0)
+
+    assert (refusal and refusal.status) == status
+
+
+def test_a_resume_larger_than_the_limit_waits_for_a_minute_to_itself_and_leaves_a_debt():
     arbiter = Arbiter(tokens_per_minute=600)
-    large = arbiter.new(5005)
-    assert arbiter.allows(large, 0)
+    assert not arbiter.refusal(arbiter.new(50), 0)
 
-    (denial,) = arbiter.limiter.hear(Call("asking", [ended(large, 0)], True, [arbiter.new()]), 0).denials
+    refusal = arbiter.refusal(arbiter.resume(5005), 20)
+    assert (refusal.status, refusal.retry_after_s) == (429, 40)
+    assert not arbiter.refusal(arbiter.resume(5005), 60)
 
-    wait_s = over_limit(denial).retry_after_s
-    assert not arbiter.allows(arbiter.new(), wait_s - 1) and arbiter.allows(arbiter.new(), wait_s)
+    paid_s = 60 + arbiter.refusal(arbiter.new(), 60).retry_after_s
+    assert arbiter.refusal(arbiter.new(), paid_s - 1) and not arbiter.refusal(arbiter.new(), paid_s)
+
+
+def test_resumes_larger_than_the_limit_gain_nothing_over_time():
+    arbiter = Arbiter(tokens_per_minute=600)
+
+    starts_s = [at_s for at_s in range(3600) if not arbiter.refusal(arbiter.resume(3000), at_s)]
+
+    assert len(starts_s) > 10 and 3000 * (len(starts_s) - 1) <= 100 + 10 * starts_s[-1]
+
+
+@pytest.mark.parametrize("size", [300, 600, 5000])
+def test_a_resume_is_not_starved_by_its_tenants_smaller_requests(size):
+    arbiter = Arbiter(tokens_per_minute=600)
+    for at_s in range(100):
+        arbiter.refusal(arbiter.new(20), at_s)
+    due_s = 100 + arbiter.refusal(arbiter.resume(size), 100).retry_after_s
+    for at_s in range(100, due_s + 1):
+        arbiter.refusal(arbiter.new(20), at_s)
+
+    assert not arbiter.refusal(arbiter.resume(size), due_s)
+
+
+def test_a_resume_that_never_comes_back_loses_its_turn():
+    arbiter = Arbiter(tokens_per_minute=600)
+    assert not arbiter.refusal(arbiter.new(50), 0) and arbiter.refusal(arbiter.resume(600), 20)
+
+    wait_s = arbiter.refusal(arbiter.new(50), 20).retry_after_s
+
+    assert wait_s == 40 + RETRY_WITHIN_S and not arbiter.refusal(arbiter.new(50), 20 + wait_s)
+
+
+def test_a_prompt_that_was_refunded_does_not_hide_a_later_one():
+    arbiter = Arbiter(tokens_per_minute=600)
+    queued = arbiter.new(590)
+    assert arbiter.allows(queued, 0, "core")
+    for at_s in range(20):
+        arbiter.tell("core", at_s, queued)
+    arbiter.tell("core", 20, replace(queued, reserved_tokens=None))
+    assert not arbiter.refusal(arbiter.new(590), 21)
+
+    assert arbiter.refusal(arbiter.new(590), 75) and not arbiter.refusal(arbiter.new(590), 81)
 
 
 def test_a_new_arbiter_learns_what_is_open_and_forgets_a_core_that_is_lost():
@@ -143,7 +220,7 @@ def test_a_changed_limit_holds_beside_an_older_stream(before, after, is_allowed)
     assert arbiter.allows(older, 0, "core")
 
     arbiter.tenant = Tenant("acme", tokens_per_minute=after)
-    newer = arbiter.new(1000)
+    newer = arbiter.new(500)
     assert arbiter.allows(newer, 1)
     arbiter.tell("asking", 1, ended(newer, 0))
     arbiter.tell("core", 1.9, running(older, 5))
@@ -153,7 +230,7 @@ def test_a_changed_limit_holds_beside_an_older_stream(before, after, is_allowed)
 
 def test_a_requests_choices_count_once_though_they_come_by_two_cores():
     arbiter = Arbiter(max_streams=3, tokens_per_minute=600)
-    first = arbiter.new(140, reserved=5, choices=2)
+    first = arbiter.new(141, reserved=5, choices=2)
     choices = {"one": first, "other": replace(first, choice=1)}
 
     assert all(arbiter.allows(choice, 0, core) for core, choice in choices.items())
@@ -161,13 +238,13 @@ def test_a_requests_choices_count_once_though_they_come_by_two_cores():
         for core, choice in choices.items():
             arbiter.tell(core, second, running(choice, 1))
 
-    assert not arbiter.allows(arbiter.new(), 5) and arbiter.allows(arbiter.new(), 5.1)
+    assert not arbiter.allows(arbiter.new(), 5) and arbiter.allows(arbiter.new(), 5.11)
 
 
 @pytest.mark.parametrize("gap_s", [0.1, FORGET_S + 1, KEPT_S + 1])
 def test_a_carried_stream_counts_once_and_is_charged_once(gap_s):
     arbiter = Arbiter(tokens_per_minute=600)
-    stream = arbiter.new(400, reserved=500)
+    stream = arbiter.new(400, reserved=200)
     assert arbiter.allows(stream, 0, "lost")
     arbiter.tell("lost", 0, running(stream, 10))
 
@@ -187,7 +264,7 @@ def test_a_stream_that_two_cores_have_takes_one_place():
 
 def test_a_resume_is_not_refused_for_the_debt_of_its_own_check():
     arbiter = Arbiter(max_streams=1, tokens_per_minute=600)
-    resume = arbiter.new(5000)
+    resume = arbiter.resume(5000)
     assert arbiter.allows(resume, 0, "core")
     for second in range(60):
         arbiter.tell("core", second, running(resume, second))
@@ -249,6 +326,15 @@ def test_a_core_that_cannot_reach_the_arbiter_holds_the_limit_alone():
 
     arbiter = Arbiter(max_streams=2)
     assert with_a_core(arbiter, story) == [True, True, False]
+
+
+def test_a_core_that_cannot_reach_the_arbiter_admits_only_what_fits():
+    async def story(limits: Limits, held: ExitStack) -> list[bool]:
+        first, arbiter.is_reachable = await starts(limits, held, 50), False
+        return [first, *[await starts(limits, held, prompt) for prompt in (5000, 590, 20)]]
+
+    arbiter = Arbiter(tokens_per_minute=600)
+    assert with_a_core(arbiter, story) == [True, False, False, True]
 
 
 def test_a_slow_arbiter_is_waited_for():
@@ -397,6 +483,16 @@ def test_fast_long_answers_that_start_together_slow_down_to_the_limit_and_never_
 
 
 @pytest.mark.untimed
+@pytest.mark.parametrize("prompt", [16_000, 31_000, 59_000])
+@pytest.mark.parametrize(("tokens_per_s", "length"), [(90, 4000), (3000, 90_000)])
+def test_large_prompts_with_long_answers_keep_to_the_limit(prompt, tokens_per_s, length):
+    by_second, longest_s = sent_by_second(tokens_per_s, length, prompt)
+
+    minutes = [sum(by_second[start + second] for second in range(60)) for start in range(240)]
+    assert max(minutes) <= 1.3 * 60_000 and by_second.total() >= 0.5 * 300_000 and longest_s < 1.5
+
+
+@pytest.mark.untimed
 @pytest.mark.parametrize(("tokens_per_s", "length", "every_s"), [(18, 1000, 1), (600, 30_000, 30)])
 def test_a_tenant_that_takes_just_its_limit_is_neither_refused_nor_slowed(tokens_per_s, length, every_s):
     by_second, longest_s = sent_by_second(tokens_per_s, length - 1, every_s=every_s)
@@ -405,9 +501,11 @@ def test_a_tenant_that_takes_just_its_limit_is_neither_refused_nor_slowed(tokens
 
 
 @pytest.mark.parametrize(
-    ("first", "later", "sent"), [(9000, 9000, 1), (90_000, 9000, 4000), (None, 9000, 4000), (900, 900, 4000)]
+    ("first", "later", "sent"), [(9000, 9000, 1), (90_000, 9000, 4000), (None, 9000, 4000), (900, 900, 1)]
 )
-def test_no_stream_is_slowed_for_a_later_limit_or_for_one_that_its_start_may_pass(first, later, sent):
+def test_a_stream_of_any_size_is_slowed_for_the_limit_that_it_began_under_and_for_no_later(
+    first, later, sent
+):
     hold = Hold(Start(1, (), Job("acme", (1,), 4000, Sampling(1)), (), Label()), first)
     hold.set_pace(Load([11_000], 1), later)
 
@@ -503,7 +601,7 @@ def test_a_first_limit_counts_the_streams_that_are_open():
 
 def test_a_debt_outlives_a_change_of_arbiter():
     async def story(limits: Limits, held: ExitStack) -> bool:
-        assert await starts(limits, held, prompt=100_000)
+        assert await starts(limits, held, prompt=500)
         held.close()
         assert not await starts(limits, held)
         arbiter.limiter = Limiter(arbiter.look_up)

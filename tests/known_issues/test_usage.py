@@ -5,11 +5,8 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
-from relay.control.joining.tenants import Tenant
 from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.limiter import Call, Limiter, Use
 from relay.gateway.accounts.totals import Counts
 from tests.gateway.billed import bill as bill
 from tests.gateway.billing import Gateways, total
@@ -39,18 +36,6 @@ def test_a_prompt_is_not_read_again_and_again_for_nothing(bill: Bill) -> None:
             await (last := await cluster.ask(resume=last.resume())).generate(1).end()
 
     assert bill(story).prompt_tokens > 10
-
-
-@known_issue("W521")
-def test_large_prompts_keep_to_a_minutes_limit() -> None:
-    limiter, admitted = Limiter(lambda name: Tenant(name, tokens_per_minute=60_000)), 0
-    for at_s in range(60):
-        claim = Use("acme", str(at_s), 0, 45_000, None, 1)
-        if limiter.hear(Call("core", [], True, [claim]), at_s).denials == [None]:
-            limiter.hear(Call("core", [replace(claim, output_tokens=1, reserved_tokens=None)], True), at_s)
-            admitted += claim.prompt_tokens
-
-    assert admitted <= 1.3 * 60_000
 
 
 @known_issue("W490")

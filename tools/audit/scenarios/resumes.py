@@ -10,7 +10,7 @@ import time
 
 from clusters import Unequal, Up, core_of, eventually
 from replies import WITH_IDS, readings
-from run import PATIENCE_S, TOY, Run, attempt, resumption
+from run import PATIENCE_S, TOY, Run, attempt, may_need_fingerprint, resumption
 from workload import excerpt, plain, rich
 
 ANSWERS = 24
@@ -44,7 +44,23 @@ async def resume_on_each_gateway(run: Run, up: Up, what: str, request: dict, who
             rest, made = await send(up, request, url, resume), made + 1
             joins = held(request, part, rest) == held(request, whole)
             run.saw("P26", f"the status of {what}, and whether it joins up", [rest["status"], joins], [200, True])
+            if may_need_fingerprint(request):
+                alone = await send(up, request, url, {"token_ids": resume["token_ids"]})
+                check_tokens_alone(run, request, whole, part, alone)
     return made
+
+
+def check_tokens_alone(run: Run, request: dict, whole: dict, part: dict, rest: dict) -> None:
+    """It must be refused if its prompt may have been cut, or its client has a part of a call. Otherwise it may be
+    refused only if the answer has a call, which can begin before its client sees it."""
+    had, whole_answer = (readings(request | {"attempts": [each]})[-1].choices[0] for each in (part, whole))
+    is_refused = rest["status"] == 400 and "system_fingerprint" in rest["data"][0][1]
+    joins = rest["status"] == 200 and held(request, part, rest) == held(request, whole)
+    if "truncate_prompt_tokens" in request["body"] or had.calls:
+        run.saw("P26", "tokens alone are refused where they do not say enough", is_refused)
+    else:
+        may_be_in_a_call = bool(whole_answer.calls) or whole_answer.finish == "length"
+        run.saw("P26", "tokens alone join up, unless a call has begun", joins or (is_refused and may_be_in_a_call))
 
 
 def lengthen_the_context(run: Run) -> None:

@@ -16,13 +16,14 @@ from msgspec import Struct
 from relay.control.joining.tenants import Tenant
 
 BURST_S = 10.0  # A tenant saves up this long's tokens at most.
-MINUTES_SHARE = 1.05  # It has none left while the last minute has had so many times its limit.
+MINUTES_SHARE = 1.05  # A request starts only if it and the last minute are within so many times the limit.
 PACED_SHARE = 1.2  # Its open streams slow down as what it was sent in the last minute nears this.
 PACED_OVER_S = 3.0  # At their pace, they would take this long to get there. Cores ask much more often.
 SLOWEST_PER_S = 1.0  # No stream stops.
 SLICE_S = 2  # A minute is handed on in slices of this length, each as if it were all sent at its end.
 FORGET_S = 2.0  # A core that is silent so long has lost its streams, or its fronts have moved them.
 KEPT_S = 20.0  # A request with no stream is remembered this long, since one may be on its way to a core.
+RETRY_WITHIN_S = 5.0  # A refused resume keeps its turn this long past the time that it was told to wait.
 SWEEP_EVERY_S = 1.0
 TICK_S = 0.25
 _AWAITED = ""  # In a core's place, for a choice that has yet to reach one.
@@ -41,6 +42,15 @@ class Use(Struct, frozen=True, array_like=True, gc=False):
     choices: int = 1
     ticket: int = 0  # Its front's. A try with a lower one has been given up.
     sent_tokens: int | None = None  # Of its output, those that its pace has let through.
+    is_resume: bool = False
+
+    @property
+    def starting_cost(self) -> int:
+        """Of a claim's whole request: its prompts, and what each choice has resumed or reserves."""
+        return self.prompt_tokens + self.choices * (self.reserved_tokens or 0)
+
+    def can_never_start(self, tokens_per_minute: int | None) -> bool:
+        return not self.is_resume and self.starting_cost > (tokens_per_minute or math.inf)
 
 
 class Call(Struct, frozen=True):
@@ -58,7 +68,7 @@ class Denial(Struct, frozen=True):
     limit: Literal["requests", "tokens"]  # OpenAI's words. The first is that on streams.
     streams_left: int
     tokens_left: int
-    wait_s: float  # Until it has tokens again.
+    wait_s: float  # Until it has the tokens for this request.
     full_s: float  # Until it has saved up all that it may.
 
 
@@ -86,6 +96,13 @@ class _Balance(NamedTuple):
     per_s: float
 
 
+class _Turn(NamedTuple):
+    """The room kept in a tenant's minute for a refused resume, or smaller requests would starve it."""
+
+    tokens: int = 0
+    until_s: float = -math.inf
+
+
 class _Minute:
     """What a tenant has been charged in the last."""
 
@@ -99,6 +116,16 @@ class _Minute:
         if self._charges and int(self._charges[-1][0]) == int(now_s):
             tokens += self._charges.pop()[1]
         self._charges.append((now_s, tokens))
+
+    def take_back(self, tokens: int, charged_s: float, now_s: float) -> None:
+        """The refund leaves the minute with its charge. If it stayed longer, it would hide later charges."""
+        if charged_s <= now_s - 60:
+            return
+        for index, (at_s, charge) in enumerate(self._charges):
+            if at_s >= charged_s:
+                self._charges[index] = at_s, charge - tokens
+                self.tokens -= tokens
+                return
 
     def expire(self, now_s: float) -> bool:
         """Returns whether any charge is left."""
@@ -115,10 +142,11 @@ class _Minute:
         return slices
 
     def wait_s(self, most: float, now_s: float) -> float:
-        """Until it has fewer than so many."""
+        """Until it has so many at most."""
+        self.expire(now_s)
         tokens, until_s = self.tokens, now_s
         for at_s, charge in self._charges:
-            if tokens < most:
+            if tokens <= most:
                 break
             tokens, until_s = tokens - charge, at_s + 60
         return until_s - now_s
@@ -174,6 +202,7 @@ class Limiter:
         self._balances: dict[str, _Balance] = {}  # Of the tenants that have less than they may save up.
         self._minutes = defaultdict[str, _Minute](_Minute)
         self._sent = defaultdict[str, _Minute](_Minute)  # The same tokens, each by when it was sent.
+        self._turns: dict[str, _Turn] = {}
         self._swept_s, self._tick_due_s = -math.inf, math.inf
 
     def tick(self, now_s: float) -> None:
@@ -279,9 +308,14 @@ class Limiter:
         unsent = sum(max(counted.get(choice, 0) - sent, 0) for choice, sent in request.sent.items())
         if charge := cost - request.charged:
             self._spend(name, charge, now_s)
-        for minutes, tokens in (self._minutes, charge), (self._sent, charge - unsent + request.unsent):
-            if tokens and self._look_up(name).tokens_per_minute:
-                minutes[name].add(tokens, now_s)
+        if self._look_up(name).tokens_per_minute:
+            sent = charge - unsent + request.unsent
+            if charge:
+                self._minutes[name].add(charge, now_s)
+            if sent > 0:
+                self._sent[name].add(sent, now_s)
+            elif sent < 0:
+                self._sent[name].take_back(-sent, request.since_s, now_s)
         self._streams[name] += streams - request.streams
         self._refundable[name] += (refundable := cost - request.used) - request.refundable
         request.streams, request.charged, request.refundable = streams, cost, refundable
@@ -304,23 +338,54 @@ class Limiter:
         return None
 
     def _denial(self, claim: Use, known: _Request | None, now_s: float) -> Denial | None:
-        """A tenant with any tokens may run into debt, or a long prompt could never start."""
         tenant, wanted = self._look_up(claim.tenant), 1 if known else claim.choices
         streams_left = (tenant.max_streams or 0) - self._streams[tenant.name]
-        tokens, _, per_s = self._balance(tenant.name, now_s)
-        minutes, most = (self._minutes[tenant.name], self._sent[tenant.name]), MINUTES_SHARE * 60 * per_s
-        for each in minutes:
-            each.expire(now_s)
-        tokens_left = min(tokens, *(most - each.tokens for each in minutes))
+        limit = tenant.tokens_per_minute or 0
         has_passed = known is not None and known.passes > 0
-        left = max(streams_left, 0), max(int(tokens_left), 0)
-        debt_s = -tokens / per_s if per_s and not has_passed else -BURST_S
-        if per_s and tokens_left <= 0 and not has_passed:
-            wait_s = max(debt_s, *(each.wait_s(most, now_s) for each in minutes))
-            return Denial(tenant, "tokens", *left, wait_s, wait_s + BURST_S)
+        if limit and not has_passed:
+            # A resume that is larger than the limit waits for a minute to itself. The rest becomes a debt.
+            cost = min(claim.starting_cost - (known.charged if known else 0), limit)
+            wait_s = self._wait_in_turn_s(claim, cost, now_s)
+            if wait_s > 0 or claim.can_never_start(limit):
+                return self._denied(tenant, "tokens", streams_left, wait_s, now_s)
         if tenant.max_streams and wanted > streams_left:
-            return Denial(tenant, "requests", *left, 0, debt_s + BURST_S)
+            return self._denied(tenant, "requests", streams_left, 0, now_s)
         return None
+
+    def _wait_in_turn_s(self, claim: Use, cost: int, now_s: float) -> float:
+        """A resume that must wait takes its tenant's turn, and new requests then leave room for it."""
+        name, turn = claim.tenant, self._turns.get(claim.tenant, _Turn())
+        wait_s = self._wait_s(name, cost, now_s)
+        if not claim.is_resume:
+            behind_s = min(self._wait_s(name, cost + turn.tokens, now_s), turn.until_s - now_s)
+            return max(wait_s, behind_s)
+        if cost >= turn.tokens:
+            self._turns[name] = _Turn(cost, now_s + wait_s + RETRY_WITHIN_S) if wait_s > 0 else _Turn()
+        return wait_s
+
+    def _wait_s(self, name: str, cost: int, now_s: float) -> float:
+        """Until the tenant is out of debt, and its last minute has room for so many tokens more."""
+        tokens, _, per_s = self._balance(name, now_s)
+        most = MINUTES_SHARE * 60 * per_s - cost
+        if most < 0:
+            return math.inf
+        return max(
+            -tokens / per_s, self._minutes[name].wait_s(most, now_s), self._sent[name].wait_s(most, now_s)
+        )
+
+    def _denied(
+        self,
+        tenant: Tenant,
+        limit: Literal["requests", "tokens"],
+        streams_left: int,
+        wait_s: float,
+        now_s: float,
+    ) -> Denial:
+        tokens, _, per_s = self._balance(tenant.name, now_s)
+        used = max(self._minutes[tenant.name].tokens, self._sent[tenant.name].tokens)
+        tokens_left = int(min(tokens, MINUTES_SHARE * 60 * per_s - used))
+        full_s = BURST_S + max(wait_s, -tokens / per_s) if per_s else 0
+        return Denial(tenant, limit, max(streams_left, 0), max(tokens_left, 0), wait_s, full_s)
 
     def _balance(self, name: str, now_s: float) -> _Balance:
         per_s = (self._look_up(name).tokens_per_minute or 0) / 60
@@ -361,4 +426,5 @@ class Limiter:
         for minutes in (self._minutes, self._sent):
             for tenant in [name for name, each in minutes.items() if not each.expire(now_s)]:
                 del minutes[tenant]
+        self._turns = {name: turn for name, turn in self._turns.items() if turn.until_s > now_s}
         self._streams, self._refundable = +self._streams, +self._refundable

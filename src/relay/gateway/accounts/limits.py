@@ -22,8 +22,6 @@ from relay.placement.record import Record
 
 # Of each choice's output, the next so many always count against a limit. What it does not use is refunded.
 RESERVED_TOKENS = 512
-# A request that costs more of a minute's limit as it starts may pass that at any pace, and so is not slowed.
-LARGE_SHARE = 0.25
 CALL_EVERY_S = 0.5
 TIMEOUT_S = 3.5  # The agents take a gateway that is silent so long for lost, and have chosen another arbiter.
 SETTLE_S = 1.5  # For every core to hear of a new arbiter, and to tell it its streams.
@@ -77,20 +75,20 @@ class Hold:
             label.choices,
             start.ticket,
             committed,
+            label.is_resume,
         )
         self._paid: int | None = None
         self.pace, self._first_limit = _Pace(committed), tokens_per_minute or 0
 
     def set_pace(self, load: Load | None, tokens_per_minute: int) -> None:
         """A limit that is new or lower holds only for new requests."""
-        cost = self.claim.prompt_tokens + self.claim.choices * (self.claim.reserved_tokens or 0)
-        is_paced = tokens_per_minute and cost <= LARGE_SHARE * self._first_limit
+        is_paced = tokens_per_minute and self._first_limit
         self.pace.per_s = load.pace(max(self._first_limit, tokens_per_minute)) if load and is_paced else None
 
     async def check(self) -> None:
         """Raises ApiError."""
         if self.verdict and (denial := await asyncio.shield(self.verdict)):
-            raise over_limit(denial, self.claim.choices)
+            raise over_limit(denial, self.claim)
 
     def on_told(self, output_tokens: int | None = None) -> None:
         self.is_told, self._paid = True, max(output_tokens or 0, self.claim.reserved_tokens or 0)
@@ -252,14 +250,22 @@ class Limits:
         self._slack_s, self._answered_s = min(max(kept_s, wanted_s, 0), MAX_SLACK_S), now_s
 
 
-def over_limit(denial: Denial, choices: int = 1) -> ApiError:
-    tenant = denial.tenant
+def over_limit(denial: Denial, claim: Use) -> ApiError:
+    tenant, choices = denial.tenant, claim.choices
     if tenant.max_streams and choices > tenant.max_streams:  # No wait would help.
         return bad_field(
             "n", f"this request has {choices} choices, and your limit is {tenant.max_streams} at once"
         )
+    if claim.can_never_start(tenant.tokens_per_minute):
+        return ApiError(
+            400,
+            "larger_than_limit",
+            f"This request costs {claim.starting_cost:,} tokens as it starts, and your limit is "
+            f"{tenant.tokens_per_minute:,} a minute. It counts {claim.prompt_tokens:,} for the prompt, and "
+            f"{claim.reserved_tokens} of each choice's output. Shorten the prompt, or lower max_tokens or n.",
+        )
     if denial.limit == "tokens":
-        problem = f"You have reached your limit of {tenant.tokens_per_minute:,} tokens a minute."
+        problem = f"Your limit of {tenant.tokens_per_minute:,} tokens a minute has no room for this yet."
     else:
         problem = f"You may have {tenant.max_streams:,} streams open at once, and each choice is one."
     error = ApiError(429, "rate_limit_exceeded", f"{problem} See Retry-After.")

@@ -79,7 +79,9 @@ class Receipt:
     def on_parsed(self, request: ParsedRequest, choices: Sequence[Choice], reply: Reply) -> None:
         self._request, self._choices, self._reply = request, choices, reply
         names = reply.serial, self._given_id or reply.id
-        self._bill.label = Label(*names, len(choices), request.prompt_tokens, reply.model_name)
+        self._bill.label = Label(
+            *names, len(choices), request.prompt_tokens, reply.model_name, is_resume=request.has_begun
+        )
 
     def item(self, choice: Choice) -> Item:
         return Item(self._bill, partial(self._streamed, choice), choice.index)

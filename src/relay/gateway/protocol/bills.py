@@ -23,6 +23,7 @@ class Label(Struct, frozen=True, array_like=True, gc=False):
     choices: Count = 1
     prompt_tokens: Count = 0  # Each prompt counts once.
     model: Text = ""  # For a core that has had none of its streams.
+    is_resume: bool = False  # No limit refuses it for its size.
 
 
 class Line(Struct, frozen=True, array_like=True, gc=False):
