@@ -95,7 +95,11 @@ FAMILIES = {
     "kimi-k2": Family(
         "deepseek2",
         163840,
-        sizes(61, 7168, 64, 1, 576, 512, 64) | experts(384, 8, 2048, 1, 18432) | LATENT | yarn(5e4, 32.0),
+        sizes(61, 7168, 64, 1, 576, 512, 64)
+        | experts(384, 8, 2048, 1, 18432)
+        | LATENT
+        | dict.fromkeys(GROUPS, 1)
+        | yarn(5e4, 32.0),
     ),
 }
 

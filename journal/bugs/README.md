@@ -147,7 +147,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W311](w311-limits-were-passed.md) | A limit was passed when a core paused, when it was first set, and when a gateway joined | mended | yes |
 | [W312](w312-tenant-within-its-limit-was-refused.md) | A tenant within its limit got a 429 | mended |  |
 | [W320](w320-paused-front-serves-replaced-model.md) | A machine that was paused through a replacement answered with the replaced model | mended |  |
-| [W321](w321-model-changes-with-no-command.md) | A Hub branch changed the weights at a restart, and a template's wrapping went into prompts | **partly mended** |  |
+| [W321](w321-model-changes-with-no-command.md) | A Hub branch changed the weights at a restart, and a template's wrapping went into prompts | mended |  |
 | [W330](w330-answer-cut-and-called-finished.md) | An answer was cut short, and ended `length` | mended | yes |
 | [W331](w331-resume-mixed-two-models.md) | A `resume` by tokens alone mixed two models | mended | yes |
 | [W332](w332-file-cut-at-its-own-tag.md) | A forced call cut a file at the file's own `</parameter>` | mended | yes |
@@ -167,7 +167,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | a limit |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | a limit |  |
 | [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | **partly mended** |  |
-| [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | **open** |  |
+| [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | mended |  |
 | [W367](w367-replace-moves-the-commit.md) | `relay model replace` by a Hub id with no revision took the newest commit | mended |  |
 | [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
 | [W470](w470-second-resume-never-ended.md) | A chat that was resumed twice got an error in place of `length` | mended |  |
@@ -229,6 +229,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1042](w1042-call-resumed-across-the-upgrade.md) | A call that is resumed across the upgrade from 0.5 has its start twice | mended |  |
 | [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended | yes |
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | **open** |  |
+| [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

@@ -1,6 +1,6 @@
 # W321: A Hub branch changed the weights at a restart, and a template's wrapping went into prompts
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -14,16 +14,14 @@ A revision was looked up at every start. YAML and TOML were known only by their 
 
 A revision is looked up only if it differs from the last start's. A file with a key such as `chat_template:` before its first Jinja tag is refused under any name.
 
-D20's remainder stays. Offline, a cache that lacks a file cannot be told from a whole download of a model that has none, and those must be served (P258). Start-up names the files, and a chat with no template is refused.
+Offline, a cache that cannot say whether the model has a file that Relay reads is refused. It used to be served, with a line that named those files.
+Such a cache has the same bytes as a whole download of a model without them, by a library that keeps no listing, so that is refused too. We had called this a bug with no fix, but that held only while P258 promised to serve the second.
 
 ## Test
 
-`tests/agent/test_hub_commit.py`, and `test_a_wrapper_that_cannot_be_read_never_reaches_a_prompt`.
+`tests/agent/test_hub_commit.py`, `test_without_the_hub_a_cache_that_may_lack_a_file_is_served_only_as_a_folder`, and `test_a_wrapper_that_cannot_be_read_never_reaches_a_prompt`.
 
 ## Cost
 
 A service that names `@main` needs `relay model replace` to follow it.
-
-## Why the rest has no fix
-
-Take two repositories that differ only in that one has `chat_template.jinja`. Download the other whole, with a library that keeps no listing, and of this one every file but that. The two caches have the same files, and differ only in a commit's hash, which cannot be opened. Offline, Relay sees nothing else. P258 says that the first is served, so the second is too. All that can be done is to name the files, as start-up does.
+Such a cache needs one start with the Hub in reach, or its folder as a path.

@@ -1,6 +1,6 @@
 # W424: An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks
 
-State: open. No reader can fix it.
+State: mended
 
 ## How it showed
 
@@ -10,14 +10,21 @@ Found by a review of what the journal admits. Another model with their sizes or 
 
 The converter left the fields out, and no tensor implies them.
 
-## Why no fix can work
+## Fix
 
-Two models that differ only in those fields give the same file. To refuse such files would refuse the early files of DeepSeek V3, R1 and Kimi K2 themselves, which are served rightly. See [W7](w7-served-as-another-model.md).
+Two models that differ only in those fields give the same file, so it is refused, and the user supplies them in `NAME.fields.json` beside it (`model/missing_fields.py`). With the published numbers it is the same model as before.
+
+| way to supply them | verdict |
+|---|---|
+| `gguf-set-metadata`, `gguf-new-metadata` | The first changes only a field that is there. The second adds only a name, a description, a template or a token. |
+| `llama-quantize --override-kv` | Not tried. It writes the whole model again, 406 to 622 GB, and needs llama.cpp. |
+| A flag | Every command that opens a model would need it, and so would the cluster's spec and its recipes. |
+| **A small file beside the model** | Joiners are already sent whatever opening a model reads, and the digest already covers the numbers. |
 
 ## Test
 
-`test_an_early_file_of_another_model_does_not_get_deepseeks_groups`, in `tests/model/test_accounting.py`, is expected to fail.
+`tests/model/test_guesses.py`.
 
 ## Cost
 
-Converting the model anew gives it the fields.
+Those who serve such a file write two or three numbers, once.

@@ -12,12 +12,9 @@ import transformers
 from msgspec.structs import replace
 from safetensors.torch import load_file, save_file
 
-from relay.model.architectures import for_gguf
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
-from relay.model.gguf_file import read_config as read_gguf_config
 from relay.model.gguf_header import read_header
 from relay.model.hugging_face import read_config
-from tests.known_issues.marks import known_issue
 from tests.model.checkpoints import (
     CONFIGS,
     CONVERTED,
@@ -243,37 +240,3 @@ def test_a_gguf_files_yarn_attn_factor_is_heeded_or_else_refused(tmp_path, writt
     else:
         with pytest.raises(CheckpointError, match=r"a yarn_attn_factor of 1\.3"):
             open_checkpoint(tmp_path / "m.gguf")
-
-
-def deepseek_gguf_config(without, **changes):
-    header = read_header(CONVERTED / "deepseek_v3.gguf")
-    fields = header.fields | {
-        name if "tokenizer" in name else f"deepseek2.{name}": x for name, x in changes.items()
-    }
-    kept = {name: value for name, value in fields.items() if not (without and without in name)}
-    return read_gguf_config(for_gguf("deepseek2"), kept, header.tensors)
-
-
-def test_an_early_deepseek_file_gets_its_published_groups_and_an_unknown_one_is_refused():
-    deepseek, kimi = (
-        deepseek_gguf_config("expert_group", embedding_length=7168, expert_count=count).experts
-        for count in (256, 384)
-    )
-
-    assert (deepseek.groups, deepseek.groups_used, kimi.groups) == (8, 4, 1)
-    with pytest.raises(CheckpointError, match="expert_group_count"):
-        deepseek_gguf_config("expert_group")
-
-
-@known_issue("W424")
-def test_an_early_file_of_another_model_does_not_get_deepseeks_groups():
-    own = {"embedding_length": 7168, "expert_count": 256, "expert_group_count": 4}
-
-    assert deepseek_gguf_config("expert_group", **own) == deepseek_gguf_config(None, **own)
-
-
-def test_an_early_kimi_file_gets_its_published_beta():
-    kimi = {"tokenizer.ggml.pre": "kimi-k2", "rope.scaling.original_context_length": 4096}
-    kimi |= {"rope.scaling.yarn_beta_fast": 1.0, "rope.scaling.yarn_beta_slow": 1.0}
-
-    assert deepseek_gguf_config("yarn_beta", **kimi) == deepseek_gguf_config(None, **kimi)

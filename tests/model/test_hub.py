@@ -1,14 +1,17 @@
 """A Hub id opens that model, revision and quantization, whatever else the cache holds or lacks."""
 
 import json
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from huggingface_hub import constants, hf_hub_download, snapshot_download
 from huggingface_hub.errors import EntryNotFoundError
 
+from relay.model.checkpoint import open_checkpoint
 from relay.model.errors import CheckpointError
 from relay.model.hub import HubId, fetch_from_hub, open_from_hub
+from relay.model.hugging_face import SMALL_FILES
 from tests.model.hub_server import REPOSITORY, WEIGHTS, Hub, with_template
 
 MODEL = HubId(REPOSITORY)
@@ -110,9 +113,8 @@ def leave_in_cache(names: list[str], *, with_listing: bool) -> None:
         hf_hub_download(REPOSITORY, name)
 
 
-@pytest.mark.parametrize("with_listing", [True, False])
-def test_a_cache_with_all_that_is_read_needs_no_hub(hub: Hub, with_listing: bool) -> None:
-    leave_in_cache([*with_template("")], with_listing=with_listing)
+def test_a_cache_with_a_listing_and_all_that_is_read_needs_no_hub(hub: Hub) -> None:
+    leave_in_cache([*with_template("")], with_listing=True)
     hub.is_down = True
 
     assert open_from_hub(MODEL).chat_templates == {"default": "first"}
@@ -128,17 +130,47 @@ def test_without_the_hub_a_missing_file_is_named(hub: Hub, missing: str, with_li
         open_from_hub(MODEL)
 
 
-@pytest.mark.parametrize("record", ["listing", "no_exist", None])
-def test_without_the_hub_a_file_that_the_model_may_have_is_named(hub: Hub, record: str | None) -> None:
-    leave_in_cache([*with_template("")], with_listing=record == "listing")
-    for name in ("generation_config.json", "chat_template.jinja") if record == "no_exist" else ():
-        with pytest.raises(EntryNotFoundError):
+def test_without_the_hub_a_cache_that_may_lack_a_file_is_served_only_as_a_folder(hub: Hub) -> None:
+    hub.publish(with_template("older") | {"chat_template.jinja": b"own"})
+    leave_in_cache([*with_template("")], with_listing=False)
+    hub.is_down = True
+
+    with pytest.raises(CheckpointError, match=r"cannot say whether .* chat_template\.jinja") as refusal:
+        open_from_hub(MODEL)
+
+    assert open_checkpoint(Path(str(refusal.value).split()[-1])).chat_templates == {"default": "older"}
+    for hub.is_down in (False, True):
+        assert open_from_hub(MODEL).chat_templates == {"default": "own"}
+
+
+def test_a_cache_that_knows_each_other_file_to_be_absent_needs_no_hub(hub: Hub) -> None:
+    hub.publish(with_template("only"))
+    for name in (*SMALL_FILES, "model.safetensors", "adapter_config.json"):
+        with suppress(EntryNotFoundError):
             hf_hub_download(REPOSITORY, name)
-    hub.is_down, told = True, list[str]()
+    hub.is_down = True
 
-    open_from_hub(MODEL, told.append)
+    assert open_from_hub(MODEL).chat_templates == {"default": "only"}
 
-    assert ("generation_config.json" in str(told), "chat_template.jinja" in str(told)) == (not record,) * 2
+
+@pytest.mark.parametrize("base", [WEIGHTS, {}], ids=["beside-weights", "alone"])
+def test_a_repository_with_an_adapter_is_refused_before_any_download(
+    hub: Hub, base: dict[str, bytes]
+) -> None:
+    hub.publish(base | {"adapter_config.json": b"{}", "adapter_model.safetensors": b""})
+
+    with pytest.raises(CheckpointError, match=r"has a LoRA adapter.*hf download"):
+        open_from_hub(MODEL)
+    assert hub.downloads == []
+
+
+def test_so_it_is_without_the_hub_though_the_cache_has_only_its_base(hub: Hub) -> None:
+    hub.publish(with_template("") | {"adapter_config.json": b"{}"})
+    leave_in_cache([*with_template("")], with_listing=True)
+    hub.is_down = True
+
+    with pytest.raises(CheckpointError, match="has a LoRA adapter"):
+        open_from_hub(MODEL)
 
 
 def test_a_model_that_is_known_to_have_no_tokenizer_settings_needs_no_hub(hub: Hub) -> None:

@@ -44,7 +44,7 @@ def find_model(
     from relay.model.hub import open_from_hub
 
     terminal.wait(f"Fetching what the cache lacks of {model} from the Hub")
-    checkpoint = open_from_hub(_as_last_served(found, served, terminal, is_repeated), terminal.say)
+    checkpoint = open_from_hub(_as_last_served(found, served, terminal, is_repeated))
     terminal.say(f"Model: {checkpoint.path}")
     if (last := found.commit_among(served)) not in (None, found.commit_among([str(checkpoint.path)])):
         terminal.say(f"The last start served the commit {last}. Its streams must not be resumed here.")

@@ -11,6 +11,7 @@ import msgspec
 from tokenizers import Tokenizer
 
 from relay.errors import UserError
+from relay.model.adapters import refuse_adapter
 from relay.model.config import Config
 from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
@@ -121,6 +122,9 @@ def open_checkpoint(path: Path | None = None, digests: Digests | None = None) ->
     """
     path = TOY if path is None else path.expanduser().absolute()
     with reading(path):
+        if path.is_dir():
+            names = [each.name for each in path.iterdir()]
+            refuse_adapter(path, names, "move those files out, or serve a folder of links to the others")
         if path.is_dir() and not (path / "config.json").exists():
             path = only_gguf_in(path) or path
         return Checkpoint(path, _read(path), digests)

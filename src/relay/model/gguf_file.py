@@ -20,6 +20,7 @@ from relay.model.fused import Tensors, unfuse
 from relay.model.gguf_header import Header, read_header
 from relay.model.gguf_tokenizer import CONTROL, build_tokenizer, special_tokens
 from relay.model.known import GGUF_OTHER_FIELDS, GGUF_SHAPE_FIELDS
+from relay.model.missing_fields import SUFFIX, refuse_missing, with_supplied
 from relay.model.stored import Extent, Source, StoredTensor
 
 ROPE_DIVISORS = "rope_freqs.weight"
@@ -33,6 +34,10 @@ def model_name(path: Path) -> str:
     return match[1] if (match := PART_NAME.fullmatch(path.name)) else path.name.removesuffix(".gguf")
 
 
+def supplement_of(path: Path) -> Path:
+    return path.with_name(model_name(path) + SUFFIX)
+
+
 def only_gguf_in(folder: Path) -> Path | None:
     models = {model_name(file): file for file in sorted(folder.glob("*.gguf")) if "mmproj" not in file.name}
     if len(models) > 1:
@@ -44,6 +49,7 @@ def read_gguf(path: Path) -> Source:
     """`path` may be any of the parts."""
     fields, tensors, header_extents = read_parts(path)
     architecture = for_gguf(fields["general.architecture"])
+    refuse_missing(fields, supplement_of(path))
     tokenizer_fields = under("tokenizer.ggml.", fields)
     config = read_config(architecture, fields, tensors)
     if divisors := tensors.pop(ROPE_DIVISORS, None):
@@ -86,18 +92,26 @@ def read_config(architecture: Architecture, fields: Fields, tensors: Tensors) ->
     TrackedEntries(fields).refuse_other_fields(harmless(f"{prefix}*"), GGUF_OTHER_FIELDS)
     shape = TrackedEntries(under(prefix, fields), architecture.defaults)
     config = architecture.from_gguf(common_config(shape, under("tokenizer.ggml.", fields), tensors), shape)
-    config = with_gguf_yarn(config, shape, is_kimi=fields.get("tokenizer.ggml.pre") == "kimi-k2")
+    config = with_gguf_yarn(config, shape)
     shape.refuse_other_fields(GGUF_SHAPE_FIELDS, architecture.known)
     return config
 
 
 def read_parts(path: Path) -> tuple[Fields, Tensors, tuple[Extent, ...]]:
     """The model's metadata, all its parts' tensors, and where their headers lie."""
-    headers = _headers(path)
+    headers, supplement = _headers(path), supplement_of(path)
+    if headers[0].fields.get("general.type") == "adapter":
+        raise CheckpointError(
+            f"{path} is a LoRA adapter, which Relay cannot apply. Merge it with llama.cpp's "
+            "`llama-export-lora -m BASE.gguf --lora ADAPTER.gguf -o MERGED.gguf`, and serve that"
+        )
     tensors = {name: tensor for header in headers for name, tensor in header.tensors.items()}
     if len(tensors) < sum(len(header.tensors) for header in headers):
         raise CheckpointError(f"two parts of {path} hold the same tensor")
-    return headers[0].fields, tensors, tuple(header.extent for header in headers)
+    extents = [header.extent for header in headers]
+    if supplement.is_file():  # So that joiners are sent it.
+        extents.append(Extent.whole(supplement))
+    return with_supplied(headers[0].fields, supplement), tensors, tuple(extents)
 
 
 def with_adjacent_pairs(tensors: Tensors) -> Tensors:

@@ -6,7 +6,7 @@ Files are asked for by name, and only those that Relay will read. So the cache n
 import glob
 import re
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from threading import current_thread, main_thread
@@ -30,6 +30,7 @@ from huggingface_hub.errors import (
 from huggingface_hub.file_download import repo_folder_name
 from huggingface_hub.utils.tqdm import tqdm
 
+from relay.model.adapters import ADAPTER_CONFIG, refuse_adapter
 from relay.model.checkpoint import Checkpoint, open_checkpoint, reading
 from relay.model.errors import CONVERT_A_HEAD, CheckpointError
 from relay.model.folder_tokenizer import SETTINGS, fallbacks_wanted
@@ -70,20 +71,21 @@ class HubId(NamedTuple):
         return next((found[1] for each in paths if (found := re.search(rf"/{snapshots}/(\w+)", each))), None)
 
 
-def open_from_hub(model: HubId, tell: Callable[[str], None] = lambda _: None) -> Checkpoint:
+def open_from_hub(model: HubId) -> Checkpoint:
     """Raises CheckpointError."""
     snapshot = _Snapshot(model)
     if model.quantization:
         return open_checkpoint(_fetch_gguf(snapshot, model.quantization, wants_head=False))
     folder = _fetch_folder(snapshot)
-    unknown = snapshot.unknown({*SMALL_FILES, *fallbacks_wanted(folder)} - {INDEX})
+    unknown = snapshot.unknown({*SMALL_FILES, *fallbacks_wanted(folder), ADAPTER_CONFIG} - {INDEX})
     if SETTINGS in unknown:  # Nearly every model has one.
         raise snapshot.lacks(SETTINGS)
     checkpoint = open_checkpoint(folder)
     if unknown:
-        tell(
-            f"The cache cannot say whether {model.repository} has {', '.join(unknown)}, and the Hub does not "
-            "answer. It is served without them. Start it once with the Hub in reach to be sure."
+        raise CheckpointError(
+            f"the Hub does not answer, and the cache cannot say whether {model.repository} has "
+            f"{', '.join(unknown)}, which would change its answers. Start once with the Hub in reach. "
+            f"Or, if you know that the cache has the whole model, serve its folder: {folder}"
         )
     return checkpoint
 
@@ -141,18 +143,24 @@ class _Snapshot:
             )
         return Path(folder)
 
+    def listed(self) -> list[str] | None:
+        """The names of all the repository's files. None offline, if the cache has no listing of them."""
+        if self.silence is None:
+            return self.names
+        try:
+            tree = get_cached_repo_tree(self.model.repository, revision=self.model.revision)
+        except CachedRepoTreeNotFoundError:
+            return None
+        return [each.path for each in tree]
+
     def unknown(self, names: Iterable[str]) -> list[str]:
         """Those that the cache neither holds nor knows to be absent, as one filled file by file may not."""
-        if self.silence is None:
+        if self.listed() is not None:  # `fetch` has held the cache to that listing.
             return []
         repository, revision = self.model.repository, self.model.revision
-        try:
-            get_cached_repo_tree(repository, revision=revision)  # `fetch` has held the cache to it.
-        except CachedRepoTreeNotFoundError:
-            return sorted(
-                each for each in names if try_to_load_from_cache(repository, each, revision=revision) is None
-            )
-        return []
+        return sorted(
+            each for each in names if try_to_load_from_cache(repository, each, revision=revision) is None
+        )
 
     def lacks(self, what: str) -> CheckpointError:
         if self.silence is None:
@@ -204,6 +212,8 @@ def _fetch_gguf(snapshot: _Snapshot, quantization: str, *, wants_head: bool) -> 
 
 def _fetch_folder(snapshot: _Snapshot) -> Path:
     repository = snapshot.model.repository
+    download = f"serve the FOLDER of `hf download {repository} --exclude 'adapter_*' --local-dir FOLDER`"
+    refuse_adapter(repository, snapshot.listed() or snapshot.names, download)
     if snapshot.silence is None and not any(name.endswith(".safetensors") for name in snapshot.names):
         raise CheckpointError(
             f"{repository} has no safetensors; if it has GGUF files, say {repository}:Q4_K_M"

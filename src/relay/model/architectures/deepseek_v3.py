@@ -6,7 +6,7 @@ from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
 from relay.model.config import Config, Experts, Latent
 from relay.model.entries import assumed, harmless
-from relay.model.errors import CheckpointError, unsupported
+from relay.model.errors import unsupported
 
 SIGMOID = 2  # Of GGUF's `expert_gating_func`.
 # By their names in `config.json`, the fields of a GGUF file.
@@ -22,9 +22,6 @@ EXPERT_FIELDS = {
     "intermediate_size": "feed_forward_length",
 }
 EXPERTS_KNOWN = {**assumed("noaux_tc", "topk_method"), **assumed(1, "moe_layer_freq")}
-# The first GGUF files do not say how many groups of experts there are, and how many are used. So we know
-# the models that were converted then by their width and their count of experts.
-PUBLISHED_GROUPS = {(7168, 256): (8, 4), (7168, 384): (1, 1)}  # DeepSeek V3 and R1; Kimi K2.
 
 
 def experts_from_hugging_face(config: Config, fields: Fields) -> Config:
@@ -68,20 +65,8 @@ def _from_gguf(config: Config, fields: Fields) -> Config:
     )
     rotated = fields["rope.dimension_count"]
     latent = Latent(fields.get("attention.q_lora_rank", 0), keys - rotated, values)
-    config = _with_groups(experts_from_gguf(config, fields), fields)
+    config = experts_from_gguf(config, fields)
     return _with_latent(config, latent, fields["attention.kv_lora_rank"], rotated)
-
-
-def _with_groups(config: Config, fields: Fields) -> Config:
-    assert config.experts
-    if fields.get("expert_group_count") and fields.get("expert_group_used_count"):
-        return config
-    if not (groups := PUBLISHED_GROUPS.get((config.width, config.experts.count))):
-        raise CheckpointError(
-            "the GGUF file lacks expert_group_count or expert_group_used_count, which say how its experts "
-            "are chosen: convert the model anew"
-        )
-    return replace(config, experts=replace(config.experts, groups=groups[0], groups_used=groups[1]))
 
 
 def _from_hugging_face(config: Config, fields: Fields) -> Config:

@@ -18,7 +18,6 @@ GGUF_NAMES = {
     "beta_slow": "yarn_beta_slow",
     "truncate": "yarn_truncate",
 }
-KIMIS_BETA_FAST = 1  # Kimi K2's, which was converted before GGUF had a field for it.
 FLOAT32_TOLERANCE = 1e-6
 
 
@@ -45,13 +44,11 @@ def with_folders_yarn(config: Config, fields: Fields) -> Config:
     return _with_yarn(config, _parsed({name: fields.get(ROPE + name) for name in _Yarn.__struct_fields__}))
 
 
-def with_gguf_yarn(config: Config, fields: Fields, *, is_kimi: bool) -> Config:
+def with_gguf_yarn(config: Config, fields: Fields) -> Config:
     """If the file asks for it."""
     if fields.get("rope.scaling.type") != "yarn":
         return config
     given = {name: fields.get(f"rope.scaling.{theirs}") for name, theirs in GGUF_NAMES.items()}
-    if is_kimi:
-        given["beta_fast"] = given["beta_fast"] or KIMIS_BETA_FAST
     if multiplier := fields.get("rope.scaling.yarn_log_multiplier"):
         given["mscale"] = given["mscale_all_dim"] = 10 * multiplier
     yarn = _parsed(given)
