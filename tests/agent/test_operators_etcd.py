@@ -4,21 +4,26 @@ import asyncio
 import ssl
 from collections.abc import Iterator
 from contextlib import aclosing, closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from threading import Thread
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
 
 from experiments.own_etcd import Etcd, running_etcd
 from relay.agent.etcd_connection import EtcdConnection
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError
+from relay.control.joining.roster import EtcdChoice
 from relay.transport.tls import Credentials
 from tests.agent.machines import is_in
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 
+PASSWORD = "made-up-password"
 NO_LEADER = '{"error":{"grpc_code":14,"message":"etcdserver: no leader"}}\n'
 
 
@@ -81,6 +86,46 @@ def test_credentials_that_are_no_longer_given_are_not_used(tmp_path: Path, outsi
 
         machines.wait_until(lambda: first.folder.roster.etcd_choice.stamp > stamp)
         assert not first.folder.roster.etcd_choice.credentials
+
+
+@pytest.mark.parametrize("urls", ["http://root:{}@127.0.0.1:1", "http://127.0.0.1:1,root:{},x/y@127.0.0.1:2"])
+def test_a_login_in_a_url_is_refused_and_is_neither_printed_nor_stored(tmp_path: Path, urls: str) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        assert "cannot log in" in machines.serve("toy", f"--etcd={urls.format(PASSWORD)}").refusal()
+
+    assert not [
+        each for each in tmp_path.rglob("*") if each.is_file() and PASSWORD.encode() in each.read_bytes()
+    ]
+
+
+@pytest.mark.long
+def test_an_etcd_that_wants_a_login_is_called_that_and_a_stored_password_is_not_printed(
+    tmp_path: Path,
+) -> None:
+    class WantsLogin(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(400)
+            self.end_headers()
+            self.wfile.write(b'{"error":"etcdserver: user name is empty"}')
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), WantsLogin) as etcd, closing(Machines(tmp_path)) as machines:
+        Thread(target=etcd.serve_forever, daemon=True).start()
+        first = machines.serve("toy", "--no-worker")
+        second = machines.join("second", first.token("--gateway"), "--gateway", "--no-worker")
+        machines.wait_until(lambda: len(second.nodes()) == 2)
+        second.power_off()
+        roster, url = second.folder.roster, f"http://root:{PASSWORD}@127.0.0.1:{etcd.server_port}"
+        second.folder.save_roster(
+            replace(roster, etcd_choice=EtcdChoice(roster.etcd_choice.stamp + 1, (url,)))
+        )
+
+        machines.reboot(second)
+
+        machines.wait_until(lambda: second.has_said("user name is empty"))
+        etcd.shutdown()
+    logs = [each for each in tmp_path.rglob("*.log") if PASSWORD in each.read_text()]
+    assert second.has_said("cannot log in") and second.log.suffix == ".log" and not logs
 
 
 @pytest.mark.parametrize(("path", "status"), [("kv/range", 503), ("lease/keepalive", 200), ("watch", 200)])

@@ -18,9 +18,19 @@ import msgspec
 
 from relay.agent.etcd_batches import Batches
 from relay.agent.etcd_watches import SharedWatches
-from relay.control.etcd.bodies import EtcdError, Range, Renewal, Snapshot, parse, snapshot_of, under
+from relay.control.etcd.bodies import (
+    EtcdError,
+    Range,
+    RefusedError,
+    Renewal,
+    Snapshot,
+    parse,
+    snapshot_of,
+    under,
+)
 from relay.control.etcd.connections import CALL_TIMEOUT_S, Calls, open_session, post
 from relay.control.etcd.endpoint import whole_lines
+from relay.control.etcd.urls import without_login
 from relay.control.keys import MEMBERS, PLANS, ROOT, view_of
 from relay.control.plan import View
 from relay.control.protocols import EDITION
@@ -60,7 +70,8 @@ class EtcdConnection:
     ) -> None:
         """Callers see nothing of the prefix, nor of a pool's."""
         assert len(prefix) % 3 == 0, "so that it can be joined to a key in base64"
-        self._urls, self._prefix = list(dict.fromkeys(url.rstrip("/") for url in urls)), b64encode(prefix)
+        self._urls = list(dict.fromkeys(without_login(url).rstrip("/") for url in urls))
+        self._prefix = b64encode(prefix)
         self._watches = WeakSet[aiohttp.ClientResponse]()
         self.shared = SharedWatches(self.watch)
         self._reads = WeakValueDictionary[tuple[bytes, str], Batches[bytes, bytes]]()
@@ -153,19 +164,22 @@ class EtcdConnection:
         return snapshot_of(parse(reply.decode(), Range))
 
     async def has_quorum(self) -> bool:
-        """A read is linearizable, so it succeeds only with a majority of the voters."""
+        return await self.failure() is None
+
+    async def failure(self) -> EtcdError | None:
+        """Of a read. That is linearizable, so it succeeds only with a majority of the voters."""
         try:
             await self.ask("kv/range", key=b"relay")
-        except EtcdError:
-            return False
-        return True
+        except EtcdError as error:
+            return error
+        return None
 
     async def close(self) -> None:
         await self._session.close()
 
 
 def _refusal(status: int, content: bytes) -> Exception:
-    kind = _MemberError if status >= HTTPStatus.INTERNAL_SERVER_ERROR else EtcdError
+    kind = _MemberError if status >= HTTPStatus.INTERNAL_SERVER_ERROR else RefusedError
     return kind(content.decode(errors="replace"))
 
 

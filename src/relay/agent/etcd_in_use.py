@@ -102,11 +102,12 @@ class EtcdInUse:
         self._to_leader.use([f"https://{leader}{MEMBER_PATH}"])
         return await self._to_leader.renew(leases)
 
-    async def has_quorum(self) -> bool:
+    async def failure(self) -> EtcdError | None:
+        """None if it has a quorum, and takes our calls."""
         try:
-            return await self.opened.connection.has_quorum()
-        except EtcdError:
-            return False
+            return await self.opened.connection.failure()
+        except EtcdError as error:
+            return error
 
     async def run(self, open_member: OpenMember, persist: Persist) -> None:
         """For ever."""

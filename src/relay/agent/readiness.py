@@ -11,6 +11,8 @@ import msgspec
 from relay.agent.child import Child
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
+from relay.control.etcd.bodies import EtcdError, RefusedError
+from relay.control.etcd.urls import NO_LOGIN, without_login
 from relay.control.joining.roster import Roster
 from relay.gateway.errors import NOT_SERVING
 from relay.gateway.monitoring.status import Status
@@ -19,6 +21,7 @@ from relay.transport.http_client import AsyncClient
 
 EVERY_S = 0.25
 TIMEOUT_S = 5.0
+MAX_ANSWER_CHARS = 200  # Of etcd's, in the terminal.
 GRACE_S = 3.0  # Before a member of etcd that is starting is reported as missing.
 STARTING = "the gateway is starting"
 ABOUT_CONTEXT = "Context: {:,} tokens, for a prompt and its output together."
@@ -46,8 +49,12 @@ class Readiness:
         async with AsyncClient(auth=self._operator, verify=False, timeout=TIMEOUT_S, trust_env=False) as http:
             while True:
                 problem = await self._ask_gateway(http)
-                if problem and time.monotonic() - began_s > GRACE_S and not await self._in_use.has_quorum():
-                    problem = self._why_no_quorum()
+                if (
+                    problem
+                    and time.monotonic() - began_s > GRACE_S
+                    and (failure := await self._in_use.failure())
+                ):
+                    problem = self._about_etcd(failure)
                 self.problem = problem
                 await asyncio.sleep(EVERY_S)
 
@@ -74,9 +81,12 @@ class Readiness:
                     self._tell(line)
             self._drafters = status.about_drafters()
 
-    def _why_no_quorum(self) -> str:
-        if urls := self._in_use.choice.urls:
-            return f"etcd at {','.join(urls)} does not answer; check it, and --etcd-tls-dir"
+    def _about_etcd(self, failure: EtcdError) -> str:
+        if urls := ",".join(map(without_login, self._in_use.choice.urls)):
+            if isinstance(failure, RefusedError):
+                answer = " ".join(str(failure).split())[:MAX_ANSWER_CHARS]
+                return f"etcd at {urls} refuses Relay, with {answer}. Its JSON gateway must be on. {NO_LOGIN}"
+            return f"etcd at {urls} does not answer; check it, and --etcd-tls-dir"
         gateways, silent = self._gossiper.roster.current_gateways, self._gossiper.silent
         if 2 * len(silent) >= len(gateways):
             return (

@@ -46,11 +46,12 @@ def serve(
         from relay.agent.agent import run_agent
         from relay.agent.preflight import check_api
         from relay.agent.serve_command import ServeCommand
+        from relay.control.etcd.urls import parse_urls
         from relay.control.joining.messages import Layout
         from relay.transport.tls import Credentials
 
         named = tuple(site.strip() for site in sites.split(",") if site and options.check_site(site.strip()))
-        layout = Layout(stages or len(named) or 1, rings, named, port, tuple(filter(None, etcd.split(","))))
+        layout = Layout(stages or len(named) or 1, rings, named, port, parse_urls(etcd))
         check_api(api)
         credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
         work = None if no_worker else compute

@@ -14,6 +14,10 @@ class EtcdError(Exception):
     """No endpoint gave an answer. A write may have taken effect all the same."""
 
 
+class RefusedError(EtcdError):
+    """etcd has answered that it does not take this call."""
+
+
 class Entry(Struct, frozen=True):
     key: bytes
     value: bytes = b""
