@@ -427,6 +427,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1035](h1035-a-spare-that-cannot-load-held-up-a-drain.md) | A spare that could not load held up a drain | mended | yes |
 | [H1061](h1061-cancel-strands-waiting-requests.md) | Requests go on waiting for a change that was cancelled | **open** |  |
 | [H1091](h1091-held-tokens-die-with-their-core.md) | A slowed stream's held tokens are lost with their core, once its model has no ring | **open** |  |
+| [H1440](h1440-a-port-served-only-the-dead.md) | A busy agent's port served only callers that had left, and kept closed connections | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -86,3 +86,29 @@ def test_a_connection_to_a_frozen_gateway_is_not_collected_while_it_closes(crede
 
     with closing(Ports()) as ports:
         uvloop.run(reset_while_the_other_end_is_frozen(ports))
+
+
+def test_dials_that_etcd_has_given_up_cost_no_handshake_and_hold_up_no_other(
+    credentials: Credentials,
+) -> None:
+    context, hellos = credentials.server_context(), []
+    context.sni_callback = lambda *_: hellos.append(None)
+
+    async def dial_behind_the_dead(ports: Ports) -> None:
+        ours, theirs, proxy = (ports.reserve() for _ in range(3))
+        target, far = inner_url(f"https://{LOOPBACK}:{theirs}").removeprefix("https://"), []
+        with closing(
+            await asyncio.start_server(lambda _, end: far.append(end), LOOPBACK, theirs, ssl=context)
+        ):
+            async with tunnel(credentials, knowing(ours, theirs), LOOPBACK, ports.reserve(), proxy):
+                for _ in range(20):
+                    with socket.create_connection((LOOPBACK, proxy)) as dead:
+                        dead.sendall(f"CONNECT {target} HTTP/1.1\r\n\r\n".encode())
+                reader, writer = await dial(proxy, theirs)
+                with closing(writer):
+                    assert b"200" in await reader.readline()
+
+    with closing(Ports()) as ports:
+        uvloop.run(dial_behind_the_dead(ports))
+
+    assert len(hellos) == 1

@@ -1,18 +1,21 @@
 """What strangers can take from the event loop behind a TLS port."""
 
 import asyncio
+import gc
+import select
 import socket
 import ssl
+import weakref
 from collections.abc import AsyncIterator, Iterator
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 from pathlib import Path
-from unittest.mock import patch
 
+import psutil
 import pytest
 
 from relay.processes import LOOPBACK
-from relay.transport.door import API_PORT, Door
+from relay.transport.door import AGENTS_PORT, API_PORT, Door, Policy
 from relay.transport.strangers import HandshakeQueue
 from relay.transport.tcp import listen_on
 from relay.transport.tls import Credentials, trusting
@@ -21,6 +24,7 @@ from tools.certificates import issue
 pytestmark = pytest.mark.anyio
 
 GIVE_UP_S = 60
+PATIENT = AGENTS_PORT._replace(late_s=GIVE_UP_S)  # So that a busy machine makes nobody late.
 
 
 @pytest.fixture(params=[False, True], ids=["asyncio", "uvloop"])
@@ -42,10 +46,10 @@ class Echo(asyncio.Protocol):
 
 
 @asynccontextmanager
-async def echoing(context: ssl.SSLContext) -> AsyncIterator[int]:
+async def echoing(context: ssl.SSLContext, policy: Policy = PATIENT) -> AsyncIterator[int]:
     listener = listen_on(LOOPBACK, 0)
     async with asyncio.timeout(GIVE_UP_S):
-        with closing(Door(listener, context, Echo, per_holder=100)):
+        with closing(Door(listener, context, Echo, per_holder=100, policy=policy)):
             yield listener.getsockname()[1]
 
 
@@ -120,14 +124,119 @@ async def test_a_caller_that_hangs_up_as_it_waits_gets_no_handshake(credentials)
     assert greeted.count("gone") <= 5
 
 
-async def test_a_handshake_that_has_begun_goes_first_and_one_that_is_late_goes_last():
-    queue, order = HandshakeQueue(share=1, late_s=GIVE_UP_S), asyncio.Queue()
-    with patch.object(queue, "_late_s", -1):
-        queue.ask("a", partial(order.put_nowait, "late"))
-    queue.ask("b", partial(order.put_nowait, "new"))
-    queue.ask_for_second(partial(order.put_nowait, "begun"))
+class Clock(asyncio.SelectorEventLoop):
+    """Stands still until it is moved."""
 
-    assert [await order.get() for _ in range(3)] == ["begun", "new", "late"]
+    now_s = 0.0
+
+    def time(self) -> float:
+        return self.now_s
+
+    def call_later(self, delay, callback, *args, context=None):
+        return super().call_later(delay if delay > 1 else 0, callback, *args, context=context)
+
+
+def test_begun_handshakes_go_first_then_fresh_hosts_in_turn_and_last_the_stale_newest_first():
+    loop = Clock()
+
+    async def order_of_turns() -> list[str]:
+        queue, order = HandshakeQueue(share=1, fresh_s=1), asyncio.Queue()
+        asked = {"a0": 0, "b0": 1, "c0": 5, "c1": 5.1, "d0": 5.2}  # The host is the letter.
+        for name, loop.now_s in asked.items():
+            queue.ask(name[0], partial(order.put_nowait, name))
+        queue.ask_for_earned(partial(order.put_nowait, "begun"))
+        return [await order.get() for _ in range(len(asked) + 1)]
+
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        assert runner.run(order_of_turns()) == ["begun", "c1", "d0", "c0", "b0", "a0"]
+
+
+def said_hello(port: int, hello: bytes) -> socket.socket:
+    """Without a pass of the loop, so it is left in the kernel's queue."""
+    sock = socket.create_connection((LOOPBACK, port))
+    sock.sendall(hello)
+    sock.setblocking(False)
+    return sock
+
+
+async def test_the_dead_in_the_kernels_queue_get_no_handshake_and_the_newest_of_the_living_is_first(
+    credentials,
+):
+    context, greeted = credentials.server_context(), asyncio.Queue()
+    context.sni_callback = lambda _tls, name, _context: greeted.put_nowait(name)
+
+    async with echoing(context) as port:
+        with ExitStack() as stack:
+            for name in [*["gone"] * 40, *["old"] * 20, "newest", *["gone"] * 5]:
+                sock = stack.enter_context(said_hello(port, client_hello(credentials, name)))
+                if name == "gone":
+                    sock.close()
+
+            assert [await greeted.get() for _ in range(21)] == ["newest", *["old"] * 20]
+
+
+def test_callers_that_are_late_or_silent_are_dropped_with_no_handshake(credentials):
+    loop, callers = Clock(), 30
+
+    async def first_bytes() -> list[bytes]:
+        listener = listen_on(LOOPBACK, 0)
+        port, hello = listener.getsockname()[1], client_hello(credentials, "late")
+        with closing(Door(listener, credentials.server_context(), Echo)), ExitStack() as stack:
+            socks = [stack.enter_context(said_hello(port, each)) for each in [b"", *[hello] * callers]]
+            while not select.select(socks, [], [], 0)[0]:  # noqa: ASYNC110
+                await asyncio.sleep(0)
+            loop.now_s += AGENTS_PORT.late_s
+            answers = [await loop.sock_recv(sock, 1) for sock in socks[1:]]
+            loop.now_s += AGENTS_PORT.handshake_s
+            return [await loop.sock_recv(socks[0], 1), *answers]
+
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        silent, *answers = runner.run(first_bytes())
+
+    assert silent == b""
+    assert answers[:20] == [b""] * 20
+    assert answers[-1] == b"\x16"  # A record of a handshake.
+
+
+async def test_a_flood_keeps_to_the_strangers_places_and_cuts_short_no_handshake(credentials):
+    context, has_begun, places = credentials.server_context(), asyncio.Event(), 8
+    context.sni_callback = lambda *_: has_begun.set()
+    client = credentials.client_context()
+
+    async with echoing(context, PATIENT._replace(max_strangers=places)) as port:
+        with ExitStack() as stack:
+            opening = asyncio.open_connection(LOOPBACK, port, ssl=client, server_hostname="node")
+            call = asyncio.create_task(opening)
+            await has_begun.wait()
+            flood = [stack.enter_context(said_hello(port, b"")) for _ in range(50)]
+            before = psutil.Process().num_fds()
+            await asyncio.get_running_loop().sock_recv(flood[-places - 1], 1)
+            assert psutil.Process().num_fds() - before <= places
+
+            reader, writer = await call
+            with closing(writer):
+                writer.write(b"hi")
+                assert await reader.readexactly(2) == b"hi"
+
+
+async def test_nothing_is_kept_of_a_connection_that_has_closed(credentials):
+    ends, sessions, listener = asyncio.Queue(), weakref.WeakSet(), listen_on(LOOPBACK, 0)
+
+    class Noted(Echo):
+        def connection_made(self, transport) -> None:
+            super().connection_made(transport)
+            sessions.add(transport.get_extra_info("ssl_object"))
+
+        def connection_lost(self, exc) -> None:
+            ends.put_nowait(len(sessions))
+
+    with closing(Door(listener, credentials.server_context(), Noted, per_holder=100, policy=PATIENT)):
+        assert await echo(listener.getsockname()[1], credentials.client_context(), b"hi") == b"hi"
+        assert await ends.get() == 1
+        await asyncio.to_thread(int)  # Callbacks that are already due would still hold it.
+        gc.collect()
+
+        assert not sessions
 
 
 async def test_a_caller_with_no_certificate_may_ask_a_little_and_no_more(credentials):
@@ -138,20 +247,10 @@ async def test_a_caller_with_no_certificate_may_ask_a_little_and_no_more(credent
         assert await echo(port, anonymous, bytes(2**20)) == b""
 
 
-class SlowMachine(asyncio.SelectorEventLoop):
-    lost_s = 0.0
-
-    def time(self) -> float:
-        return self.lost_s  # Nothing else takes any time.
-
-    def call_later(self, delay, callback, *args, context=None):
-        return super().call_later(delay if delay > 1 else 0, callback, *args, context=context)
-
-
 def test_a_burst_of_clients_is_not_dropped_for_the_time_that_their_own_handshakes_take(credentials):
     """1,000 with a large RSA key take this long."""
-    context, loop, clients = credentials.server_context(), SlowMachine(), 20
-    context.sni_callback = lambda *_: setattr(loop, "lost_s", loop.lost_s + 30 / clients)
+    context, loop, clients = credentials.server_context(), Clock(), 20
+    context.sni_callback = lambda *_: setattr(loop, "now_s", loop.now_s + 30 / clients)
 
     async def burst() -> list[bytes]:
         listener = listen_on(LOOPBACK, 0)

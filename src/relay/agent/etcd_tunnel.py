@@ -7,15 +7,17 @@ only another gateway. etcd's own TLS runs inside, and keeps out this machine's o
 
 import asyncio
 import hashlib
+import socket
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 from ipaddress import IPv6Network
 
 from relay.agent.gossip import Gossiper
 from relay.processes import LOOPBACK
 from relay.transport import tcp
+from relay.transport.accepting import Acceptor
 from relay.transport.door import HANDSHAKE_S, Door
 from relay.transport.tls import Credentials
 
@@ -48,20 +50,17 @@ async def tunnel(
     tasks: set[asyncio.Task[None]] = set()
     unanswered_s: dict[str, float] = {}  # When each peer's agent last let us in, and its etcd said nothing.
 
-    def kept(carry: Callable[..., Coroutine[None, None, None]]) -> Callable[..., None]:
+    def start(carrying: Coroutine[None, None, None]) -> None:
         """Once its connection is lost, nothing else holds a task, and it could be collected unfinished."""
-
-        def start(*stream: *Stream) -> None:
-            tasks.add(task := asyncio.create_task(carry(*stream)))
-            task.add_done_callback(tasks.discard)
-
-        return start
+        tasks.add(task := asyncio.create_task(carrying))
+        task.add_done_callback(tasks.discard)
 
     async def inward(*near: *Stream) -> None:
         with closing(near[1]), suppress(OSError):
             await _splice(near, await asyncio.open_connection(LOOPBACK, etcd_port))
 
-    async def outward(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def outward(sock: socket.socket) -> None:
+        reader, writer = await asyncio.open_connection(sock=sock)
         with closing(writer), suppress(OSError, EOFError, LookupError, asyncio.LimitOverrunError):
             async with asyncio.timeout(HANDSHAKE_S):
                 target = (await reader.readuntil(b"\r\n\r\n")).split()[1].decode("latin-1")
@@ -69,6 +68,8 @@ async def tunnel(
                     return
                 urls = {inner_url(g.peer_url): g.peer_url for g in gossiper.roster.current_gateways.values()}
                 stream = await tcp.connect(urls[f"https://{target}"].removeprefix("https://"), None)
+                if reader.at_eof():  # etcd has stopped waiting, so spare both agents the handshake.
+                    return stream.socket.close()
                 far = await asyncio.open_connection(sock=stream.socket, ssl=context, server_hostname="")
             writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
             if not await _splice((reader, writer), far):
@@ -78,11 +79,14 @@ async def tunnel(
     door = Door(
         tcp.listen_on(bind, port),
         credentials.server_context(),
-        lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), kept(inward)),
+        lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), lambda *near: start(inward(*near))),
         CONNECTIONS_PER_GATEWAY,
         lambda: gossiper.roster.removed,
     )
-    with closing(door), closing(await asyncio.start_server(kept(outward), LOOPBACK, proxy_port)):
+    with (
+        closing(door),
+        closing(Acceptor(tcp.listen_on(LOOPBACK, proxy_port), lambda sock, _: start(outward(sock)))),
+    ):
         yield
 
 

@@ -1,17 +1,17 @@
 """Bounds the time that strangers take from the event loop, which also sends the node's heartbeats.
 
-Whatever a stranger sends waits its turn before TLS sees it. A turn is of few bytes, one runs in a pass of the
-loop, hosts get equally many, and all of them together get a fixed share of the time.
+Whatever a stranger sends waits its turn before TLS sees it. A turn is of few bytes, at most two run in a pass
+of the loop, hosts get equally many, and all of them together get a fixed share of the time.
 
 When more call than can be served, no turn should go to a caller that will have left before its handshake
-ends: it would only call again. So a handshake that has begun goes first, and one that is too late goes last.
+ends: it would only call again. So a handshake that has begun goes first, each host's newest caller is its
+next, and a host whose newest has waited long gives way to those with newer.
 """
 
 import asyncio
-import math
 import socket
 import ssl
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import cast
 
 from relay.transport.allowance import Allowance
@@ -21,6 +21,8 @@ TURN_BYTES = 2 << 10
 MAX_HANDSHAKE_BYTES = 12 << 10  # Ours take under 3 KB. OpenSSL would parse a chain of 100 KB in one call.
 MAX_REQUESTS_BYTES = 64 << 10  # After a handshake with no certificate.
 REQUEST_S_PER_BYTE = 2e-6  # Requests are answered in tasks of their own, which are not timed.
+# Beginning a handshake earns these: one for the hello, one for its end, and one in case either is split.
+EARNED_TURNS = 3
 
 Turn = Callable[[], None]
 
@@ -28,56 +30,69 @@ Turn = Callable[[], None]
 class HandshakeQueue:
     """Of the strangers at one port."""
 
-    def __init__(self, share: float, late_s: float) -> None:
-        self.allowance, self._late_s, self._loop = Allowance(share), late_s, asyncio.get_running_loop()
-        self._waiting: dict[str, dict[Turn, float]] = {}  # By host, the next first, with when each is late.
-        self._second_turns: dict[Turn, None] = {}
+    def __init__(self, share: float, fresh_s: float) -> None:
+        self.allowance, self._fresh_s, self._loop = Allowance(share), fresh_s, asyncio.get_running_loop()
+        self._waiting: dict[
+            str, dict[Turn, float]
+        ] = {}  # By host, the next first, with when each was asked for.
+        self._earned: dict[Turn, None] = {}
         self._is_scheduled = False
 
     def ask(self, host: str, turn: Turn) -> None:
-        if turn not in self._second_turns:
-            self._waiting.setdefault(host, {}).setdefault(turn, self._loop.time() + self._late_s)
+        if turn not in self._earned:
+            self._waiting.setdefault(host, {}).setdefault(turn, self._loop.time())
         self._schedule()
 
-    def ask_for_second(self, turn: Turn) -> None:
-        """Each first turn earns one, so hosts still get equally many."""
-        self._second_turns[turn] = None
+    def ask_for_earned(self, turn: Turn) -> None:
+        self._earned[turn] = None
         self._schedule()
 
     def cancel(self, host: str, turn: Turn) -> None:
-        self._second_turns.pop(turn, None)
+        self._earned.pop(turn, None)
         if turn in (turns := self._waiting.get(host, {})):
             del turns[turn]
             if not turns:
                 del self._waiting[host]
 
     def _schedule(self) -> None:
-        if (self._waiting or self._second_turns) and not self._is_scheduled:
+        if (self._waiting or self._earned) and not self._is_scheduled:
             self._is_scheduled = True
             self._loop.call_later(self.allowance.wait_s, self._run)
 
     def _run(self) -> None:
         try:
-            if self._waiting or self._second_turns:
-                with self.allowance.charging():
-                    self._pop()()
+            with self.allowance.charging():
+                if self._earned:
+                    self._pop_earned()()
+                if self._waiting and not self._earned:
+                    self._pop_waiting()()
         finally:
             self._is_scheduled = False
             self._schedule()
 
-    def _pop(self) -> Turn:
-        if second := next(iter(self._second_turns), None):
-            del self._second_turns[second]
-            return second
-        host, turn = next(self._not_late_by(self._loop.time()), None) or next(self._not_late_by(-math.inf))
-        del (turns := self._waiting.pop(host))[turn]
-        if turns:
-            self._waiting[host] = turns
+    def _pop_earned(self) -> Turn:
+        turn = next(iter(self._earned))
+        del self._earned[turn]
         return turn
 
-    def _not_late_by(self, at_s: float) -> Iterator[tuple[str, Turn]]:
-        for host, turns in self._waiting.items():
-            yield from ((host, turn) for turn, late_s in turns.items() if at_s < late_s)
+    def _pop_waiting(self) -> Turn:
+        host = self._next_host()
+        turns = self._waiting.pop(host)
+        newest, _ = turns.popitem()
+        if turns:
+            self._waiting[host] = turns
+        return newest
+
+    def _next_host(self) -> str:
+        """Not simply the one that called last: a single address could always be that."""
+        fresh_from_s = self._loop.time() - self._fresh_s
+        for host in self._waiting:
+            if self._last_asked_s(host) >= fresh_from_s:
+                return host
+        return max(self._waiting, key=self._last_asked_s)
+
+    def _last_asked_s(self, host: str) -> float:
+        return next(reversed(self._waiting[host].values()))
 
 
 class _EarlyData(asyncio.Protocol):
@@ -95,11 +110,11 @@ class Stranger(asyncio.BufferedProtocol):
 
     _socket: asyncio.Transport
 
-    def __init__(self, host: str, turns: HandshakeQueue) -> None:
+    def __init__(self, host: str, hello: bytes, turns: HandshakeQueue) -> None:
         self._host, self._turns = host, turns
         self._tls: asyncio.BufferedProtocol | None = None
-        self._buffer, self._unread = bytearray(TURN_BYTES), b""
-        self._bytes_left, self._is_served, self._is_lost = MAX_HANDSHAKE_BYTES, False, False
+        self._buffer, self._unread = bytearray(TURN_BYTES), hello
+        self._bytes_left, self._is_served, self._is_lost = MAX_HANDSHAKE_BYTES - len(hello), False, False
         self._early, self._turns_taken = _EarlyData(), 0
 
     async def shake_hands(
@@ -139,8 +154,13 @@ class Stranger(asyncio.BufferedProtocol):
         if not self._socket.is_closing():
             self._tls = cast(asyncio.BufferedProtocol, self._socket.get_protocol())
             self._socket.set_protocol(self)
-            if self._unread:
-                self._turns.ask(self._host, self._take_turn)
+            self._ask_for_turn()
+
+    def _ask_for_turn(self) -> None:
+        if self._turns_taken < EARNED_TURNS:
+            self._turns.ask_for_earned(self._take_turn)
+        else:
+            self._turns.ask(self._host, self._take_turn)
 
     def _take_turn(self) -> None:
         self._turns_taken += 1
@@ -168,13 +188,9 @@ class Stranger(asyncio.BufferedProtocol):
         self._bytes_left -= nbytes
         if self._bytes_left < 0:
             return self._socket.abort()
-        is_first_read = len(self._unread) == nbytes and not self._turns_taken
-        if not is_first_read or nbytes == TURN_BYTES:  # One more read shows if it hangs up as it waits.
-            self._socket.pause_reading()
-        if self._turns_taken == 1:
-            self._turns.ask_for_second(self._take_turn)
-        elif self._tls:
-            self._turns.ask(self._host, self._take_turn)
+        self._socket.pause_reading()
+        if self._tls:
+            self._ask_for_turn()
 
     def pause_writing(self) -> None:
         if self._tls:
