@@ -124,6 +124,7 @@ def steer(body: dict[str, Any], path: str, agent: Agent, *, forces: bool) -> Non
     if shell:
         shell["input_schema" if "messages" in path else "parameters"] = schema
     if shell and forces:
+        body["steer"] = True
         body["tool_choice"] = {
             "/v1/chat/completions": {"type": "function", "function": {"name": agent.tool}},
             "/v1/responses": {"type": "function", "name": agent.tool},

@@ -60,6 +60,7 @@ class Chunk:
     trace: Sequence[Mapping[str, Any]] = ()
     usage: Mapping[str, Any] | None = None  # So far, if `stream_options` asks for it.
     id: str | None = None  # The answer's, through every resume.
+    steered: Sequence[int] = ()  # Under a schema, the offsets in the output of the tokens that Relay chose.
 
 
 class Client:
@@ -180,6 +181,7 @@ def _chunk(event: Mapping[str, Any], choice: Mapping[str, Any]) -> Chunk:
         choice.get("trace", ()),
         event.get("usage"),
         event.get("id"),
+        choice.get("steered", ()),
     )
 
 

@@ -6,7 +6,6 @@ import numpy as np
 
 from relay.gateway.api.served_model import ServedModel
 from relay.grammar.interface import TrialDropped
-from relay.grammar.own_tokens import OwnTokens
 from relay.grammar.spec import Grammar
 from relay.grammar.states import DeadEnd
 from tests.gateway.scripted import END
@@ -16,13 +15,10 @@ Scorer = Callable[[Sequence[int]], np.ndarray]  # Of the next token, given the o
 
 def decoded(model: ServedModel, grammar: Grammar, score: Scorer, max_tokens: int = 600) -> list[int]:
     states, tokens, is_refused = [model.engines.start(grammar)], [], False
-    own_tokens = OwnTokens()
     while tokens[-1:] != [END] and len(tokens) < max_tokens:
         scores = score(tokens)
         try:
-            token = own_tokens.review(
-                states[-1], tokens, int(scores.argmax()), scores.copy, is_refused=is_refused
-            )
+            token = states[-1].review(int(scores.argmax()), scores.copy, is_refused=is_refused)
         except TrialDropped:
             fork = len(tokens) - states[-1].on_trial
             states, tokens, is_refused = states[: fork + 1], tokens[:fork], True

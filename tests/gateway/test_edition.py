@@ -14,7 +14,7 @@ from tests.gateway.families import FOLDER, FORMATS
 from tools.random_model import write_random_checkpoint
 
 # Add a line for each version. Never change one that has been released.
-DIGESTS = {2: "9dcec219df8f14a8", 3: "3aa56529d6ca46af", 4: "3aa56529d6ca46af"}
+DIGESTS = {2: "9dcec219df8f14a8", 3: "3aa56529d6ca46af", 4: "3aa56529d6ca46af", 5: "3aa56529d6ca46af"}
 
 NUMBER = {"type": "number", "exclusiveMinimum": 0, "maximum": 0.5}
 SCHEMA = {"type": "object", "properties": {"path": {"type": "string"}, "rate": NUMBER}, "required": ["path"]}
@@ -53,5 +53,6 @@ def test_other_arithmetic_or_grammars_need_a_new_edition_too():
         {
             3: "recognizer=1 llguidance=1.9.1 arithmetic=495847611aae15af",
             4: "recognizer=2 llguidance=1.9.1 arithmetic=495847611aae15af",
+            5: "recognizer=3 llguidance=1.9.1 arithmetic=495847611aae15af",
         }[EDITION]
     )

@@ -86,7 +86,7 @@ def _tiny_chunks() -> list[bytes]:
 
 
 def _under(*asked: schemas.Schema, **fields: Any) -> list[bytes]:
-    fields = {"prompt": "a", "max_tokens": 200, **fields}
+    fields = {"prompt": "a", "max_tokens": 200, "steer": True, **fields}
     return [post(guided_json=schema, **fields) for schema in asked]
 
 
@@ -134,7 +134,7 @@ def _many_tools() -> list[bytes]:
         parameters = {"properties": {f"p{seed}": {"type": "string", "maxLength": 200 + seed}}}
         return [{"function": {"name": f"f{i}", "parameters": parameters}} for i in range(count)]
 
-    forced: dict[str, Any] = {"messages": HELLO, "tool_choice": "required", "max_tokens": 100}
+    forced: dict[str, Any] = {"messages": HELLO, "tool_choice": "required", "max_tokens": 100, "steer": True}
     return [post(CHAT, tools=tools(seed, 512 if seed % 2 else 60), **forced) for seed in range(200)]
 
 

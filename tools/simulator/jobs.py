@@ -20,7 +20,7 @@ GRAMMAR = regex_grammar("([a-h]{1,6}(and|or|andalso)[0-9]+)+STOP")  # Free runs,
 def _schema(has_quotes: bool, with_dead_ends: bool) -> dict[str, object]:
     """A model that is lured to write exponents begins many trials under it. Some pass, and most are dropped.
 
-    A number that it ends below the minimum is a dead end.
+    Without `steer`, a number that it ends out of bounds is a dead end.
     """
     number = {"type": "integer", "minimum": 10 if with_dead_ends else 0, "maximum": 10**6}
     if not has_quotes and with_dead_ends:
@@ -46,7 +46,9 @@ def with_trials(sampling: Sampling, checkpoint: Checkpoint, with_dead_ends: bool
     lures = {"e": 7.0, ",": 5.0, **dict.fromkeys("1234", 5.0)}
     bias = {token_of(text): each for text, each in lures.items()} | {checkpoint.config.end_of_text[0]: 6.0}
     schema = _schema(token_of('"') is not None, with_dead_ends)
-    return replace(sampling, grammar=Grammar(json_form(schema)), logit_bias=tuple(bias.items()))
+    return replace(
+        sampling, grammar=Grammar(json_form(schema, steer=not with_dead_ends)), logit_bias=tuple(bias.items())
+    )
 
 
 class Jobs:

@@ -18,7 +18,6 @@ from relay.backend.layers import LayerRange
 from relay.backend.probe import warm
 from relay.grammar.engines import engines_of
 from relay.grammar.interface import GrammarState, TrialDropped
-from relay.grammar.own_tokens import OwnTokens
 from relay.grammar.states import DeadEnd
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.model.checkpoint import Checkpoint, open_checkpoint
@@ -55,16 +54,13 @@ def decode(
     start = engines_of(model.checkpoint).start(sampling.grammar) if sampling.grammar else None
     most_tokens = max(max_tokens, min(max_tokens + MAX_TRIAL_TOKENS, model.context - len(prompt)))
     output: list[int] = []
-    own_tokens = OwnTokens()
     grammar, unread, refused = start, prompt, None
     sequence, _ = model.open(len(prompt) + most_tokens, [])
     try:
         while len(output) - _on_trial(grammar) < max_tokens and len(output) < most_tokens:
             draw = Draw(sampling, len(prompt) + len(output), prompt, output)
             if grammar:
-                review = functools.partial(
-                    own_tokens.review, grammar, output, is_refused=refused == len(output)
-                )
+                review = functools.partial(grammar.review, is_refused=refused == len(output))
                 draw = replace(draw, allowed=grammar.mask, review=None if grammar.mask else review)
             try:
                 unread = _next_token(model, sequence, unread, draw)

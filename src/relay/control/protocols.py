@@ -41,4 +41,4 @@ class Protocols(Struct, frozen=True, array_like=True):
 # Raise the newest when a message, or what one means, changes. CONTRIBUTING.md has the steps.
 SPOKEN = Protocols(oldest=12, newest=12)
 # Raise it when any request would get other tokens: by its prompt, the arithmetic or a grammar.
-EDITION = 4
+EDITION = 5

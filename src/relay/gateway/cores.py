@@ -131,7 +131,9 @@ class Stream:
 
     def _take(self) -> Progress:
         held = self._held
-        progress = Progress(held.tokens[self._read :], held.logprobs, held.trace, held.prompt_logprobs)
+        tokens = held.tokens[self._read :]
+        progress = Progress(tokens, held.logprobs, held.trace, held.prompt_logprobs, steered=held.steered)
+        held.steered = []
         self._read, held.logprobs, held.trace, held.prompt_logprobs = len(held.tokens), [], [], ()
         return progress
 

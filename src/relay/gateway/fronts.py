@@ -300,10 +300,10 @@ class Fronts:
             link.paced[ticket] = self._loop.call_later(PACE_EVERY_S, self._pace, link, ticket)
         try:
             while progress := reader.take(most):
-                tokens, logprobs, trace, prompt_logprobs, is_out_of_room = progress
+                tokens, logprobs, trace, scores, is_out_of_room, steered = progress
                 offset, cached = reader.taken - len(tokens), reader.cached_tokens
                 link.channel.send(
-                    Update(ticket, offset, tokens, cached, logprobs, trace, prompt_logprobs, is_out_of_room)
+                    Update(ticket, offset, tokens, cached, logprobs, trace, scores, is_out_of_room, steered)
                 )
                 if is_out_of_room:
                     break

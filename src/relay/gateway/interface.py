@@ -39,6 +39,7 @@ class Progress(NamedTuple):
     trace: Sequence[TraceEvent]
     prompt_logprobs: Sequence[Logprobs] = ()  # With the first token, if the job asked.
     is_out_of_room: bool = False  # The output has filled the context that it was admitted to.
+    steered: Sequence[int] = ()  # The offsets in the whole output of the tokens that its grammar chose.
 
 
 class PlacementCounts(NamedTuple):

@@ -17,7 +17,7 @@ from relay.control.plan_checks import flaw
 from relay.control.planner.forming import why_no_new_ring
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
-from relay.fields import MAX_SECONDS
+from relay.fields import MAX_SECONDS, offsets_within
 from relay.gateway.diagnosis import NO_ETCD, diagnose, outvoted, unwritable
 from relay.gateway.inquiries import Inquiries
 from relay.gateway.interface import DRAINING, PlacementCounts, Problem, Progress, StreamError
@@ -69,7 +69,10 @@ class Reader:
         if self.taken < len(record.tokens):
             if not (tokens := record.tokens[self.taken : most]):
                 return None
-            progress = Progress(tokens, record.logprobs[: len(tokens)], record.trace, record.prompt_logprobs)
+            logprobs = record.logprobs[: len(tokens)]
+            steered = offsets_within(record.steered, self.taken, len(tokens))
+            progress = Progress(tokens, logprobs, record.trace, record.prompt_logprobs, steered=steered)
+            del record.steered[: len(steered)]
             self.taken += len(tokens)
             record.logprobs, record.trace, record.prompt_logprobs = record.logprobs[len(tokens) :], [], ()
             return progress

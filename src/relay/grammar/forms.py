@@ -16,6 +16,7 @@ from relay.grammar.calls.heads import Heads, Tool
 from relay.grammar.calls.pieces import NOTHING, Decided, Gap, Rare, either, marked, rare
 from relay.grammar.calls.prose import Thought
 from relay.grammar.calls.replies import CallsForAnswer, ForcedCalls, OptionalCalls
+from relay.grammar.guards import InAnswer
 from relay.grammar.schema import Schema
 from relay.grammar.states import GrammarError, State, literal
 
@@ -42,6 +43,7 @@ class Form(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     calls: Calls | None = None
     reasoning: Reasoning = "none"
     format: CallFormat = CallFormat.TAGGED_JSON
+    steers: bool = False  # Relay may replace any token: see `guards`.
 
 
 _decode = msgspec.msgpack.Decoder(Form).decode
@@ -56,8 +58,8 @@ def schema_text(schema: Mapping[str, Any]) -> bytes:
     return json.dumps(schema, ensure_ascii=False, separators=(",", ":")).encode(errors="surrogatepass")
 
 
-def json_form(schema: Mapping[str, Any], *, strict: bool = False) -> bytes:
-    return encode(Form(Answer(schema_text(schema), strict)))
+def json_form(schema: Mapping[str, Any], *, strict: bool = False, steer: bool = False) -> bytes:
+    return encode(Form(Answer(schema_text(schema), strict), steers=steer))
 
 
 def start(encoded: bytes) -> State:
@@ -71,7 +73,7 @@ def start(encoded: bytes) -> State:
     if form.calls and form.calls.kind == "optional":
         return _free_reply(form, form.calls)
     calls = _calls(form, form.calls) if form.calls else NOTHING
-    reply = either(_answer(form.answer) if form.answer else None, calls)
+    reply = either(_answer(form.answer, form.steers) if form.answer else None, calls)
     if not (marks := THOUGHTS.get(form.reasoning)):
         return reply
     before, after = around_thought(marks, form.format)
@@ -85,8 +87,10 @@ def start(encoded: bytes) -> State:
     return either(Rare(literal((before + marks.begin).encode(), thought), len(marks.begin)), reply)
 
 
-def _answer(answer: Answer) -> State:
+def _answer(answer: Answer, steers: bool) -> State:
     document = Schema(answer.schema, keeps_order=answer.is_strict).start()
+    if not steers:
+        document = InAnswer(document)
     if not answer.header:
         return document
     typed = (rare(f"<|constrain|>{each}{MESSAGE}", document) for each in ("json", "JSON"))
@@ -96,15 +100,15 @@ def _answer(answer: Answer) -> State:
 
 def _calls(form: Form, calls: Calls) -> State:
     if calls.kind == "forced":
-        return ForcedCalls(form.format, Heads(form.format, calls.tools), is_single=calls.is_single).start()
-    heads = Heads(
-        form.format, calls.tools, is_exact=form.format is CallFormat.BARE_JSON and bool(form.answer)
-    )
+        heads = Heads(form.format, calls.tools, steers=form.steers)
+        return ForcedCalls(form.format, heads, is_single=calls.is_single).start()
+    is_exact = form.format is CallFormat.BARE_JSON and bool(form.answer)
+    heads = Heads(form.format, calls.tools, steers=form.steers, is_exact=is_exact)
     return CallsForAnswer(form.format, heads, is_single=calls.is_single).start()
 
 
 def _free_reply(form: Form, calls: Calls) -> State:
-    reply = OptionalCalls(form.format, Heads(form.format, calls.tools))
+    reply = OptionalCalls(form.format, Heads(form.format, calls.tools, steers=form.steers))
     if not (marks := THOUGHTS.get(form.reasoning)):
         return reply.start()
     thought = Thought(marks.end.encode(), reply.start(), None)

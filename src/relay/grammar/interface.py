@@ -56,10 +56,6 @@ class GrammarState(ABC):
         """Whether it is only white space and the punctuation between values."""
         return False
 
-    def value_ended_early(self, refused: int) -> Callable[[Sequence[int]], bool] | None:
-        """If its replacement by `review` lengthens a value: whether some latest tokens hold all of that."""
-        return None
-
     def review(self, drawn: int, get_scores: GetScores, *, is_refused: bool = False) -> int:
         """The token that follows, given the model's own draw. Raises TrialDropped and GrammarError.
 

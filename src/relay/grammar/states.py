@@ -5,9 +5,7 @@ any of it by itself. The *usual* one is a small part of that, and a model is dri
 *settled* if usual text can go on from it. One that is not may be a dead end, so its tokens are on trial.
 """
 
-from collections.abc import Callable
-
-RECOGNIZER_VERSION = 2  # Part of the fingerprint. Raise it with any change that can give other tokens.
+RECOGNIZER_VERSION = 3  # Part of the fingerprint. Raise it with any change that can give other tokens.
 MAX_AHEAD_BYTES = 96
 EVERY_BYTE = bytes(range(256))
 
@@ -30,6 +28,7 @@ class State:
     is_settled: bool = True
     takes_any_text: bool = False  # Then special tokens pass too, as in a thought.
     must_be_decided: bool = False  # Then a trial that grows too long is a dead end, and is not dropped.
+    is_in_value: bool = False  # Inside a JSON number, or a string that is neither a key nor a listed label.
 
     @property
     def may_end(self) -> bool:
@@ -52,8 +51,8 @@ class State:
 
     def finished(self, byte: int) -> "State | None":
         """If the byte shows that a valid value ends here: a state that reads on from here without adding to
-        that value. What replaces a refused token is read from it. If an invalid one ends here, `SPOILED` or
-        a `TooShort`."""
+        that value. What replaces a refused token is read from it. `SPOILED` if nothing may replace the
+        byte, should it be refused."""
         return None
 
     def stopped(self) -> "State":
@@ -85,18 +84,8 @@ class _Spoiled(State):
         return None
 
 
-# Only a value that the model did not write could make the output valid, so nothing replaces its token.
+# Any replacement would alter a value of the model's own, so the output is at a dead end.
 SPOILED: State = _Spoiled()
-
-
-class TooShort(_Spoiled):
-    """A listed string, array or object that is ended too soon. It is spoiled only if all is the model's own.
-
-    `is_within` says if a text that stops there holds all of it. Else `finished` counts as `otherwise`.
-    """
-
-    def __init__(self, is_within: Callable[[bytes], bool], otherwise: State | None = None) -> None:
-        self.is_within, self.otherwise = is_within, otherwise
 
 
 class Literal(State):

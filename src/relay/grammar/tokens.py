@@ -4,7 +4,7 @@
 2. If it leaves the text unsettled, it is on trial. Should the model be refused before the text settles, the
    trial is dropped, and its first token counts as refused. That is the caller's part.
 3. A refused token gives way to the best usual one, which never lengthens a value that the model finished.
-   If only that would make the value valid, the output is at a dead end.
+   Where the state lets nothing replace it, the output is at a dead end.
 
 What must always hold: each answer depends on the arguments alone. Of equal scores, the first text wins.
 """
@@ -12,17 +12,17 @@ What must always hold: each answer depends on the arguments alone. Of equal scor
 import heapq
 import re
 from bisect import bisect_left
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from functools import lru_cache, partial
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import lru_cache
 from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.grammar.states import SPOILED, DeadEnd, State, TooShort, literal, read, usual_ahead
+from relay.grammar.lookahead import END_OF_TURN
+from relay.grammar.states import SPOILED, DeadEnd, State, literal, read, usual_ahead
 from relay.grammar.work import UNITS_PER_TOKEN, bounded
-from relay.model.token_bytes import TAGS
 
 MAX_TRIES = 200  # After so many refusals at one place, only the shortest tokens are tried.
 MAX_CACHED_STEMS = 256
@@ -85,20 +85,6 @@ class Tokens:
         """
         return bounded(UNITS_PER_SEARCH, self._best_usual, state, scores, refused)
 
-    def ended_early(self, state: State, refused: int) -> Callable[[Sequence[int]], bool] | None:
-        """If the token ends a `TooShort` value: whether it and some tokens before it hold all of that.
-
-        A tag is one mark, so it holds none of a value: the `[` of `[/THINK]` opens no array.
-        """
-        for kept, rest, after in bounded(UNITS_PER_TOKEN, lambda: [*self._ends(state, refused)]):
-            if isinstance(rest, TooShort) and not (after and after.is_settled):
-                is_tag = TAGS.fullmatch(self._text(refused).decode("utf-8", "replace"))
-                return partial(self._hold_all, rest, b"" if is_tag else kept)
-        return None
-
-    def _hold_all(self, value: TooShort, kept: bytes, tokens: Sequence[int]) -> bool:
-        return value.is_within(b"".join(map(self._text, tokens)) + kept)
-
     def ahead(self, state: State) -> list[int]:
         """The tokens that usual text likely goes on with, to be drafted."""
         text, tokens = bounded(UNITS_PER_TOKEN, usual_ahead, state)[0], []
@@ -125,33 +111,23 @@ class Tokens:
         return self._texts[token] if token < len(self._texts) else b""
 
     def _finish(self, state: State, token: int) -> _Finish | None:
-        """The last value that the token finishes."""
-        last = None
-        for kept, end, after in self._ends(state, token):
-            rest = end.otherwise if isinstance(end, TooShort) else end
-            if rest is not None and (rest is not SPOILED or after is None):  # Another reading may go on.
-                last = _Finish(kept, rest)
-        return last
-
-    def _ends(self, state: State, token: int) -> Iterator[tuple[bytes, State, State | None]]:
-        """For each byte of the token that ends a value: the bytes before it, `finished`, and the next state.
-
-        A token with no text counts as any other foreign byte.
-        """
-        text = self._text(token) or b"\0"
+        """The last value that the token finishes, or `SPOILED` if it is refused and may not be replaced."""
+        text, last = self._text(token) or END_OF_TURN, None
         for at, byte in enumerate(text):
             rest, after = state.finished(byte), state.step(byte, False)
-            if rest is not None:
-                yield text[:at], rest, after
+            if rest is not None and (rest is not SPOILED or after is None):
+                last = _Finish(text[:at], rest)
             if after is None:
-                return
+                break
             state = after
+        return last
 
     def _best_usual(self, state: State, scores: Scores, refused: int) -> int:
         finish = self._finish(state, refused)
-        if finish and finish.rest is SPOILED:
-            raise DeadEnd("the model finished a value that the schema does not allow")
-        state = literal(*finish) if finish else state.stopped()
+        kept, rest = finish or _Finish(b"", state.stopped())
+        if rest is SPOILED:
+            raise DeadEnd('the model left its schema where only "steer": true lets Relay choose a token')
+        state = literal(kept, rest)
         candidates = [] if (place := self._search(state, scores)) is None else [int(self._order[place])]
         if state.may_end:
             candidates[:0] = self.ends

@@ -3,13 +3,13 @@
 1. The model's own draw stands while its text can still become valid.
 2. A token that leaves the usual spelling is *on trial*, with those after it, until its number or key is
    finished. If the model is refused before that, the trial is dropped, and its first token counts as refused.
-3. A refused token gives way to the best usual one: see `tokens`, and `own_tokens` for when it may not.
+3. A refused token gives way to the best usual one: see `tokens`, and `guards` for where it may not.
 
 What must always hold: the tokens that follow a committed prefix depend on that prefix alone. So how many are
 on trial is counted from the text, and a resumed stream repeats any trial that it had not finished.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import cached_property
 
@@ -36,7 +36,6 @@ class FormState(GrammarState):
     def __init__(self, form: Form, state: State, on_trial: int) -> None:
         self._form, self._state, self.on_trial, self.end_tokens = form, state, on_trial, form.end_tokens
         self._tried: dict[int, State | None] = {}  # A token is mostly asked about, and then taken.
-        self._ended_early: dict[int, Callable[[Sequence[int]], bool] | None] = {}
 
     @property
     def mask(self) -> None:
@@ -83,13 +82,9 @@ class FormState(GrammarState):
             return drawn
         if not self._is_final_before(drawn):
             if self._state.must_be_decided and self.on_trial == MAX_TRIAL_TOKENS:
-                raise DeadEnd("the text after a call may be the rest of one of its values")
+                raise DeadEnd("the end of a value has been in doubt for too long")
             raise TrialDropped
-        self._ended_early[drawn] = self._form.tokens.ended_early(self._state, drawn)  # While work is charged.
         return self._form.tokens.best_usual(self._state, get_scores(), drawn)
-
-    def value_ended_early(self, refused: int) -> Callable[[Sequence[int]], bool] | None:
-        return self._ended_early[refused]
 
     def off_trial(self) -> "FormState":
         return FormState(self._form, self._state, 0)

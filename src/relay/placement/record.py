@@ -10,6 +10,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from relay.backend.interface import Logprobs
+from relay.fields import offsets_within
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import Route
 from relay.placement.states import Purpose
@@ -83,7 +84,8 @@ class Record:
     # shortens one.
     room_slots: float = math.inf
     outgrown_slots: int = 0  # Those of the largest ring on which its tokens on trial have run out of room.
-    # These three are kept until the reader takes them.
+    # These four are kept until the reader takes them.
+    steered: list[int] = field(default_factory=list)  # As in `Commit`.
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
@@ -153,6 +155,7 @@ class Record:
         assert commit.offset <= len(self.tokens), (commit.offset, len(self.tokens))
         fresh = slice(len(self.tokens) - commit.offset, self.job.max_tokens - commit.offset)
         if tokens := commit.tokens[fresh]:
+            self.steered += offsets_within(commit.steered, len(self.tokens), len(tokens))
             self.tokens += tokens
             self.accepted_drafts += commit.drafted
             self.prompt_logprobs = self.prompt_logprobs or commit.prompt_logprobs

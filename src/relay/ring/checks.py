@@ -51,6 +51,7 @@ def check_verdicts(verdicts: Verdicts, layers: Layers) -> None:
         _check_tokens(verdict.tokens, layers)
         _require(len(verdict.on_trial) in (0, len(verdict.tokens)), "trials do not match the tokens")
         _require(len(verdict.logprobs) in (0, len(verdict.tokens)), "logprobs do not match the tokens")
+        _require(len(verdict.steered) <= len(verdict.tokens), "more tokens are steered than sampled")
         _check_logprobs(verdict.logprobs + verdict.prompt_logprobs, layers.vocabulary)
 
 
@@ -58,6 +59,7 @@ def check_commits(commits: Commits, vocabulary: int) -> None:
     for commit in commits.commits:
         _require(max(commit.tokens, default=0) < vocabulary, "no such token")
         _require(len(commit.logprobs) in (0, len(commit.tokens)), "logprobs do not match the tokens")
+        _require(len(commit.steered) <= len(commit.tokens), "more tokens are steered than committed")
         _check_logprobs(commit.logprobs + commit.prompt_logprobs, vocabulary)
 
 

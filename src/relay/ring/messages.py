@@ -255,6 +255,7 @@ class Commit(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fiel
     prompt_logprobs: tuple[Logprobs, ...] = ()
     cached_tokens: Count = 0  # With the first token: how many it did find.
     drafted: Count = 0  # How many of the tokens just verified were in flight as drafts.
+    steered: tuple[Count, ...] = ()  # The offsets in the output of those that the grammar chose.
 
 
 class Commits(Struct, frozen=True, tag=True, forbid_unknown_fields=True):

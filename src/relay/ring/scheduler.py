@@ -376,16 +376,14 @@ class Scheduler:
         sequence = self._sequences.get(halt.sequence)
         if not sequence or halt.position != len(sequence.text):
             return []
-        if halt.why == "trial_dropped":
-            if not (sequence.trial and sequence.trial.can_be_dropped):
-                return [self._abort(sequence, "dead_end")]
-            sequence.trial.drop()
-            self.tally.dropped_trials += 1
-        elif halt.why != "must_redraw":
+        if halt.why != "trial_dropped":
             return [self._abort(sequence, halt.why)]
+        if not (sequence.trial and sequence.trial.can_be_dropped):
+            return [self._abort(sequence, "dead_end")]
+        sequence.trial.drop()
+        self.tally.dropped_trials += 1
         self._end(sequence)
         self._by_ticket[sequence.gateway, sequence.ticket] = successor = sequence.successor(now_s)
-        successor.must_redraw = halt.why == "must_redraw"
         if (victims := self.kv.make_room(successor)) is None:
             self.waiters.add(successor, has_run=True)
         else:

@@ -14,7 +14,7 @@ from hashlib import blake2b
 from typing import Literal
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.fields import Tokens
+from relay.fields import Tokens, offsets_within
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.ring.checks import SPARE_SLOTS
 from relay.ring.interface import GatewayId
@@ -68,7 +68,6 @@ class Sequence:
             self.trial = Trial(len(submit.committed), self.job.max_tokens)
             # A trial is decided even past `max_tokens`, so that a limit changes no token before it.
             self.total = max(self.total, min(self.total + MAX_TRIAL_TOKENS, most_slots))
-        self.must_redraw = False  # Its next token waits for that: see `relay.grammar.own_tokens`.
         self.limit_slots = self.total + SPARE_SLOTS
         self.epoch = 0
         self.slots = 0  # How many slots this epoch's windows have used.
@@ -112,11 +111,7 @@ class Sequence:
     @property
     def is_scoring(self) -> bool:
         """Whether each of its waiting rows, cached or not, will cost the last stage the LM head."""
-        return self._is_redrawing or (self.job.sampling.prompt_logprobs is not None and not self.has_output)
-
-    @property
-    def _is_redrawing(self) -> bool:
-        return self.must_redraw and not self.has_advanced
+        return self.job.sampling.prompt_logprobs is not None and not self.has_output
 
     @property
     def has_advanced(self) -> bool:
@@ -189,16 +184,14 @@ class Sequence:
             output[trial.committed :] = trial.tokens
         submit = Submit(0, self.ticket, self.job, tuple(output), can_wait=True)
         successor = Sequence(self.number, self.gateway, submit, self._tally, self._began_s, self.total)
-        successor.trial, successor.must_redraw = trial, self._is_redrawing
+        successor.trial = trial
         successor.waiting_from_s = now_s if self.has_advanced else self.waiting_from_s
         return successor
 
     def rebuild(self, held: int) -> None:
         """Open an epoch that resends the text, assuming only that the stages hold its first `held` rows."""
         self.cached_tokens = held if self.is_new else self.cached_tokens
-        if self._is_redrawing:
-            held = min(held, len(self.job.prompt) - 1)
-        elif self.is_scoring:
+        if self.is_scoring:
             held = 0  # The last stage must see every row to score it. Stages still recall what they hold.
         elif self.is_new and self._lacks_pages and held <= RESENT_SLOTS:
             held = 0
@@ -276,7 +269,7 @@ class Sequence:
         tenant = "" if sampling.grammar is None else self.job.tenant
         start = len(self.job.prompt)
         refused_at = None if not self.trial or self.trial.refused is None else start + self.trial.refused
-        return SequenceHeader(self.limit_slots, sampling, start, text, tenant, refused_at, self._is_redrawing)
+        return SequenceHeader(self.limit_slots, sampling, start, text, tenant, refused_at)
 
     def commit(self, verdict: Verdict, fresh: slice, outcomes: Iterable[Outcome], now_s: float) -> Commit:
         """Append the verdict's `fresh` tokens. `outcomes` says whether each matched a draft in flight."""
@@ -293,6 +286,8 @@ class Sequence:
             self.ticket, offset, tokens, logprobs, trace, verdict.prompt_logprobs, cached, drafted
         )
         if self.trial:
+            offsets = [position - len(self.job.prompt) for position in verdict.steered]
+            self.trial.steered += offsets_within(offsets, offset, len(tokens))
             commit = self.trial.release(commit, verdict.on_trial[fresh.stop - 1] if verdict.on_trial else 0)
         self._tally.committed += len(commit.tokens)
         return commit

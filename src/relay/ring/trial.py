@@ -9,6 +9,7 @@ What must always hold: a gateway is sent no token on trial, so a placement may b
 from dataclasses import dataclass, field
 
 from relay.backend.interface import Logprobs
+from relay.fields import offsets_within
 from relay.ring.messages import Commit
 
 
@@ -18,6 +19,7 @@ class Trial:
     max_tokens: int
     tokens: list[int] = field(default_factory=list)  # Those after them, which are on trial.
     logprobs: list[Logprobs] = field(default_factory=list)
+    steered: list[int] = field(default_factory=list)  # The offsets of those that Relay chose.
     first: Commit | None = None  # That of the output's first token, which also reports on the prompt.
     refused: int | None = None  # The offset in the output at which a dropped trial began.
 
@@ -39,8 +41,9 @@ class Trial:
             first.prompt_logprobs if count else (),
             first.cached_tokens,
             verified.drafted,
+            offsets_within(self.steered, self.committed, count),
         )
-        del self.tokens[:count], self.logprobs[:count]
+        del self.tokens[:count], self.logprobs[:count], self.steered[: len(commit.steered)]
         self.committed += count
         return commit
 
@@ -50,4 +53,4 @@ class Trial:
         return bool(self.tokens) and self.refused != self.committed
 
     def drop(self) -> None:
-        self.tokens, self.logprobs, self.refused = [], [], self.committed
+        self.tokens, self.logprobs, self.steered, self.refused = [], [], [], self.committed

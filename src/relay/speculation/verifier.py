@@ -20,11 +20,10 @@ from relay.backend.nan_guard import NanGuard
 from relay.fields import Tokens
 from relay.grammar.constraint import Constraint, Constraints, Place
 from relay.grammar.interface import GetScores, TrialDropped
-from relay.grammar.own_tokens import MustRedraw, OwnTokens
 from relay.grammar.states import DeadEnd, GrammarError
 from relay.speculation.windows import Halt, SequenceHeader, Verdict, Verified, Window
 
-_Stop = GrammarError | TrialDropped | MustRedraw
+_Stop = GrammarError | TrialDropped
 
 
 @dataclass(slots=True, eq=False)
@@ -34,7 +33,6 @@ class _Progress:
     header: SequenceHeader
     text: list[int]  # The verified tokens. Kept only if penalties, a grammar or prompt logprobs need them.
     constraint: Constraint | None
-    own_tokens: OwnTokens
     # The last accepted slot and the token sampled there: the parent and the token of the next correct draft.
     awaited: tuple[int, int] | None = None
     position: int = 0  # The position of that token.
@@ -59,25 +57,18 @@ class _Review:
             None  # None if it gave no token: its tenant must wait, or there is an error.
         )
         self.error: _Stop | None = None
+        self.has_replaced = False
 
     def __call__(self, drawn: int, get_scores: GetScores) -> int:
-        self._drawn, self.after, self.error = drawn, None, None
+        self.after, self.error = None, None
         try:
             token = self._constraint.review(self._place, drawn, get_scores, is_refused=self._is_refused)
         except (GrammarError, TrialDropped) as error:
             token, self.error = None, error.with_traceback(None)
         if token is None:
             return drawn
-        self.after = self._place.children[token]
+        self.after, self.has_replaced = self._place.children[token], token != drawn
         return token
-
-    def accept(self, progress: _Progress, position: int, token: int) -> None:
-        """Rows are reviewed together, but who wrote a value shows only as they are accepted in turn."""
-        del progress.text[position:]
-        try:
-            progress.own_tokens.accept(self._place.state, progress.text, self._drawn, token)
-        except (DeadEnd, MustRedraw) as error:
-            self.after, self.error = None, error.with_traceback(None)
 
 
 class _Row(Struct, frozen=True):
@@ -88,7 +79,7 @@ class _Row(Struct, frozen=True):
     window: Window
     slot: int
     draft: tuple[int, int] | None  # A draft's parent and token. None for a committed token.
-    is_scored: bool = False  # Its next token is known. It is sampled for `prompt_logprobs`, or as a redraw.
+    is_scored: bool = False  # Its next token is known. It is sampled for `prompt_logprobs`.
     review: _Review | None = None
 
 
@@ -159,11 +150,7 @@ class Verifier:
         constraint = before.constraint if before else self._followed(sequence)  # Keep the grammar's progress.
         if grammar is not None and not constraint:
             constraint = Constraint(self._constraints, header.tenant, grammar, header.prompt_length)
-        start = header.prompt_length
-        own_tokens = OwnTokens(start, start if header.redraws else len(header.text))
-        self._progress[sequence] = _Progress(
-            header, list(header.text), constraint, before.own_tokens if before else own_tokens
-        )
+        self._progress[sequence] = _Progress(header, list(header.text), constraint)
 
     def _select_committed(self, progress: _Progress, window: Window, count: int) -> None:
         """Committed rows always run. Only the sequence's newest token is sampled after."""
@@ -176,8 +163,6 @@ class Verifier:
             and window.committed_slots == progress.header.prompt_length
         ):
             self._score(progress, window, min(stop, window.committed_slots - 1, len(progress.text) - 1))
-        if progress.header.redraws:
-            self._redraw(progress, window, min(stop, len(progress.header.text) - 1))
         self._count += count
         if stop == window.committed_slots:
             del progress.text[stop:]
@@ -192,13 +177,6 @@ class Verifier:
                 _Row(self._count + slot - window.start, progress, window, slot, None, is_scored=True)
             )
             self._draws.append(Draw(sampling, slot + 1, allowed=only))
-
-    def _redraw(self, progress: _Progress, window: Window, stop: int) -> None:
-        for slot in range(max(window.start, progress.header.prompt_length - 1), stop):
-            self._rows.append(
-                _Row(self._count + slot - window.start, progress, window, slot, None, is_scored=True)
-            )
-            self._draws.append(progress.draw(slot + 1, ()))
 
     def _select_draft(self, progress: _Progress, window: Window, offset: int) -> bool:
         """A draft runs if it is the awaited token, or if its parent is an undecided row of this step."""
@@ -247,8 +225,6 @@ class Verifier:
     def _halt(self, row: _Row, position: int, error: _Stop) -> None:
         if isinstance(error, TrialDropped):
             self._halts.append(Halt(row.window.sequence, position, "trial_dropped"))
-        elif isinstance(error, MustRedraw):
-            self._halts.append(Halt(row.window.sequence, position, "must_redraw"))
         else:
             why: Final = "dead_end" if isinstance(error, DeadEnd) else "too_costly"
             self._halts.append(Halt(row.window.sequence, position, why))
@@ -297,12 +273,8 @@ class Verifier:
         for number, (row, draw, token) in enumerate(zip(self._rows, self._draws, tokens, strict=True)):
             progress = row.progress
             progress.open_rows.clear()
-            if row.is_scored and draw.position >= progress.header.prompt_length:
-                progress.own_tokens.note(draw.position, token, progress.header.text[draw.position])
             if row.is_scored or (row.draft is not None and row.draft != progress.awaited):
                 continue
-            if row.review and row.review.after:
-                row.review.accept(progress, draw.position, token)
             if row.review and not row.review.after:
                 if row.review.error:
                     self._halt(row, draw.position, row.review.error)
@@ -326,7 +298,12 @@ class Verifier:
             tuple([found for number in group if (found := logprobs[number])]),
             tuple(first.progress.prompt_logprobs) if position == first.progress.header.prompt_length else (),
             tuple([self._on_trial(number) for number in group]) if first.review else (),
+            tuple([self._draws[number].position for number in group if self._is_steered(number)]),
         )
+
+    def _is_steered(self, number: int) -> bool:
+        review = self._rows[number].review
+        return review is not None and review.has_replaced
 
     def _on_trial(self, number: int) -> int:
         review = self._rows[number].review

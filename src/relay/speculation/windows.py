@@ -25,9 +25,6 @@ class SequenceHeader(Struct, frozen=True, array_like=True, forbid_unknown_fields
     text: Tokens  # The committed tokens, prompt first. Empty unless the sampling reads them.
     tenant: str = ""  # Who pays for the grammar's time, if there is one.
     refused_at: Count | None = None  # The position at which a dropped trial began.
-    redraws: bool = (
-        False  # Whether all the output's rows will come, to show which tokens are the model's own.
-    )
 
 
 class Window(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -75,6 +72,7 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fie
     logprobs: tuple[Logprobs, ...] = ()
     prompt_logprobs: tuple[Logprobs, ...] = ()  # With the output's first token, if they were asked for.
     on_trial: tuple[Count, ...] = ()  # Under a grammar, how many tokens are on trial after each of these.
+    steered: tuple[Count, ...] = ()  # The positions of those that replace a draw which the grammar refused.
 
 
 class Halt(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -82,7 +80,7 @@ class Halt(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
 
     sequence: Id
     position: Count
-    why: Literal["trial_dropped", "must_redraw", "too_costly", "dead_end"]
+    why: Literal["trial_dropped", "too_costly", "dead_end"]
 
 
 class Verified(Struct, frozen=True, array_like=True, gc=False):

@@ -120,7 +120,7 @@ async def grammars(run: Run) -> None:
 
 
 async def ending_of(up: Up, fields: dict) -> str:
-    body = {"prompt": "#", "max_tokens": 300, "user": "attacker", **fields}
+    body = {"prompt": "#", "max_tokens": 300, "user": "attacker", "steer": True, **fields}
     status, answer, _ = await up.call(COMPLETIONS, body, limit_s=2 * ATTACK_S)
     code = answer.get("error", {}).get("code")
     if code == "invalid_output" and await is_closed_too_soon(up, body, answer["error"]):

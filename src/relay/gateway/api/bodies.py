@@ -264,6 +264,7 @@ class Resume(LenientBody):
     """An error's `committed` can be sent back as it is."""
 
     token_ids: TokenIds
+    steered: TokenIds = []  # Offsets among those. They only come back in a later error's `committed`.
     scored_tokens: Annotated[int, Field(ge=0, lt=2**31)] = 0  # Of the prompt, if it broke before a token.
     system_fingerprint: str | None = None  # Of the stream so far. A gateway with another refuses.
     id: Name | None = None  # Of its replies so far. The next has the same.
@@ -315,6 +316,9 @@ class SamplingBody(ModelBody):
     min_tokens: Annotated[int, Field(ge=0)] = 0
     ignore_eos: bool = False
     structured_outputs: StructuredOutputs | None = None
+    # Lets Relay choose any token of guided JSON, so that nearly every request succeeds. Off because a value
+    # may then be cut or invented. Turn it on where only the shape matters. See journal/guided-by-position.md.
+    steer: bool = False
 
     # Goes on from a broken stream's tokens, exactly. The time that it saves was not measured. Unset because a
     # new request has none. Set it after an error, as Relay's client does. See journal/committed-prefix.md.

@@ -15,6 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from relay.backend.interface import Logprobs
+from relay.fields import offsets_within
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.detokenizer import Detokenizer, FinishReason
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt
@@ -41,6 +42,7 @@ class Piece(NamedTuple):
     logprobs: Sequence[Logprobs | None]  # None for a prompt's first token.
     trace: Sequence[TraceEvent]
     is_prompt: bool = False  # It only reports on tokens of the prompt.
+    steered: Sequence[int] = ()  # The offsets in the output of those that Relay chose.
 
     @property
     def text(self) -> str:
@@ -61,6 +63,7 @@ class Choice:
         self.error: ApiError | None = None
         # What the client has, or is about to be sent: so many tokens, and all that they released.
         self.committed_tokens, self.committed_blocks = 0, Blocks()
+        self.steered: list[int] = []  # The offsets of those tokens that Relay chose, from this request on.
         self.streamed_scores = request.scored_tokens  # Likewise, for so many of the prompt's tokens.
         self._unchecked: list[int] = []  # Finished calls that have yet to be held to their schemas.
         self._held: list[Delta] = []  # All from the first call's last brace on, until the output has ended.
@@ -181,6 +184,7 @@ class Choice:
     def _read(self, progress: Progress) -> Piece:
         offsets: list[int] = []
         deltas: list[Delta] = []
+        start = len(self.output.tokens)
         for token, logprobs in zip_longest(progress.tokens, progress.logprobs):
             if self.has_ended:
                 break
@@ -189,11 +193,14 @@ class Choice:
         if progress.is_out_of_room and not self.has_ended:
             deltas += self._parse_token(0, None, self.output.cut_short())
         taken = len(offsets)
-        return Piece(progress.tokens[:taken], deltas, offsets, progress.logprobs[:taken], progress.trace)
+        tokens, scores = progress.tokens[:taken], progress.logprobs[:taken]
+        steered = offsets_within(progress.steered, start, taken) if progress.steered else ()
+        return Piece(tokens, deltas, offsets, scores, progress.trace, steered=steered)
 
     def _commit(self, piece: Piece) -> Piece:
         self.committed_tokens += len(piece.tokens)
         self.committed_blocks.extend(piece.deltas)
+        self.steered += piece.steered
         lead: list[Delta] = []
         if piece.tokens or self.finish_reason:
             lead, self.lead = self.lead, []

@@ -68,6 +68,7 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     options: ReplyOptions
     resumed: Tokens = ()
     scored_tokens: int = 0  # How many of the prompt's scores the stream that it resumes has sent.
+    resumed_steered: Tokens = ()  # The offsets of the resumed tokens that Relay chose, as the client says.
     syntax: Syntax | None = None  # None if the output is only text.
     # A digest of the prompt, so that tool calls' ids differ between turns with one seed.
     call_salt: bytes = b""

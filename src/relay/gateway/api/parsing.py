@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from relay.backend.interface import Sampling
+from relay.fields import offsets_within
 from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody
 from relay.gateway.api.content import flatten
 from relay.gateway.api.detokenizer import StopCriteria
@@ -82,6 +83,7 @@ def parse_generation(
         options,
         resumed,
         scored,
+        resumed_steered=offsets_within(body.resume.steered, 0, len(resumed)) if body.resume else (),
         must_fit=must_fit,
         truncation=truncation,
         answer_schema=schema,

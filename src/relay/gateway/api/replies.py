@@ -8,6 +8,7 @@ from typing import Any, ClassVar
 
 import msgspec
 
+from relay.fields import offsets_within
 from relay.gateway.api.blocks import Block, Blocks
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
@@ -128,11 +129,17 @@ class Reply(ABC):
         extras = {
             "reasoning": reasoning,
             "tool_calls": calls,
+            "steered": offsets_within([*self._request.resumed_steered, *choice.steered], 0, len(tokens)),
             "scored_tokens": 0 if tokens else choice.streamed_scores,
             "system_fingerprint": self.is_vouched_for and self._fingerprint,
         }
         extras = {name: value for name, value in extras.items() if value}
         return {"text": choice.committed_text, "token_ids": tokens, "id": self.id, **extras}
+
+    def _steered(self, offsets: Sequence[int]) -> Json:
+        """Only a reply in guided JSON has the field."""
+        grammar = self._choices[0].job.sampling.grammar
+        return {"steered": offsets} if grammar and grammar.form else {}
 
     @property
     def _cached_tokens(self) -> int:

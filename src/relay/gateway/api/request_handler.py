@@ -347,4 +347,5 @@ def _in_parts(progress: Progress) -> Iterator[Progress]:
     for start in range(0, max(len(progress.tokens), 1), PIECE_TOKENS):
         part = slice(start, start + PIECE_TOKENS)
         trace = () if start else progress.trace
-        yield Progress(progress.tokens[part], progress.logprobs[part], trace, (), progress.is_out_of_room)
+        tokens, logprobs = progress.tokens[part], progress.logprobs[part]
+        yield Progress(tokens, logprobs, trace, (), progress.is_out_of_room, progress.steered)

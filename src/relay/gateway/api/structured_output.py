@@ -52,7 +52,11 @@ def constraint_of(body: GenerationBody) -> OutputConstraint | None:
             asked += _in_structured_outputs(StructuredOutputs.of({name: value}), field)
     if len(asked) > 1:
         raise bad_field(asked[1].field, "a request may constrain its output in only one way")
-    return asked[0] if asked else None
+    if not asked:
+        return None
+    if answer := asked[0].answer:
+        return asked[0]._replace(grammar=Grammar(forms.encode(forms.Form(answer, steers=body.steer))))
+    return asked[0]
 
 
 def _in_response_format(body: GenerationBody) -> Iterator[OutputConstraint]:
@@ -80,7 +84,7 @@ def _in_structured_outputs(asked: StructuredOutputs, field: str) -> Iterator[Out
 
 def _json(field: str, schema: JsonObject, *, is_strict: bool = False) -> OutputConstraint:
     answer = forms.Answer(held_schema(schema, field, "its schema"), is_strict)
-    return OutputConstraint(field, Grammar(forms.encode(forms.Form(answer))), answer)
+    return OutputConstraint(field, Grammar(), answer)
 
 
 def _schema(given: JsonObject | str, field: str) -> JsonObject:

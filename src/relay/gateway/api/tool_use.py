@@ -45,7 +45,8 @@ def constraint_of_chat(body: GenerationBody, use: ToolUse, rendered: Rendered) -
     if use.must_call or (not asked and use.has_strict_tool):
         reasoning = rendered.before_forced if use.must_call else rendered.reasoning
         calls = _calls("forced" if use.must_call else "optional", use, form)
-        return OutputConstraint("tools", Grammar(forms.encode(forms.Form(None, calls, reasoning, form))))
+        reply = forms.Form(None, calls, reasoning, form, body.steer)
+        return OutputConstraint("tools", Grammar(forms.encode(reply)))
     if not asked:
         return None
     header = THOUGHTS[rendered.reasoning].answer if rendered.reasoning in THOUGHTS else ""
@@ -54,6 +55,7 @@ def constraint_of_chat(body: GenerationBody, use: ToolUse, rendered: Rendered) -
         _calls("for_answer", use, form) if use.tools else None,
         rendered.before_forced,
         form,
+        body.steer,
     )
     lark = asked.grammar.lark and as_answer(asked.grammar.lark, header, rendered.before_forced, form)
     return asked._replace(grammar=Grammar(forms.encode(reply) if reply.answer or reply.calls else b"", lark))

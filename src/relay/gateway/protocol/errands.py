@@ -80,7 +80,8 @@ class HeldStream(_Errand):
     cell: CoreTable | None = None  # Where it last ran, or was sent.
     advanced_s: float = 0  # When it last had a token, or came to its cell.
     silent_from_s: float = field(init=False)  # When it last had a token, or arrived.
-    # These three are kept until the reader takes them.
+    # These four are kept until the reader takes them.
+    steered: list[int] = field(default_factory=list)  # As in `Update`.
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
@@ -113,6 +114,7 @@ class HeldStream(_Errand):
         self.silent_from_s = now_s if update.tokens else self.silent_from_s
         self.tokens += update.tokens
         self.logprobs += update.logprobs
+        self.steered += update.steered
         self.trace += update.trace
         self.is_out_of_room, self.losses, self.tried, self.advanced_s = update.is_out_of_room, 0, (), now_s
 

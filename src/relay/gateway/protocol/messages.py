@@ -141,6 +141,7 @@ class Update(_Message, frozen=True, forbid_unknown_fields=True):
     trace: Sequence[TraceEvent] = ()
     prompt_logprobs: Sequence[Logprobs] = ()
     is_out_of_room: bool = False
+    steered: Sequence[Count] = ()  # As in the ring's `Commit`.
 
 
 class Ended(_Message, frozen=True):

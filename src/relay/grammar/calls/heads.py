@@ -15,6 +15,7 @@ from relay.grammar.calls.pieces import Gap, Later, Rare, either, marked, rare
 from relay.grammar.calls.tags import TagList
 from relay.grammar.calls.value_ends import ValueEnds
 from relay.grammar.calls.values import decoded
+from relay.grammar.guards import BeforeFirstValue
 from relay.grammar.schema import Schema
 from relay.grammar.states import END, Literal, State, read
 
@@ -43,9 +44,13 @@ class Heads:
     """`then` reads what follows a call's JSON, or else the tag that ends its list of parameters.
 
     `is_exact`: a call that is a JSON object has only the template's own two members.
+    `steers`: any token may be replaced. Otherwise see `relay.grammar.guards`.
     """
 
-    def __init__(self, form: CallFormat, tools: Sequence[Tool], *, is_exact: bool = False) -> None:
+    def __init__(
+        self, form: CallFormat, tools: Sequence[Tool], *, steers: bool, is_exact: bool = False
+    ) -> None:
+        self._steers = steers
         self._form, self._marks, self._is_exact = form, MARKS[form], is_exact
         self._tools = {tool.name: tool for tool in tools}
         self._spelled = self._spellings(self._tools)
@@ -127,7 +132,11 @@ class Heads:
         return then if read(self._schema(name).start(END), arguments) is END else None
 
     def _json(self, name: str, then: State) -> State:
-        return Later(lambda: self._schema(name).start(then))
+        def made() -> State:
+            arguments = self._schema(name).start(then)
+            return arguments if self._steers else BeforeFirstValue(arguments, then)
+
+        return Later(made)
 
     def _tags(self, name: str, then: State) -> State:
         tags = TagList(self._marks, self._tools[name].parameters, self._value_ends, then)
@@ -135,7 +144,7 @@ class Heads:
 
     @cached_property
     def _value_ends(self) -> ValueEnds:
-        return ValueEnds(self._marks, self._tools)
+        return ValueEnds(self._marks, self._tools, steers=self._steers)
 
     def _schema(self, name: str) -> Schema:
         if name not in self._schemas:

@@ -11,9 +11,10 @@ from relay.grammar.calls.parameters import Parameter, parameter_named
 from relay.grammar.calls.pieces import SPACES, Alias, Gap, Later, Rare, either, marked
 from relay.grammar.calls.value_ends import ValueEnds
 from relay.grammar.calls.values import is_string
+from relay.grammar.guards import InCall
 from relay.grammar.schema import Bare, Member, Members
 from relay.grammar.schema.structure import MAX_SPACES
-from relay.grammar.states import SPOILED, Literal, State, TooShort, literal, read
+from relay.grammar.states import Literal, State, literal, read
 from relay.grammar.work import spend
 
 NEWLINE = ord("\n")
@@ -53,8 +54,10 @@ class TagList:
         words = (_word(word, read(json, meant.encode())) for word, meant in PYTHON_WORDS.items())
         is_text = parameter.types == {"string"}
         content = _Content(member.bare(), None if is_text else either(json, *words), None if is_text else b"")
-        value = _Value(self, parameter, content, ())
-        return marked(self._between, _OwnLine(value) if self._has_own_line else value)
+        value: State = _Value(self, parameter, content, ())
+        if self._has_own_line:
+            value = _OwnLine(value)
+        return marked(self._between, value if self.value_ends.steers else InCall(value, is_first=True))
 
 
 def _word(word: str, then: State | None) -> State | None:
@@ -143,22 +146,13 @@ class _Closing(NamedTuple):
 
 
 class _Value(State):
-    """`content` takes the bytes of closing tags as its own, since the value may go on after one.
+    """`content` takes the bytes of closing tags as its own, since the value may go on after one."""
 
-    Once it `has_tag` in it, nothing in it is replaced: the model may have meant it to end there.
-    """
-
-    __slots__ = ("_closings", "_content", "_has_tag", "_list", "_parameter", "is_settled")
+    __slots__ = ("_closings", "_content", "_list", "_parameter", "is_settled")
 
     def __init__(
-        self,
-        within: TagList,
-        parameter: Parameter,
-        content: _Content | None,
-        closings: tuple[_Closing, ...],
-        has_tag: bool = False,
+        self, within: TagList, parameter: Parameter, content: _Content | None, closings: tuple[_Closing, ...]
     ) -> None:
-        self._has_tag = has_tag
         self._list, self._parameter, self._content, self._closings = within, parameter, content, closings
         # From `</` on, a tag that could not close is on trial. Else the value would keep half of it.
         begun = [each for each in closings if len(each.rest) <= len(within.ends[-1]) - 2][:1]
@@ -166,10 +160,6 @@ class _Value(State):
             self.is_settled = True
         else:
             self.is_settled = any(self._closed(each.content) for each in begun or closings)
-
-    @property
-    def must_be_decided(self) -> bool:  # type: ignore[override]
-        return bool(self._content and self._content.json and self._content.json.must_be_decided)
 
     def step(self, byte: int, usual: bool) -> State | None:
         content, ends = self._content, self._list.ends
@@ -183,19 +173,17 @@ class _Value(State):
         after = content and content.add(byte)
         if closings and not closings[0].rest:
             return self._after_tag(closings[0].content, after)
-        if after is None and not self._is_blank_line(byte):
+        if after is None:
             closings = tuple(each for each in closings[:1] if self._closed(each.content))
         if after is content and not (closings or self._closings):
             return self
-        return (
-            _Value(self._list, self._parameter, after, closings, self._has_tag) if after or closings else None
-        )
+        return _Value(self._list, self._parameter, after, closings) if after or closings else None
 
     def _after_tag(self, before: _Content, with_tag: _Content | None) -> State | None:
         if with_tag is None:
             return self._closed(before)
-        within = _Value(self._list, self._parameter, with_tag, (), has_tag=True)
-        return self._list.value_ends.after_tag(self._closed(before) or SPOILED, within)
+        within = _Value(self._list, self._parameter, with_tag, ())
+        return self._list.value_ends.after_tag(self._closed(before), within)
 
     def ahead(self) -> bytes:
         if self._content is None:
@@ -205,41 +193,17 @@ class _Value(State):
         rest, is_whole = self._content.string.ahead()
         return rest + self._list.ends[0] * is_whole
 
-    def _is_blank_line(self, byte: int) -> bool:
-        """Before a listed string. It is on trial, and ends an empty one only if the closing tag follows."""
-        return byte == NEWLINE and bool(
-            self._content and (string := self._content.string) and string.awaits_label
-        )
-
     def finished(self, byte: int) -> State | None:
-        if self._is_blank_line(byte):
-            return None
         content, closings = self._content, [each for each in self._closings if each.rest[0] == byte]
         if closings and len(closings[0].rest) == 1 and (after := self._closed(closings[0].content)):
             return Literal(closings[0].rest, after)
-        ends_here = content and (byte in (_ASK, *(end[0] for end in self._list.ends)))
-        ended = closings[0].content if closings else content if ends_here else None
-        in_json = content.json if content and not content.string else None
-        if closings and (string := closings[0].content.string) and string.awaits_label:
-            return SPOILED
-        after_json = in_json and in_json.finished(byte)
-        for end in (self._if_ended(ended) if ended else None, after_json):
-            if end is SPOILED or isinstance(end, TooShort):
-                return end
-        if byte != _ASK and (string := (content or self._closings[0].content).string) and string.is_full:
-            return None if closings or ends_here else SPOILED
-        return self._ending() if content and (byte in SPACES or after_json or not content.add(byte)) else None
+        if content is None:
+            return None
+        ends_json = content.json and not content.string and content.json.finished(byte)
+        return self._ending() if byte in SPACES or ends_json or not content.add(byte) else None
 
     def stopped(self) -> State:
-        content = self._content
-        is_short = content and not content.string and content.json and content.json.stopped() is SPOILED
-        return self._ending() or (SPOILED if self._has_tag or is_short else self)
-
-    def _if_ended(self, content: _Content) -> State | None:
-        """`SPOILED` or a `TooShort`, if the model ends it here and only more of it would make it valid."""
-        if content.string:
-            return None if self._closed(content) else content.string.ended_early()
-        return content.json and content.json.finished(_ASK)
+        return self._ending() or self
 
     def _ending(self) -> State | None:
         """The closing tag, if the value is a whole one in JSON, and no string."""

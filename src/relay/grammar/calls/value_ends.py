@@ -1,7 +1,7 @@
 """After a closing tag that may be a part of its value, as in an XML file. Only what follows can tell.
 
-What must always hold: no text is refused there that would have shown the value to go on. Else a call would
-be driven to its end, and arrive with half a file.
+What must always hold, unless the request says `steer`: no text is refused there that would have shown the
+value to go on. Else a call would be driven to its end, and arrive with half a file.
 """
 
 from bisect import bisect_left
@@ -15,14 +15,15 @@ from relay.grammar.states import SPOILED, State
 class ValueEnds:
     """One format's marks, as the parser reads them after a value."""
 
-    def __init__(self, marks: Marks, tools: Iterable[str]) -> None:
+    def __init__(self, marks: Marks, tools: Iterable[str], *, steers: bool) -> None:
         assert marks.parameter
+        self.steers = steers
         self.tag = marks.parameter[2].strip().encode()
         self.openings = tuple(each.encode() for each in (marks.parameter[0], *marks.opening))
         self.longest = max(map(len, (self.tag, *self.openings)))
         self._followers = sorted(each.encode() for each in (*marks.after_value, *marks.neighbours(tools)))
 
-    def after_tag(self, closed: State, within: State) -> State:
+    def after_tag(self, closed: State | None, within: State) -> State:
         """Reads on as `closed` if a mark of the format comes next, and else as `within` the value."""
         return _BeforeMark(self, closed, within, b"")
 
@@ -38,8 +39,8 @@ class _BeforeMark(Alias):
         self.is_settled = self.state.is_settled
 
     def step(self, byte: int, usual: bool) -> State | None:
-        closed = SPOILED if self.state is SPOILED else self.state.step(byte, usual)
-        if usual and closed in (None, SPOILED):
+        closed = self.state.step(byte, usual)
+        if usual and closed is None:
             return None
         within = self._within and self._within.step(byte, False)
         begun = (self._begun + bytes([byte])).lstrip()
@@ -47,10 +48,7 @@ class _BeforeMark(Alias):
             return within
         if mark != begun:
             return _BeforeMark(self._ends, closed, within, begun)
-        return None if closed is SPOILED else _after_mark(self._ends, closed, begun)
-
-    def finished(self, byte: int) -> State | None:
-        return SPOILED if self.state is SPOILED else self.state.finished(byte)
+        return closed if self._ends.steers else _after_mark(self._ends, closed, begun)
 
 
 def _after_mark(ends: ValueEnds, closed: State | None, latest: bytes) -> State | None:

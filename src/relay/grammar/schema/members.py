@@ -8,7 +8,7 @@ from relay.grammar.schema.keywords import Shape
 from relay.grammar.schema.progress import Progress, Slot
 from relay.grammar.schema.strings import StringShape, Text
 from relay.grammar.schema.structure import BeforeValue
-from relay.grammar.states import SPOILED, State
+from relay.grammar.states import State
 
 T = TypeVar("T", covariant=True)
 
@@ -32,18 +32,6 @@ class Bare(Generic[T]):
         if not self._text.may_take(meaning, usual=False):
             return None
         return Bare(self._text, self._then, written, self._text.may_take(meaning, usual=True))
-
-    @property
-    def is_full(self) -> bool:
-        return self._text.is_full
-
-    @property
-    def awaits_label(self) -> bool:
-        """Whether a listed string is due, and has not begun."""
-        return not (self._text.written or self._text.closed(False)) and self.ended_early() is not SPOILED
-
-    def ended_early(self) -> State:
-        return self._text.ended_early()
 
     def ahead(self) -> tuple[bytes, bool]:
         """The bytes with which all usual text goes on, and whether it all ends there."""

@@ -10,13 +10,12 @@ from relay.grammar.schema.characters import ALL, LAST, Ranges
 from relay.grammar.schema.formats import FORMATS, LONGEST
 from relay.grammar.schema.keywords import UNLIMITED, Parts, Shape, counts, is_writable, scalars
 from relay.grammar.schema.patterns import Patterns, Place, finds
-from relay.grammar.states import MAX_AHEAD_BYTES, SPOILED, State, TooShort
+from relay.grammar.states import MAX_AHEAD_BYTES
 from relay.grammar.work import attempt, spend
 
 MAX_PATTERNS = 8  # Of one string. Further ones are passed over.
 MAX_CHOICES = 96
 SEARCH_UNITS = 1000
-FREE_TEXT_CHARS = 100  # A string with a lower `maxLength` is taken for a label, and not for prose or code.
 MAX_KEY_ON_TRIAL = 48  # Characters. A key that has grown so long stands.
 
 _Places = tuple[Place, ...]
@@ -56,10 +55,6 @@ class StringShape(Shape):
         )
         found = (each for each in fitting if all(finds(start, each) is not False for start in starts))
         return StringShape(listed=[*filter(is_writable, found)])
-
-    @property
-    def is_open_ended(self) -> bool:
-        return self.most >= FREE_TEXT_CHARS and not self.starts and self.listed is None
 
     def has_room(self, places: Sequence[Place], length: int) -> bool:
         """Whether the lengths that the patterns still need fit those that are allowed."""
@@ -165,22 +160,10 @@ class Text:
         return [shape for shape, places in self._shapes(usual) if self._may_close(shape, places)]
 
     @property
-    def is_open_ended(self) -> bool:
-        spend(len(self._alive))
-        return not self.is_key and any(shape.is_open_ended for shape, _ in self._alive)
-
-    @property
-    def is_full(self) -> bool:
-        """Whether it is free text that has reached its `maxLength`."""
-        return self.is_open_ended and all(self._length >= shape.most for shape, _ in self._alive)
-
-    def ended_early(self) -> State:
-        """What it is if the model ends it here, where it is not yet valid."""
-        spend(len(self._alive))
-        if not any(shape.listed for shape, _ in self._alive):
-            return SPOILED
-        size = len(self.written.encode()) or 1  # An empty string is the work of whoever opened it.
-        return TooShort(lambda text: len(text) >= size)
+    def is_composed(self) -> bool:
+        """Whether it is a value that may still be other than a listed label."""
+        spend(len(self._alive) // 4)
+        return not self.is_key and any(shape.listed is None for shape, _ in self._alive)
 
     def ahead(self) -> tuple[str, bool]:
         """The characters with which all usual strings go on, and whether they all end there."""

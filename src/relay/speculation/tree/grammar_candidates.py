@@ -4,6 +4,7 @@ import numpy as np
 
 from relay.grammar.constraint import Place
 from relay.grammar.interface import GetScores, GrammarState
+from relay.grammar.states import DeadEnd
 from relay.speculation.interface import CANDIDATES
 
 _FEW_TOKENS = 12  # If the grammar allows no more tokens than this, all of them become candidates.
@@ -37,7 +38,10 @@ def reviewed_draws(
     if place.forced:
         replacement, replaced = place.forced[0], refused + unranked * forced_rate
     elif refused > _WORTH_REPLACING:
-        replacement = state.review(next(token for token in ranked if token not in allowed), get_scores)
+        try:
+            replacement = state.review(next(token for token in ranked if token not in allowed), get_scores)
+        except DeadEnd:
+            return _best(allowed, state)
         replaced = refused + unranked * refused / sum(ranked.values())
     else:
         return _best(allowed, state)

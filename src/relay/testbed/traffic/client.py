@@ -141,7 +141,7 @@ class RecordingClient:
             "stream": True,
             "ignore_eos": True,
             "return_token_ids": True,
-            **({"structured_outputs": {"json": request.schema}} if request.schema else {}),
+            **({"structured_outputs": {"json": request.schema}, "steer": True} if request.schema else {}),
             **({"resume": {"token_ids": held}} if held else {}),
         }
 

@@ -45,7 +45,7 @@ class Request(Struct, frozen=True, omit_defaults=True):
 
     @property
     def sampling(self) -> Sampling:
-        grammar = None if self.schema is None else Grammar(json_form(json.loads(self.schema)))
+        grammar = None if self.schema is None else Grammar(json_form(json.loads(self.schema), steer=True))
         return Sampling(self.seed % 2**64, self.temperature, self.top_p, grammar=grammar)
 
     @property

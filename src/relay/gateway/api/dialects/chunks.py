@@ -72,6 +72,7 @@ class ChunkedReply(Reply):
         if has_more:
             fields |= {"finish_reason": None, "stop_reason": None}
         fields["logprobs"] = None if choice.job.sampling.logprobs is None else self._logprobs(choice, piece)
+        fields |= self._steered(piece.steered)
         if choice.job.trace:
             fields["trace"] = piece.trace
         chunk = {**self._heading, "choices": [fields]}
@@ -110,7 +111,7 @@ class ChunkedReply(Reply):
             fields = self._choice(
                 choice, choice.output.tokens[len(self._request.resumed) :], self._message(choice)
             )
-            yield (b"," if choice.index else b"") + _left_open(fields)
+            yield (b"," if choice.index else b"") + _left_open(fields | self._steered(choice.steered))
             yield from () if self.prompt_is_shared else self._prompt_fields(choice)
             if choice.job.trace:
                 yield from (b',"trace":', *self._kept_traces.pop(choice.index).parts())

@@ -137,10 +137,10 @@ class PlainReply(Reply):
 
     def events(self, choice: Choice, piece: Piece) -> bytes:
         self._note_time(piece)
-        return event(self._chunk(piece.text, piece.tokens))
+        return event(self._chunk(piece.text, piece.tokens) | self._steered(piece.steered))
 
     def last_events(self) -> bytes:
-        return event(self._chunk("", ()) | self._summary())
+        return event(self._chunk("", ()) | self._steered(()) | self._summary())
 
     def keep(self, choice: Choice, piece: Piece) -> int:
         self._note_time(piece)
@@ -148,7 +148,8 @@ class PlainReply(Reply):
 
     def whole(self) -> Iterable[bytes]:
         tokens = self._choice.output.tokens[len(self._request.resumed) :]
-        return [encode(self._chunk(self._kept.joined("text"), tokens) | self._summary())]
+        fields = self._chunk(self._kept.joined("text"), tokens) | self._steered(self._choice.steered)
+        return [encode(fields | self._summary())]
 
     def _note_time(self, piece: Piece) -> None:
         if piece.tokens and self._first_token_s is None:

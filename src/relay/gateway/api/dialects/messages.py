@@ -331,7 +331,7 @@ class MessageReply(BlockReply):
     def last_events(self) -> bytes:
         stop = {"stop_reason": self._stop_reason(), "stop_sequence": self._choice.output.stop_string}
         delta = {"type": "message_delta", "delta": stop, "usage": self._usage()}
-        return self._encode([delta, {"type": "message_stop"}])
+        return self._encode([delta | self._steered(self._choice.steered), {"type": "message_stop"}])
 
     def error_events(self, error: ApiError, committed: Json) -> bytes:
         return self._encode([self.error_body(error, committed)])
@@ -341,7 +341,7 @@ class MessageReply(BlockReply):
 
     def whole(self) -> Iterable[bytes]:
         content = [self._block(block) for block in self._shown_blocks]
-        return [encode(self._message(content, self._stop_reason()))]
+        return [encode(self._message(content, self._stop_reason()) | self._steered(self._choice.steered))]
 
     def _keep_alive(self) -> Json:
         return {"type": "ping"}

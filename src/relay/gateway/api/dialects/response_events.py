@@ -181,6 +181,7 @@ class ResponseReply(BlockReply):
             "usage": None if status == "in_progress" else self._usage(),
             "seed": self._choice.seed,
             "system_fingerprint": self._fingerprint if self.is_vouched_for else None,
+            **self._steered(self._choice.steered),
             **self._echoed,
         }
 

@@ -1,0 +1,179 @@
+"""Where Relay may replace a refused token, unless the request says `steer`. Only its position decides.
+
+- In a tool call: before the first value, and after the closing bracket.
+- In an answer: outside its strings and numbers, or in a listed label. Whether an array goes on is left to
+  the model, unless the schema leaves no choice.
+
+Anywhere else a refusal is a dead end. So is one after a value that may not have ended: see `lookahead`.
+A guard wraps a state, and takes every valid text that the state does.
+"""
+
+from relay.grammar.lookahead import Lookahead, Phase, Within
+from relay.grammar.schema.scalars import InNumber
+from relay.grammar.schema.structure import CLOSE_ARRAY, COLON, BeforeValue, array_at, begins_odd_number
+from relay.grammar.states import SPOILED, State
+
+
+class _Guard(State):
+    __slots__ = ("_state", "is_settled", "must_be_decided", "takes_any_text")
+
+    def __init__(self, state: State) -> None:
+        self._state, self.is_settled = state, state.is_settled
+        self.must_be_decided, self.takes_any_text = state.must_be_decided, state.takes_any_text
+
+    @property
+    def may_end(self) -> bool:
+        return self._state.may_end
+
+    def ahead(self) -> bytes:
+        return self._state.ahead()
+
+    def choices(self) -> bytes:
+        return self._state.choices()
+
+    def finished(self, byte: int) -> State | None:
+        return self._state.finished(byte)
+
+    def stopped(self) -> State:
+        return self._state.stopped()
+
+
+class BeforeFirstValue(_Guard):
+    """A call's arguments in JSON, up to their first colon."""
+
+    __slots__ = ("_then",)
+
+    def __init__(self, state: State, then: State) -> None:
+        """`then` follows the arguments."""
+        super().__init__(state)
+        self._then = then
+
+    def step(self, byte: int, usual: bool) -> State | None:
+        after = self._state.step(byte, usual)
+        if after is None or after is self._then:
+            return after
+        if byte == COLON and isinstance(after, BeforeValue):
+            return InCall(after, is_first=True)
+        return BeforeFirstValue(after, self._then)
+
+    def stopped(self) -> State:
+        return self
+
+
+class InCall(_Guard):
+    """From a call's first value to where the output could end. Nothing is taken back, so nothing is on trial.
+
+    No usual text leads past the first place, so no replacement reaches in. From later ones it gives drafts.
+    """
+
+    __slots__ = ("_is_first",)
+
+    def __init__(self, state: State, *, is_first: bool = False) -> None:
+        super().__init__(state)
+        self.is_settled, self._is_first = True, is_first
+
+    def step(self, byte: int, usual: bool) -> State | None:
+        if usual and self._is_first:
+            return None
+        after = self._state.step(byte, usual)
+        if after is None or after.must_be_decided:
+            return None
+        if after.may_end:
+            return _AfterValue(after, Lookahead(Phase.AFTER_BRACKET, Within.UNKNOWN))
+        if after is self._state and not self._is_first:
+            return self
+        return InCall(after._state if isinstance(after, InCall) else after)
+
+    def finished(self, byte: int) -> State:
+        return SPOILED
+
+    def stopped(self) -> State:
+        return SPOILED
+
+
+class InAnswer(_Guard):
+    """Anywhere in a document under a schema."""
+
+    __slots__ = ()
+
+    def __init__(self, state: State) -> None:
+        super().__init__(state)
+        self.must_be_decided = state.is_in_value
+
+    def step(self, byte: int, usual: bool) -> State | None:
+        state = self._state
+        if usual and _is_left_to_model(state, byte):
+            return None
+        if isinstance(state, InNumber) and (closed := state.ended_by(byte)):
+            return _after_value(closed).step(byte, usual)
+        if (after := state.step(byte, usual)) is None:
+            return None
+        if after is state:
+            return self
+        has_closed_string = state.is_in_value and byte == ord('"') and not after.is_in_value
+        return _after_value(after) if has_closed_string else InAnswer(after)
+
+    def finished(self, byte: int) -> State | None:
+        state = self._state
+        if isinstance(state, InNumber) and (closed := state.ended_by(byte)):
+            return _after_value(closed).finished(byte) or InAnswer(closed)
+        if rest := state.finished(byte):
+            return InAnswer(rest)
+        return SPOILED if state.is_in_value or begins_odd_number(state, byte) else None
+
+    def stopped(self) -> State:
+        return SPOILED if self._state.is_in_value else self
+
+
+def _is_left_to_model(state: State, byte: int) -> bool:
+    """In an array that could both end and go on: a bracket would drop items, and a comma invent one."""
+    if byte not in b",]" or (items := array_at(state)) is None:
+        return False
+    return bool(items.closed() and items.slot()) and (byte == CLOSE_ARRAY or items.length > 0)
+
+
+def _after_value(state: State) -> State:
+    within = Within.NOTHING if state.may_end else Within.OBJECT if array_at(state) is None else Within.ARRAY
+    return _AfterValue(InAnswer(state), Lookahead(Phase.AFTER_VALUE, within))
+
+
+class _AfterValue(_Guard):
+    """Reads as its state does, until the text shows that the value before it has ended."""
+
+    __slots__ = ("_lookahead",)
+
+    def __init__(self, state: State, lookahead: Lookahead) -> None:
+        super().__init__(state)
+        self._lookahead = lookahead
+
+    def step(self, byte: int, usual: bool) -> State | None:
+        after, lookahead = self._state.step(byte, usual), self._lookahead.after(byte)
+        if lookahead.is_decided or isinstance(after, _AfterValue):
+            return after
+        if after is not None:
+            return _AfterValue(after, lookahead)
+        if usual or self._state.finished(byte) is SPOILED:
+            return None
+        return _Refused(lookahead)
+
+    def finished(self, byte: int) -> State | None:
+        is_in_doubt = self._lookahead.after(byte).phase is Phase.IN_DOUBT
+        return SPOILED if is_in_doubt and not self._state.step(byte, False) else self._state.finished(byte)
+
+
+class _Refused(State):
+    """Text after a value that can never be valid. It is on trial only to show whether the value has ended."""
+
+    __slots__ = ("_lookahead", "must_be_decided")
+
+    is_settled = False
+
+    def __init__(self, lookahead: Lookahead) -> None:
+        self._lookahead, self.must_be_decided = lookahead, not lookahead.is_in_item
+
+    def step(self, byte: int, usual: bool) -> State | None:
+        lookahead = self._lookahead.after(byte)
+        return None if usual or lookahead.is_decided else _Refused(lookahead)
+
+    def finished(self, byte: int) -> State | None:
+        return SPOILED if self._lookahead.after(byte).phase is Phase.IN_DOUBT else None
