@@ -166,7 +166,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
 | [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | a limit |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | a limit |  |
-| [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | **partly mended** |  |
+| [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | mended |  |
 | [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | mended |  |
 | [W367](w367-replace-moves-the-commit.md) | `relay model replace` by a Hub id with no revision took the newest commit | mended |  |
 | [W370](w370-added-file-changes-tokens.md) | A file that was added to a model's folder changed its tokens at the next setting | mended |  |
@@ -217,7 +217,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W763](w763-client-resumes-another-prompt.md) | Relay's own client resumed with another prompt | mended | yes |
 | [W834](w834-spare-undoes-going-back.md) | A worker that was off undoes going back to 0.5 | mended | yes |
 | [W845](w845-trailing-comma-invented-items.md) | A trailing comma made Relay invent an array's items | mended | yes |
-| [W930](w930-triple-quote-cut-a-file.md) | A bare quote near the end of its line cut a guided file | **partly mended** | yes |
+| [W930](w930-triple-quote-cut-a-file.md) | A bare quote near the end of its line cut a guided file | mended |  |
 | [W931](w931-items-invented-or-dropped.md) | A comment in an array had items invented, and a missing comma dropped some | mended | yes |
 | [W932](w932-cut-call-is-repaired-and-run.md) | Qwen Code ran the first half of a command | mended | yes |
 | [W1040](w1040-text-splits-a-call.md) | Text after a call split that call in two, behind LiteLLM | mended | yes |
@@ -225,10 +225,10 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1030](w1030-lower-limit-ends-the-pace.md) | A changed limit took an open stream's pace off, or gave it the wrong one | mended | yes |
 | [W1031](w1031-new-arbiter-forgot-the-minute.md) | A gateway that joined let a tenant's minute begin again | mended | yes |
 | [W1070](w1070-charged-for-a-drains-tokens.md) | A drain charged a slowed stream's limit for all of its `max_tokens` | mended | yes |
-| [W1041](w1041-later-members-dropped.md) | A comment or a missing comma dropped an object's later members | **partly mended** | yes |
+| [W1041](w1041-later-members-dropped.md) | A comment or a missing comma dropped an object's later members | mended |  |
 | [W1042](w1042-call-resumed-across-the-upgrade.md) | A call that is resumed across the upgrade from 0.5 has its start twice | mended |  |
 | [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended | yes |
-| [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | **open** |  |
+| [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | mended |  |
 | [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |

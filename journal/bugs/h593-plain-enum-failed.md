@@ -14,9 +14,11 @@ The guide drove the model to `"technical`, and the model ended the string there.
 
 A listed string that the guide began is completed wherever the model stops in it.
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`test_a_label_that_the_model_was_driven_to_is_completed_wherever_it_stops`, in `tests/gateway/test_whole_values.py`.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

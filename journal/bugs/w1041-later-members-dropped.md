@@ -1,6 +1,6 @@
 # W1041: A comment or a missing comma dropped an object's later members
 
-State: partly mended
+State: mended, by [deciding by position](../guided-by-position.md). The sections below tell of the earlier rules, which that replaced.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ Reading on, on trial, until a declared key shows would tell them apart. That was
 
 ## Test
 
-`test_a_comment_or_a_missing_comma_drops_no_member_and_no_number`, in `tests/gateway/test_whole_values.py`. `test_no_slip_drops_an_objects_later_members`, in `tests/known_issues/test_ambiguous_outputs.py`, is expected to fail.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

@@ -22,9 +22,11 @@ A missing comma was known only before a byte that begins a valid item, and a com
 The list of slips gave way to a list of what may follow a value: white space, a comma, or the start of some ending. Any other refused byte is a dead end, in an array or an object that is all the model's own and may take more (`grammar/schema/structure.py`).
 Slips that look like an ending are left: see [W1090](w1090-slips-that-look-like-an-ending.md).
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`test_a_comment_or_a_missing_comma_drops_no_member_and_no_number`, in `tests/gateway/test_whole_values.py`.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # W1090: A slip that looks like an ending still drops or invents values
 
-State: open
+State: mended, by [deciding by position](../guided-by-position.md). The sections below tell of the earlier rules, which that replaced.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ Failing at any text after such a comma was tried, and failed a forced call ([W10
 
 ## Test
 
-`test_a_slip_that_looks_like_an_ending_changes_no_array`, in `tests/known_issues/test_ambiguous_outputs.py`, is expected to fail.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

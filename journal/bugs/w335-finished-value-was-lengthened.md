@@ -14,9 +14,11 @@ A value counted as finished only if it was valid. Otherwise its end was refused 
 
 A state now says if a refused byte ends an invalid number or string (`SPOILED`, in `grammar/states.py`), in JSON and between tags. That is a dead end. So is a time or a duration of over 64 characters.
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`test_a_value_that_is_finished_too_soon_is_not_lengthened` and the one after it, in `tests/gateway/test_whole_values.py`. The last test of `tests/simulator/test_grammars.py` shows that the error comes at the same token through drafts and failovers.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # W422: Guidance replaces a value that the schema does not allow, and does not say so
 
-State: partly mended. A number, free text, and any value that the model finished by itself arrive whole or fail. For the rest, attempts failed.
+State: mended, by [deciding by position](../guided-by-position.md). The sections below tell of the earlier rules, which that replaced.
 
 ## How it showed
 
@@ -50,8 +50,7 @@ To fail at every refusal would be to check, and not to guide: that is `tool_choi
 
 ## Test
 
-`test_a_number_that_its_schema_does_not_allow_is_not_replaced` and `test_free_text_is_not_cut_at_its_limit`, in `tests/gateway/test_whole_values.py`.
-`test_a_value_that_its_schema_does_not_allow_is_not_replaced`, in `tests/known_issues/test_ambiguous_outputs.py`, is expected to fail.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

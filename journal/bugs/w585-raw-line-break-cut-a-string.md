@@ -15,9 +15,11 @@ JSON refuses those characters, so they were replaced like any token, often by th
 In free text they are a dead end. That is a string with no pattern, format or list, and with room for 100 characters.
 Writing the escape for the model was considered. But a replacement is one token, and after a lone backslash nothing in the text says which escape was meant.
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`test_nor_does_any_other_character_that_lacks_its_escape`, in `tests/gateway/test_whole_values.py`.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

@@ -14,9 +14,11 @@ Found by an independent test of the clients. `print(name + ", hello")` arrived a
 
 The quote stays in doubt until a whole key or item follows it, or the end of its object, its array or its line. Text that is refused before then is on trial, as in W332 (`grammar/schema/stray_quotes.py`).
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`test_nor_does_any_other_character_that_lacks_its_escape`, and the two after it, in `tests/gateway/test_whole_values.py`.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

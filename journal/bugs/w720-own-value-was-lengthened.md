@@ -19,9 +19,11 @@ After a resume, a failover or a preemption the stage has not seen the earlier dr
 
 Rejected: holding a listed value back until it is whole loses who wrote it at a resume inside it. Marking the guide's choice in the text would change what the model reads. Choosing another label would keep P124's letter, and turn `"keep"` into `"delete"`.
 
+The rule was later replaced by [one of position](../guided-by-position.md). That completes a listed label or a short array in an answer, and reports it.
+
 ## Test
 
-`TOO_SHORT` in `tests/gateway/test_whole_values.py`, and `tests/simulator/test_own_tokens.py` for resumes and faults.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

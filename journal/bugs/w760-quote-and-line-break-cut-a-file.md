@@ -14,9 +14,11 @@ The text after a bare quote counted as the string's only if a valid document fol
 
 It is also a dead end if a letter or a digit directly follows the quote, or if its line closes the pair that it opened (`grammar/schema/stray_quotes.py`). Any other stray text is still taken for a slip after the string's end.
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`UNESCAPED`, in `tests/gateway/test_whole_values.py`.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

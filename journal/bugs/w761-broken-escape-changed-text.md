@@ -14,9 +14,11 @@ Only the byte directly after a backslash was a dead end.
 
 So is any refused byte of an escape, and with that a lone surrogate.
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`UNESCAPED`, in `tests/gateway/test_whole_values.py`.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

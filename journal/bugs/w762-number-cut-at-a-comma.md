@@ -14,9 +14,11 @@ Only a number in JSON's spelling went on trial. Of any other, the valid beginnin
 
 A refused digit after a zero, a sign or a separator begins the trial of a wrong number ([W422](w422-guidance-replaces-a-value.md)). So does a number that ends with its point. In an array a comma still separates items.
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`test_nor_is_one_that_json_cannot_spell`, in `tests/gateway/test_whole_values.py`.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

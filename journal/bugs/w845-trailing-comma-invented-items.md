@@ -14,9 +14,11 @@ The comma had been sent, so the bracket was refused, and replaced by another ite
 
 A bracket after the model's own comma is a dead end, as in [W720](w720-own-value-was-lengthened.md).
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`test_a_trailing_comma_adds_no_item`, in `tests/gateway/test_whole_values.py`.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

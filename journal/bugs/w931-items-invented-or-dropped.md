@@ -15,9 +15,11 @@ Found by an independent test of the clients. A strict call's `["read", ...]` arr
 After the model's own comma or `[`, any closing mark, a comment, an ellipsis or the end of its turn is a dead end. So is a string, an array or an object that lacks its comma, in an array that is all the model's own (`grammar/schema/structure.py`).
 Other text may be a misspelled item, and is steered as in [W422](w422-guidance-replaces-a-value.md).
 
+The rule was later replaced by [one of position](../guided-by-position.md).
+
 ## Test
 
-`test_nor_does_a_comment_and_a_missing_comma_drops_none`, in `tests/gateway/test_whole_values.py`.
+`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
 
 ## Cost
 

@@ -18,10 +18,11 @@ def call_of(form: CallFormat, arguments: dict) -> str:
     return text.replace('"arguments"', '"parameters"') if form is BARE else text
 
 
-def delivered(gateway: ScriptedGateway, meant: str, schema: dict, choice: str) -> list[dict] | str:
+def delivered(gateway: ScriptedGateway, meant: str, schema: dict, choice: str, **more) -> list[dict] | str:
     """The arguments of each call of `f`, whose one parameter `p` has this schema."""
     tools = [tool("f", choice == "strict", properties={"p": schema}, required=["p"])]
     fields = {"tools": tools, "tool_choice": _CHOICES.get(choice, "auto"), "truncate_prompt_tokens": 9}
+    fields |= more
     request = parse(gateway.model, **fields)
     text = "</think>\n\n" * (request.syntax.reasoning == "open") + meant
     grammar = request.prompts[0].job.sampling.grammar

@@ -15,6 +15,7 @@ FORCED = {
     "tools": [{"function": {"name": "open", "parameters": SCHEMA}}],
     "tool_choice": {"type": "function", "function": {"name": "open"}},
     "seed": 7,
+    "steer": True,
 }
 
 

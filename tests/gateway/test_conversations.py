@@ -20,7 +20,6 @@ from relay.gateway.api.dialects.responses import ResponsesBody, parse_response
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress
-from relay.grammar.states import DeadEnd
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.gateway.conversations import (
     CHECKPOINT,
@@ -206,16 +205,11 @@ def test_nothing_that_a_client_writes_becomes_a_special_token(served):
 def test_a_forced_call_is_valid_in_every_format(served, source, seed):
     model, named = served(source), {"type": "function", "function": {"name": "open"}}
     (choice,) = make_choices(
-        parse(model, tools=STRICT, tool_choice=named, seed=seed, reasoning_effort="none"), model
+        parse(model, tools=STRICT, tool_choice=named, seed=seed, reasoning_effort="none", steer=True), model
     )
     blocks = Blocks()
 
-    try:
-        tokens = decode(whole_model(CHECKPOINT), choice.job.prompt, choice.job.sampling, 400)
-    except DeadEnd as error:
-        has_wrong_number, has_empty_label = seed == 2, seed in (3, 4) and source is QWEN_CODER
-        assert (has_wrong_number or has_empty_label) and "finished a value" in str(error)
-        return
+    tokens = decode(whole_model(CHECKPOINT), choice.job.prompt, choice.job.sampling, 400)
     blocks.extend(choice.take(Progress(tokens, (), ())).deltas)
 
     (call,) = blocks.all

@@ -141,7 +141,9 @@ def test_a_forced_call_is_valid_and_may_be_framed_by_the_models_special_tokens(t
         {"type": "function", "function": {"name": "open"}},
     )
     closing = {str(model.token_named(tag)): 100 for tag in ("</think>", "[/THINK]", "<|end|>")}
-    (choice,) = make_choices(parse(model, tools=STRICT, tool_choice=named, seed=1, logit_bias=closing), model)
+    (choice,) = make_choices(
+        parse(model, tools=STRICT, tool_choice=named, seed=1, logit_bias=closing, steer=True), model
+    )
     blocks = Blocks()
 
     tokens = decode(whole_model(tagged), choice.job.prompt, choice.job.sampling, 400)

@@ -139,7 +139,7 @@ def test_a_forced_call_may_have_any_spelling_that_the_parser_takes(gateway_for, 
 @EACH_FORMAT
 @pytest.mark.parametrize("choice", ["required", "auto", "barred"])
 def test_a_key_that_is_refused_lengthens_no_value_and_adds_none(gateway_for, form, choice):
-    request = Request(gateway_for(form), **CHOICES[choice])
+    request = Request(gateway_for(form), steer=True, **CHOICES[choice])
 
     output = request.output(written(form, ("open", ARGUMENTS | {"flags_too": 1})))
 
@@ -154,7 +154,7 @@ def test_a_key_that_is_refused_lengthens_no_value_and_adds_none(gateway_for, for
 def test_a_value_in_tags_that_is_finished_is_closed_and_not_lengthened(
     gateway_for, form, schema, meant, value
 ):
-    request = Request(gateway_for(form), tools=[tool("f", True, properties={"p": schema})])
+    request = Request(gateway_for(form), tools=[tool("f", True, properties={"p": schema})], steer=True)
 
     assert request.calls(request.output(written(form, ("f", {"p": meant})))) == [("f", {"p": value})]
 
@@ -191,7 +191,7 @@ def test_a_real_tools_name_without_arguments_is_not_driven_on_to_a_call(gateway_
 @EACH_FORMAT
 def test_a_name_that_the_model_has_finished_does_not_become_a_longer_one(gateway_for, form):
     tools = [tool("open", True, properties=PROPERTIES, required=[*PROPERTIES][:4]), TOOLS[1]]
-    request = Request(gateway_for(form), tools=tools, tool_choice="required")
+    request = Request(gateway_for(form), tools=tools, tool_choice="required", steer=True)
 
     assert [name for name, _ in request.calls(request.output(written(form, ("open", {}))))] == ["open"]
 
@@ -219,7 +219,7 @@ def test_a_forced_reply_may_end_inside_its_thought_only_with_a_valid_call(gatewa
 @pytest.mark.parametrize("choice", ["required", "auto", "or json"])
 def test_however_a_model_strays_its_calls_arrive_valid(gateway_for, form, choice):
     """It follows a valid call, but for a share of its tokens, which are any at all."""
-    request = Request(gateway_for(form), **CHOICES[choice])
+    request = Request(gateway_for(form), steer=True, **CHOICES[choice])
     model, meant, ended = request.model, request.thought + written(form, ("open", ARGUMENTS)), 0
     sure = model.encode(meant[: len(request.thought) if choice != "auto" else meant.index("path")])
     script = [*sure, *model.encode(meant[len(model.decode(sure)) :]), END]

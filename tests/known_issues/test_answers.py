@@ -31,7 +31,9 @@ RESPONSES = "/v1/responses"
 def test_a_stream_is_not_silent_while_a_number_is_on_trial():
     sim = Simulation()
     lure = (sim.checkpoint.tokenizer().token_to_id("1"), 100.0)
-    grammar = Grammar(json_form({"type": "array", "items": {"type": "integer", "maximum": 9}, "minItems": 3}))
+    grammar = Grammar(
+        json_form({"type": "array", "items": {"type": "integer", "maximum": 9}, "minItems": 3}, steer=True)
+    )
     stream = sim.submit_job(
         Job("a", (1, 2), 6, Sampling(1, grammar=grammar, logit_bias=(lure,)), speculate=False)
     )

@@ -41,8 +41,8 @@ SCHEMAS, SCHEMAS_A_TEST = 240, 60
 WIDE = {"type": "object", "properties": {f"p{n}": {"type": "null"} for n in range(1000)}}
 
 
-def under(schema: dict) -> Grammar:
-    return Grammar(json_form(schema))
+def under(schema: dict, steer: bool = False) -> Grammar:
+    return Grammar(json_form(schema, steer=steer))
 
 
 def job_for(grammar: Grammar | str, seed: int = 0, max_tokens: int = 150, tenant: str = "a") -> Job:
@@ -70,10 +70,11 @@ def outputs(sim: Simulation, jobs: list[Job]) -> list[list[int]]:
 @pytest.mark.long
 @pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
 @pytest.mark.parametrize(("draw", "least_finished"), [(draw_lenient_schema, 40), (draw_schema, 18)])
-def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first, draw, least_finished):
+@pytest.mark.parametrize("steer", [True, False])
+def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(steer, first, draw, least_finished):
     """Or else the unsplit model's dead end, after just the same tokens."""
     schemas = {seed: draw(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
-    jobs = [job_for(under(schema), seed) for seed, schema in schemas.items()]
+    jobs = [job_for(under(schema, steer), seed) for seed, schema in schemas.items()]
     expected = [unsplit_to_dead_end(TOY, job) for job in jobs]
     failures = [[Reason.INVALID_OUTPUT] * (len(tokens) < jobs[0].max_tokens) for tokens in expected]
 
@@ -86,8 +87,10 @@ def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first, dr
 
     texts = zip(schemas.values(), map(finished_text, expected), strict=True)
     finished = [(schema, text) for schema, text in texts if text]
-    assert len(finished) > 0.8 * failures.count([]) > 0.3 * SCHEMAS_A_TEST
-    assert len(finished) > least_finished
+    assert finished
+    if steer:
+        assert len(finished) > 0.8 * failures.count([]) > 0.3 * SCHEMAS_A_TEST
+        assert len(finished) > least_finished
     for schema, text in finished:
         jsonschema_rs.validate(schema, json.loads(text), validate_formats=True)
     for schema, job, tokens in zip(schemas.values(), jobs, expected, strict=True):

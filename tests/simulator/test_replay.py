@@ -56,7 +56,9 @@ GRAMMARS = {
     "reasoning": as_answer(lark_json(RECORD), "", "possible", CallFormat.TAGGED_JSON),
 }
 CALLS = {
-    f"{form} {kind}": Grammar(forms.encode(forms.Form(calls=forms.Calls(kind, TOOLS), format=form)))
+    f"{form} {kind}": Grammar(
+        forms.encode(forms.Form(calls=forms.Calls(kind, TOOLS), format=form, steers=True))
+    )
     for form in CallFormat
     for kind in ("forced", "optional")
 }
@@ -83,7 +85,6 @@ def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     options = [*OPTIONS.values(), *([] if grammar else [NEVER_BESIDE_A_GRAMMAR])]
     samplings = (Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(options))
     jobs = (Job("a", PROMPT, TOKENS, each) for each in samplings)
-    # The toy may end a description at "a", which is neither of those listed.
     unbroken = {job: unsplit_to_dead_end(TOY, job) for job in jobs}
     cut_short = [len(tokens) for tokens in unbroken.values() if len(tokens) < TOKENS]
     assert len(cut_short) <= 2 and all(length > TOKENS / 2 for length in cut_short)

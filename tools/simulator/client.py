@@ -32,6 +32,7 @@ class Stream:
     ) -> None:
         self.job, self.sent_s = job, at_s
         self.tokens: list[int] = []
+        self.steered: list[int] = []
         self.arrivals_s: list[float] = []  # Of each token.
         self.failures: list[tuple[float, Reason]] = []
         self.resumes, self.retry_after_s = 0, 0.0
@@ -89,6 +90,7 @@ class Stream:
                     fresh, self.is_out_of_room = progress.tokens, progress.is_out_of_room
                     self._clock.record(str(fresh).encode())
                     self.tokens += fresh
+                    self.steered += progress.steered
                     self.arrivals_s += [self._clock.now_s] * len(fresh)
                 if self.stop_after < self.job.max_tokens and not self.cancelled:
                     reader.finish()

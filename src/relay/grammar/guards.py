@@ -8,10 +8,14 @@ Anywhere else a refusal is a dead end. So is one after a value that may not have
 A guard wraps a state, and takes every valid text that the state does.
 """
 
-from relay.grammar.lookahead import Lookahead, Phase, Within
+from relay.grammar.lookahead import END_OF_TURN, Lookahead, Phase, Within
 from relay.grammar.schema.scalars import InNumber
 from relay.grammar.schema.structure import CLOSE_ARRAY, COLON, BeforeValue, array_at, begins_odd_number
 from relay.grammar.states import SPOILED, State
+
+# So much of the key that is due shows that the value before it has ended. A model that is being driven
+# through a key which it does not know may never reach the colon.
+TELLING_KEY_BYTES = len('"key')
 
 
 class _Guard(State):
@@ -126,7 +130,10 @@ class InAnswer(_Guard):
 
 
 def _is_left_to_model(state: State, byte: int) -> bool:
-    """In an array that could both end and go on: a bracket would drop items, and a comma invent one."""
+    """All of a string after its opening quote. So are the marks of an array that could both end and go on,
+    where a bracket would drop items, and a comma invent one."""
+    if state.is_in_value:
+        return not isinstance(state, InNumber)
     if byte not in b",]" or (items := array_at(state)) is None:
         return False
     return bool(items.closed() and items.slot()) and (byte == CLOSE_ARRAY or items.length > 0)
@@ -140,24 +147,27 @@ def _after_value(state: State) -> State:
 class _AfterValue(_Guard):
     """Reads as its state does, until the text shows that the value before it has ended."""
 
-    __slots__ = ("_lookahead",)
+    __slots__ = ("_key_bytes", "_lookahead")
 
-    def __init__(self, state: State, lookahead: Lookahead) -> None:
+    def __init__(self, state: State, lookahead: Lookahead, key_bytes: int = 0) -> None:
+        """`key_bytes` of the key that is due have come, counting its opening quote."""
         super().__init__(state)
-        self._lookahead = lookahead
+        self._lookahead, self._key_bytes = lookahead, key_bytes
 
     def step(self, byte: int, usual: bool) -> State | None:
         after, lookahead = self._state.step(byte, usual), self._lookahead.after(byte)
-        if lookahead.is_decided or isinstance(after, _AfterValue):
+        if lookahead.is_decided or byte in END_OF_TURN or isinstance(after, _AfterValue):
             return after
         if after is not None:
-            return _AfterValue(after, lookahead)
+            key_bytes = self._key_bytes + 1 if lookahead.is_in_key and after.is_settled else 0
+            return after if key_bytes == TELLING_KEY_BYTES else _AfterValue(after, lookahead, key_bytes)
         if usual or self._state.finished(byte) is SPOILED:
             return None
         return _Refused(lookahead)
 
     def finished(self, byte: int) -> State | None:
-        is_in_doubt = self._lookahead.after(byte).phase is Phase.IN_DOUBT
+        """If the turn ends after text that is valid so far, none of a value can have been left out."""
+        is_in_doubt = byte not in END_OF_TURN and self._lookahead.after(byte).phase is Phase.IN_DOUBT
         return SPOILED if is_in_doubt and not self._state.step(byte, False) else self._state.finished(byte)
 
 

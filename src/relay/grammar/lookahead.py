@@ -45,7 +45,6 @@ _ANY_BYTE = bytes(range(256))
 # In each phase, the first row that has the byte and the container gives the next phase. With none, doubt.
 _NEXT = {
     Phase.AFTER_VALUE: (
-        (END_OF_TURN, _ANYWHERE, Phase.ENDED),
         (b"\n", {Within.NOTHING}, Phase.ENDED),
         (_SPACES, _ANYWHERE, Phase.AFTER_VALUE),
         (b",", _ANYWHERE, Phase.AFTER_COMMA),
@@ -102,6 +101,10 @@ class Lookahead(NamedTuple):
     def is_in_item(self) -> bool:
         """An item may be long, and is no less an item for that."""
         return self.within is Within.ARRAY and self.phase in (Phase.IN_STRING, Phase.IN_ESCAPE)
+
+    @property
+    def is_in_key(self) -> bool:
+        return self.within in _OBJECTS and self.phase is Phase.IN_STRING
 
     def after(self, byte: int) -> "Lookahead":
         for firsts, containers, phase in _NEXT[self.phase]:

@@ -120,7 +120,7 @@ async def grammars(run: Run) -> None:
 
 
 async def ending_of(up: Up, fields: dict) -> str:
-    body = {"prompt": "#", "max_tokens": 300, "user": "attacker", "steer": True, **fields}
+    body = {"prompt": "#", "max_tokens": 300, "user": "attacker", **fields}
     status, answer, _ = await up.call(COMPLETIONS, body, limit_s=2 * ATTACK_S)
     code = answer.get("error", {}).get("code")
     if code == "invalid_output" and await is_closed_too_soon(up, body, answer["error"]):
@@ -147,7 +147,12 @@ async def attacked(run: Run, up: Up, what: str, make) -> None:
 
     def with_schema(rng) -> dict:
         request = plain(
-            rng, prompt=excerpt(rng, 400), max_tokens=80, ignore_eos=False, structured_outputs={"json": SCHEMA}
+            rng,
+            prompt=excerpt(rng, 400),
+            max_tokens=80,
+            ignore_eos=False,
+            structured_outputs={"json": SCHEMA},
+            steer=True,
         )
         return request | {"is_plain": False, "schema": SCHEMA}
 
