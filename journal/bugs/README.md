@@ -66,6 +66,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [L871](l871-damaged-unused-shard-spread.md) | A shard that no layer reads was not treated as weights | mended | yes |
 | [L1050](l1050-second-upgrade-undoes-a-command.md) | A second upgrade let a flag undo a command | mended | yes |
 | [L1052](l1052-removed-front-loses-its-last-usage.md) | `relay remove` of a running front lost its last usage | mended | yes |
+| [L1200](l1200-a-fast-clock-closed-today.md) | After a gateway's clock was ahead, usage was dropped | mended | yes |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -173,14 +174,14 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W470](w470-second-resume-never-ended.md) | A chat that was resumed twice got an error in place of `length` | mended |  |
 | [W471](w471-waiting-chat-never-ended.md) | A chat that waited for a new ring got an error in place of `length` | mended |  |
 | [W380](w380-a-forgotten-answer-counts-again.md) | A resume counts again if its finished answer is older than the latest 200,000 | mended | yes |
-| [W381](w381-an-abandoned-twin-is-not-billed.md) | An abandoned answer is not billed if an identical one is resumed | **partly mended** | yes |
-| [W382](w382-a-resumes-reading-is-not-billed.md) | A resume's prompt, and the replay that checks it, are not billed | **partly mended** |  |
+| [W381](w381-an-abandoned-twin-is-not-billed.md) | An abandoned answer is not billed if an identical one is resumed | mended | yes |
+| [W382](w382-a-resumes-reading-is-not-billed.md) | A resume's prompt, and the replay that checks it, are not billed | mended |  |
 | [W480](w480-slip-goes-into-value.md) | A slip after a closing tag went into the value | mended |  |
 | [W483](w483-nullable-takes-values-away.md) | `nullable` failed or replaced a valid answer | mended |  |
 | [W484](w484-valid-format-refused.md) | Strings that their RFCs allow were changed or refused | mended |  |
 | [W486](w486-harmony-marks-in-answer.md) | Harmony's marks reached the answer | mended |  |
 | [W487](w487-history-gains-a-call.md) | A past turn gained a call in the prompt | mended |  |
-| [W490](w490-gateways-disagree-after-an-upgrade.md) | A gateway that is upgraded later has other totals than the first | **partly mended** |  |
+| [W490](w490-gateways-disagree-after-an-upgrade.md) | A gateway that is upgraded later has other totals than the first | mended |  |
 | [W491](w491-an-empty-resume-counted-again.md) | A resume with no token counted again | mended |  |
 | [W492](w492-a-resume-behind-many-alike.md) | A resume counted again if 32 shorter requests of its prompt came between | mended |  |
 | [W493](w493-identical-streams-that-break-twice.md) | Identical streams that each break twice are billed too much | mended |  |

@@ -1,6 +1,6 @@
 # W381: A resume with no id can be taken for an abandoned twin's
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -16,6 +16,10 @@ The first three of those four had identical choices. Resumes with an id were mat
 In the fourth, one choice was sent 90 tokens again and forgiven its own 60, though its answer's other choices had some allowance left.
 
 ## Fix
+
+[Each request is billed by itself](../bills.md), so no resume is matched with anything.
+
+### What 0.6 tried
 
 A reply's `id` is its answer's serial. A resume may name it, and its reply then has the same. An error's `committed` has it, and Relay's client sends it. Such a resume takes over only an attempt of that answer, and its marks must still agree.
 
@@ -39,11 +43,8 @@ Either way the requests and prompts are right, and no token is billed that was n
 
 ## Test
 
-`test_a_resume_that_names_its_answer_joins_that_one_among_its_twins` in `tests/gateway/test_billing.py`, and its random histories in which every resume has an id: 19 of those 20 failed before.
-`test_a_named_resume_goes_on_from_an_unnamed_one_and_not_from_another_choice` and the five after it are for several choices, and for seeds.
-On a real gateway, 24 such requests were each resumed several times. Six bills were short before, and none is now.
-The case with no id and no seed is expected to fail in `tests/known_issues/test_usage.py`.
+`test_a_resume_is_billed_the_same_whatever_twins_its_answer_has` in `tests/gateway/test_billing.py`.
 
 ## Cost
 
-25 bytes for each such resume's line. Each line has 12 more for its seeds. Two replies can now have one `id`.
+A client that resumes pays for its prompt again, and for the earlier tokens as input. Most of that is cached.

@@ -1,6 +1,6 @@
 # W382: A resume's prompt, and the replay that checks it, are not billed
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -13,6 +13,10 @@ An answer counts each prompt once, though a ring may read it and the resumed tok
 It could also gain by it, and ask new questions of a long prompt that it had paid for once. It could change the tokens after the last mark that both attempts had, or dictate tokens by `logit_bias` or a grammar.
 
 ## Fix
+
+[Each request is billed by itself](../bills.md): a resume's prompt and earlier tokens are its input, and its `usage` says so. The replay that checks a resume by tokens alone reads just those.
+
+### What 0.6 tried
 
 A resume also marks round places after the tokens that it brought. Once it gets as far as its answer had, one of those proves them all. And marks are salted with the fields that can dictate tokens.
 So such a resume is a new request, and pays for its prompt.
@@ -27,8 +31,8 @@ That work is bounded as any other is. `--tokens-per-minute` counts every resume'
 
 ## Test
 
-`test_an_answers_id_pays_for_no_other_text` in `tests/gateway/test_billing.py`. The rest is expected to fail in `tests/known_issues/test_usage.py`.
+`test_a_prompt_is_not_read_again_and_again_for_nothing` in `tests/gateway/test_billing.py`.
 
 ## Cost
 
-Up to 40 more bytes for a resume of 1,000 tokens. A resume that stops short of its answer is still checked only up to their last common mark.
+A request that is refused, or that breaks before a new token, is still free. Limits count its work.

@@ -1,6 +1,6 @@
 # W490: A gateway that is upgraded later had other totals than the first
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -12,6 +12,10 @@ Found by an independent test of the accounts. One gateway served while the other
 After four days it also closes a day from such lines, and of two closings the greater counted.
 
 ## Fix
+
+Relay 0.7 runs beside no earlier release, and its rows have no details that a copy could lack. Plain copies that already exist are [imported as they are](../bills.md#old-accounts), and give way to any copy with the details.
+
+### What 0.6 tried
 
 A copy of a book has a second version, after which it is plain. A page says how far it has details, in a field that 0.5 drops. So an upgraded gateway knows what it lacks, and fetches it before it gives a total.
 Plain pages are still taken, since a gateway of 0.5 may have the only copy.
@@ -35,9 +39,8 @@ No request is then missing from the totals. Resumes are joined as P206 promised 
 
 ## Test
 
-`tests/gateway/test_upgraded_books.py`.
+`test_any_copies_of_any_ages_add_up_as_they_did_on_0_6` in `tests/migrations/test_accounts.py`, in whose folders about a third of the exchanges went through the pages of 0.5.
 
 ## Cost
 
-What was served during the upgrade is copied twice. A gateway gives 0.5's totals until it is upgraded. If every disk that had some details is lost, all gateways agree on what 0.5 would have billed for those requests.
-The greater closing still counts if 0.5 made its own from other lines, or if it alone counted something on that day. That takes gateways of two versions for four days.
+What was billed as 0.5 would have stays so, since existing totals must not move.

@@ -47,7 +47,7 @@ class Agents:
 
     def serve(self, name: str, serial: str) -> None:
         with closing(Database(self._folder / name)) as database:
-            write(database, name, Row(DAY, Counts(1, 5, 0, 9), f"0/{serial}", serial))
+            write(database, name, Row(DAY, Counts(1, 5, 0, 9), f"/{serial}"))
 
     def requests_on(self, name: str) -> int:
         with closing(Database(self._folder / name)) as database:

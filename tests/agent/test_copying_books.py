@@ -103,10 +103,10 @@ def test_what_a_core_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
             if not books.pages:  # A request ends just after the other has had its copy.
                 while not held:
                     await book.progress.wait()
-                book.put(Row(DAY, Counts(1), "0/second"))
+                book.put(Row(DAY, Counts(1), "/second"))
             return Books({})
 
-        book.put(Row(DAY, Counts(1), "0/first"))
+        book.put(Row(DAY, Counts(1), "/first"))
         book.is_copy_awaited.set()
         running = asyncio.create_task(Courier(book, lambda: ["own", "other"], tell).run())
         async with asyncio.timeout(30):
@@ -119,26 +119,11 @@ def test_what_a_core_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
     asyncio.run(story())
 
 
-def test_a_day_stays_open_for_a_gateway_that_is_away(tmp_path):
-    async def story() -> None:
-        agents = Agents(tmp_path, "ab")
-        for name in "ab":
-            agents.serve(name, f"broken at {name}")
-        for linked in ("", "ab"):
-            agents.link(linked)
-            for each in agents.of.values():
-                await each.close_days(DAY.day)
-
-        assert [agents.requests_on(name) for name in "ab"] == [2, 2]
-
-    asyncio.run(story())
-
-
 @pytest.mark.long
 def test_a_gateways_own_book_is_copied_at_once_and_anothers_is_passed_on_later(tmp_path: Path):
     def open_streams(book: str) -> list[Row]:
         heading = DAY._replace(day=day_of(time.time()))
-        return [Row(heading, Counts(1, 5, 0, 1), f"0/{book}{n}", is_open=True) for n in range(STREAMS)]
+        return [Row(heading, Counts(1, 5, 0, 1), f"/{book}{n}", is_open=True) for n in range(STREAMS)]
 
     async def story() -> None:
         agents, core = Agents(tmp_path, "bc"), accounts_in(tmp_path / "b")

@@ -14,7 +14,7 @@ from relay.agent.accounts_folder import AccountsFolder
 from relay.gateway.accounts.database import FILE, Database, sync, those_set_aside
 from relay.gateway.accounts.spare import SPARE_FILE
 from relay.gateway.accounts.totals import Counts, Heading, Row, Usage
-from tests.gateway.billing import gateways, total, write
+from tests.gateway.billing import gateways, total, usage, write
 
 pytestmark = pytest.mark.untimed
 
@@ -28,7 +28,7 @@ def serve(database: Database, tenants: list[str]) -> None:
 
 
 def usage_after_a_start(folder: Path) -> list[Usage]:
-    return asyncio.run(AccountsFolder(folder, "gateway").use(Database.usage))
+    return asyncio.run(AccountsFolder(folder, "gateway").use(usage))
 
 
 @pytest.fixture

@@ -150,26 +150,17 @@ def test_streams_that_are_carried_to_another_core_count_once_and_pass_any_limit(
         billed.machines.wait_until(lambda: has_ended(core))
 
 
-def test_a_resumed_stream_counts_once_and_a_forged_resume_in_full(billed):
+def test_a_resume_is_billed_by_itself_as_its_usage_says(billed):
     http = billed.client("resumer")
-    with closing(Stream(http, billed.gateways[1])) as broken:
+    with closing(Stream(http, billed.gateways[1], "broken off")) as broken:
         tokens = broken.until(100).tokens[:60]
-    whole = told(Stream(http, billed.gateways[2], resume={"token_ids": tokens}).until().usage)
-    assert billed.usage("resumer") == whole
+    billed.machines.wait_until(lambda: billed.explain("broken off")["outcome"] != "unfinished")
+    before = billed.usage("resumer")
+    resumed = told(Stream(http, billed.gateways[2], resume={"token_ids": tokens}).until().usage)
 
-    forged = Stream(
-        http, billed.front, prompt="other", max_tokens=9, allowed_token_ids=[5], resume={"token_ids": [5]}
-    ).until()
-    assert billed.usage("resumer") == whole + told(forged.usage)
-
-
-def test_a_greedy_stream_that_is_resumed_without_a_seed_counts_once(billed):
-    http, greedy = billed.client("greedy"), {"temperature": 0, "seed": None}
-    with closing(Stream(http, billed.gateways[1], **greedy)) as broken:
-        tokens = broken.until(60).tokens
-    resumed = Stream(http, billed.gateways[2], **greedy, resume={"token_ids": tokens}).until()
-
-    assert billed.usage("greedy") == told(resumed.usage)
+    assert before["requests"] == 1 and before["output_tokens"] >= 100
+    assert (resumed["prompt_tokens"], resumed["output_tokens"]) == (before["prompt_tokens"] + 60, 240)
+    assert billed.usage("resumer") == before + resumed
 
 
 def test_more_choices_than_the_limit_are_refused_for_good(billed):
@@ -347,7 +338,8 @@ def test_a_gateway_that_loses_power_or_its_disk_loses_no_usage_and_counts_none_t
         power_off(machines, machine)
         with pytest.raises(httpx.TransportError):
             cut.until()
-    assert 5 < billed.usage(disk)["output_tokens"] <= 5 + len(cut.tokens)
+    before = billed.usage(disk)
+    assert before["requests"] == 2 and 5 < before["output_tokens"] <= 5 + len(cut.tokens)
 
     if disk != "kept":
         shutil.rmtree(folder)
@@ -360,7 +352,13 @@ def test_a_gateway_that_loses_power_or_its_disk_loses_no_usage_and_counts_none_t
     machines.wait_until(billed.is_whole)
     resumed = Stream(http, machine, seed=2, max_tokens=600, resume={"token_ids": cut.tokens}).until()
 
-    assert [billed.usage(disk, gateway) for gateway in range(3)] == [expected + told(resumed.usage)] * 3
+    after = billed.usage(disk)
+    assert [billed.usage(disk, gateway) for gateway in (1, 2)] == [after] * 2
+    # A disk that was kept may have more of the cut stream than had been copied.
+    of_cut = after - told(resumed.usage) - expected
+    assert after == expected + of_cut + told(resumed.usage) and before - expected <= of_cut
+    assert of_cut["output_tokens"] <= len(cut.tokens)
+    assert (of_cut["requests"], of_cut["prompt_tokens"]) == (1, expected["prompt_tokens"])
 
 
 def test_what_whole_replies_had_committed_at_ctrl_c_counts(tmp_path):

@@ -13,22 +13,24 @@ from msgspec.structs import replace
 from starlette.datastructures import Headers
 
 from relay.gateway.accounts.database import Database
+from relay.gateway.accounts.outbox import Outbox
 from relay.gateway.accounts.tabs import Accounts, Caller
-from relay.gateway.accounts.totals import Counts, Row
+from relay.gateway.accounts.totals import Counts, Row, Scope, Usage, is_imported
+from relay.gateway.accounts.totals import total as total_of
 from relay.gateway.api.choice import make_choices
 from relay.gateway.api.receipts import Receipt
 from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.errors import ApiError, error_for
+from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress
 from relay.gateway.protocol.bills import Label, Line, Summary
-from relay.gateway.protocol.details import Detail, Ending
-from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Report
+from relay.migrations.accounts.totals import ImportedUsage
 from relay.placement.record import Reason
 from tests.support.toy import TOY
 
 PATH = "/v1/completions"
+ACME = Caller("acme", None, "toy", "")
 
 
 @cache
@@ -36,8 +38,13 @@ def model() -> ServedModel:
     return ServedModel(TOY)
 
 
-def total(database: Database, *days: str) -> Counts:
-    rows = database.usage(*days)
+def usage(database: Database, **scope) -> list[Usage]:
+    books, wanted = [book for book in database.versions() if not is_imported(book)], Scope(**scope)
+    return total_of([database.subtotal(books, wanted), ImportedUsage().subtotal(database, wanted)], wanted)
+
+
+def total(database: Database, **scope) -> Counts:
+    rows = usage(database, **scope)
     counts = (Counts(*(getattr(row, name) for name in Counts._fields)) for row in rows)
     return reduce(Counts.plus, counts, Counts())
 
@@ -55,8 +62,7 @@ def write(database: Database, book: str, *rows: Row) -> None:
 
 def report_of(serial: str) -> Report:
     """Of a finished answer, with 10 prompt tokens and 7 of output."""
-    line = Line(0, "digest", 0, 7, Detail(Ending.COMPLETE, 0, 10, 0, b"", False, b"", 0, 1))
-    return Report(0, (), "", Label(serial), (line,), Summary(PATH, 200, "complete", 0, 0, 0, 0))
+    return Report(0, (), "", Label(serial), Line(10, 0, 7), Summary(PATH, 200, "complete", 0, 0, 0, 0))
 
 
 def accounts_in(folder: Path) -> Accounts:
@@ -66,8 +72,8 @@ def accounts_in(folder: Path) -> Accounts:
 async def save(core: Accounts, report: Report) -> None:
     """However slow this machine's disk is."""
     with suppress(ApiError):
-        await core.on_report(report, Caller("acme", None, "toy", ""))
-    while report.lines and not await core.book.saved():  # noqa: ASYNC110
+        await core.on_report(report, ACME)
+    while report.line and not await core.book.saved():  # noqa: ASYNC110
         await asyncio.sleep(0.1)
 
 
@@ -75,7 +81,6 @@ class Gateways:
     def __init__(self, folders: Sequence[Path]) -> None:
         self.folders, self.cores = folders, list(map(accounts_in, folders))
         self.running = [asyncio.create_task(each.run()) for each in self.cores]
-        self.clock_ms = itertools.count(1)
 
     async def crash(self, at: int) -> None:
         self.running[at].cancel()
@@ -84,19 +89,11 @@ class Gateways:
         self.running[at] = asyncio.create_task(self.cores[at].run())
 
     async def ask(self, at: int = 0, **fields: object) -> "Request":
-        await (request := Request(self, at, fields)).tell()
-        return request
+        return Request(self, at, fields)
 
     async def answer(self, at: int = 0, **fields: object) -> "Request":
         await (request := await self.ask(at, **fields)).finish()
         return request
-
-    async def forget_finished(self) -> None:
-        """As when very many others have finished since."""
-        await self.bill()
-        for folder in self.folders:
-            with closing(Database(folder)) as database:
-                database.forget_summed("", most=0)
 
     async def bill(self) -> Counts:
         """As every gateway gives it, once they have each other's books."""
@@ -136,14 +133,13 @@ class Request:
         body = json.dumps(plain | fields).encode()
         parsed = ROUTES[PATH].prepare(body, model(), None)
         self.cluster, self.at, self.choices = cluster, at, make_choices(parsed, model())
-        self.times = {"began_ms": next(cluster.clock_ms)}
-        self.receipt, self._unsent = Receipt(Headers(), self), list[Report]()
-        self.receipt.body.update(body)
+        self._outbox, self._endings = Outbox(self._send, self._end), list[Report]()
+        self._sending: list[asyncio.Task[bool]] = []
+        self.receipt = Receipt(Headers(), self)
         self.reply = ROUTES[PATH].reply(parsed, self.choices, model())
         self.receipt.on_parsed(parsed, self.choices, self.reply)
-        self._items = list(map(self.receipt.item, self.choices))
-        self._bill = self._items[0].bill
-        self._bill.grant = Grant("", 0, b"", "acme")
+        self._item = self.receipt.item(self.choices[0])
+        self._bill = self._item.bill
         for each in self.choices:
             each.pass_over(Progress(parsed.resumed, (), ()))
 
@@ -152,9 +148,6 @@ class Request:
 
     def resume(self, tokens: int | None = None, choice: int = 0) -> dict:
         return {"token_ids": self.tokens(choice)[:tokens]}
-
-    def named(self, tokens: int | None = None, choice: int = 0) -> dict:
-        return self.resume(tokens, choice) | {"id": self.reply.id}
 
     def generate(self, *counts: int) -> "Request":
         """So many for each choice. As a model's do, they depend on the prompt, the seed and those before."""
@@ -167,9 +160,9 @@ class Request:
         return self
 
     async def tell(self) -> None:
-        """As a front does of an open stream, once it is accepted and then twice a second."""
-        if lines := tuple(filter(None, (each.line() for each in self._items))):
-            await self.settle(Report(0, (), "", self._bill.label, lines), self._bill)
+        """As a front does of an open stream, twice a second."""
+        if line := self._item.line():
+            await self._send(Report(0, (), "", self._bill.label, line), self._bill)
 
     async def finish(self) -> None:
         self.generate(*[2**20] * len(self.choices))
@@ -177,26 +170,34 @@ class Request:
         await self.end("complete")
 
     async def fail(self, reason: Reason) -> None:
-        self.receipt.on_failing(error := error_for(reason))
-        await self.end(error.code)
+        self.receipt.on_failing()
+        await self.end(reason.value)
 
     async def end(self, outcome: str = "disconnected") -> None:
         self.receipt.outcome = outcome
         self.receipt.close(PATH)
-        for each in self._unsent:
-            await self.settle(each, self._bill)
+        await asyncio.gather(*self._sending)
+        for each in self._endings:
+            await self._send(each, self._bill)
 
     def cores_to_tell(self) -> list[int]:
+        """More than one, if a core's answer is lost."""
         return [self.at]
 
     async def settle(self, report: Report, bill) -> bool:
         """This and `report` implement `Bookkeeper`."""
-        lines = tuple(replace(each, detail=replace(each.detail, **self.times)) for each in report.lines)
+        return await self._outbox.put(report, bill)
+
+    def report(self, report: Report, bill) -> None:
+        if report.line:
+            self._sending.append(self._outbox.put(report, bill))
+        else:
+            self._end(report, bill)
+
+    async def _send(self, report: Report, bill) -> None:
         for at in self.cores_to_tell():
             bill.sends += 1
-            await save(self.cluster.cores[at], replace(report, lines=lines, sends=bill.sends))
-        return True
+            await save(self.cluster.cores[at], replace(report, sends=bill.sends))
 
-    def report(self, report: Report, _bill) -> None:
-        self.times.setdefault("ended_ms", next(self.cluster.clock_ms))
-        self._unsent.append(report)
+    def _end(self, report: Report, _bill) -> None:
+        self._endings.append(report)

@@ -4,26 +4,24 @@ import asyncio
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 from structlog.testing import capture_logs
 
 from relay.gateway.accounts.courier import Courier
 from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.outbox import Outbox
 from relay.gateway.accounts.pages import Books
-from relay.gateway.accounts.tabs import Caller
 from relay.gateway.accounts.totals import Counts
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.errands import Bill
-from tests.gateway.billing import accounts_in, report_of, total
+from tests.gateway.billing import ACME, accounts_in, report_of, total
 
 pytestmark = pytest.mark.untimed
-
-ACME = Caller("acme", None, "toy", "")
 
 
 def test_reports_outlast_an_outage_in_which_only_one_at_a_time_asks_again():
     async def story() -> None:
-        failures, saved = [], []
+        failures, saved, ended = [], [], []
 
         async def send(report, _bill) -> None:
             if len(failures) < 50 + 2:
@@ -31,20 +29,44 @@ def test_reports_outlast_an_outage_in_which_only_one_at_a_time_asks_again():
                 raise ApiError(503, "unavailable", "")
             saved.append(report)
 
-        running = asyncio.create_task((outbox := Outbox(send)).run())
+        running = asyncio.create_task((outbox := Outbox(send, lambda report, _: ended.append(report))).run())
         reports = [report_of(str(number)) for number in range(50)]
         assert not any(await asyncio.gather(*(outbox.settle(each, Bill(each.label)) for each in reports)))
         await outbox.finish(lambda: True)
         running.cancel()
 
-        assert saved == [*reports[2:], *reports[:2]]
+        in_turn = [*reports[2:], *reports[:2]]
+        assert saved == [replace(each, summary=None) for each in in_turn]
+        assert ended == [replace(each, line=None) for each in in_turn]
+
+    asyncio.run(story())
+
+
+def test_a_request_is_called_over_only_once_none_of_its_counts_can_be_sent_again():
+    """A core adds it to its sums then. Counts that another core got later would count twice."""
+
+    async def story() -> None:
+        is_answered, steps = asyncio.Event(), []
+
+        async def send(report, _bill) -> None:
+            if not report.line.is_final:
+                await is_answered.wait()
+            steps.append(report.line.is_final)
+
+        outbox, last = Outbox(send, lambda *_: steps.append("over")), report_of("slow")
+        outbox.put(replace(last, summary=None), bill := Bill(last.label))
+        ending = outbox.put(replace(last, line=replace(last.line, is_final=True)), bill)
+        asyncio.get_running_loop().call_soon(is_answered.set)
+        await ending
+
+        assert steps == [False, True, "over"]
 
     asyncio.run(story())
 
 
 def test_a_front_that_must_exit_says_what_no_core_has_saved():
     async def story() -> None:
-        outbox = Outbox(lambda *_: asyncio.Event().wait())
+        outbox = Outbox(lambda *_: asyncio.Event().wait(), print)
         outbox.put(report := report_of("lost"), Bill(report.label))
         await outbox.finish(lambda: False)
 

@@ -3,16 +3,13 @@
 import asyncio
 import shutil
 import sqlite3
-import time
 from contextlib import closing
 from functools import partialmethod
-from itertools import permutations
-from pathlib import Path
+from operator import le
 from random import Random
 from threading import Timer
 
 import pytest
-from msgspec.structs import replace
 
 from relay.gateway.accounts.book import Book
 from relay.gateway.accounts.database import FILE, Database
@@ -20,26 +17,13 @@ from relay.gateway.accounts.pages import PAGE_ROWS, Books
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import MAX_RECORDS
 from relay.gateway.accounts.tabs import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, Tab
-from relay.gateway.accounts.totals import Counts, Heading, Row, Usage, day_of
-from relay.gateway.protocol.bills import Label, Summary
+from relay.gateway.accounts.totals import Counts, Heading, Row, Usage
+from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.messages import Report
-from tests.gateway.billing import accounts_in, copy_some, gateways, report_of, save, total, write
-from tests.gateway.old_pages import ACME, plain_pages
+from tests.gateway.billing import ACME, accounts_in, copy_some, report_of, save, total, usage, write
 
-MONDAY, TUESDAY = (Heading(day, "acme", "toy") for day in ("2026-01-05", "2026-01-06"))
+MONDAY = Heading("2026-01-05", "acme", "toy")
 COMPLETE = Summary("/v1/completions", 200, "complete", 0, 0, 0, 0)
-# One of two gateways of Relay 0.5 left this at a power cut. Its own `relay usage` gave these, right or wrong.
-OLD_ACCOUNTS = Path(__file__).parent / "old_accounts" / "0.5.tar.xz"
-OLD_USAGE = [
-    Usage("carried", "toy", 1, 21, 0, 150),
-    Usage("choices", "toy", 3, 63, 48, 120),
-    Usage("cut", "toy", 1, 21, 0, 229),
-    Usage("forged", "toy", 1, 1, 0, 30),
-    Usage("left", "toy", 1, 21, 0, 10),
-    Usage("plain", "toy", 4, 84, 48, 30),
-    Usage("resumed", "toy", 1, 21, 21, 60),
-    Usage("unread", "toy", 2, 42, 16, 40),
-]
 
 
 @pytest.fixture
@@ -66,11 +50,10 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
             label, at, sends = Label(f"request {number}"), rng.randrange(3), 0
             counts = sorted(rng.sample(range(1, 99), 3))
             for tokens in (*counts, None):
-                line = replace(report_of("").lines[0], output_tokens=tokens or counts[-1])
-                line = replace(line, detail=replace(line.detail, cached_tokens=4))
+                line = Line(10, 4, tokens or counts[-1])
                 for _ in range(1 + (rng.random() < 0.1)):  # Its answer was lost.
                     at, sends = rng.randrange(3) if rng.random() < 0.15 else at, sends + 1
-                    told = ((), COMPLETE) if tokens is None else ((line,), None)
+                    told = (None, COMPLETE) if tokens is None else (line, None)
                     await save(cores[at], Report(0, (), "", label, *told, sends))
                 if rng.random() < 0.05:  # It crashes.
                     running[at].cancel()
@@ -83,7 +66,7 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
                     list(map(total, copies)),
                 )
                 assert all(
-                    now.at_least(last) == now and now.at_least(most) == most
+                    all(map(le, last, now)) and all(map(le, now, most))
                     for last, now in zip(before, seen, strict=True)
                 )
             sent = most
@@ -92,12 +75,7 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
             copy_some(source, target)
 
         assert list(map(total, copies)) == [sent] * 3
-        kept = {
-            row.line
-            for page in copies[0].pages_for(Books({}))
-            for _, row in page.entries
-            if not row.is_summed
-        }
+        kept = {row.name for page in copies[0].pages_for(Books({})) for _, row in page.entries}
         assert 1 < len(kept) < 45  # The rest are in the sums.
 
     asyncio.run(story())
@@ -110,13 +88,13 @@ def test_a_new_file_opens_though_another_process_is_just_making_it(tmp_path, mon
     Timer(0.3, maker.close).start()
 
     with closing(Database(tmp_path)) as database:
-        assert database.usage() == []
+        assert usage(database) == []
 
 
 def test_a_long_book_is_copied_in_pages_and_is_never_overcounted_on_the_way(one, other):
-    write(one, "book", Row(MONDAY, Counts(1), "0/open", is_open=True))
+    write(one, "book", Row(MONDAY, Counts(1), "/open", is_open=True))
     copy_some(one, other)
-    write(one, "book", Row(MONDAY, Counts(1), "0/open", is_summed=True), Row(MONDAY, Counts(1)))
+    write(one, "book", Row(MONDAY, Counts(), "/open"), Row(MONDAY, Counts(1)))
     for version in range(3, 7):
         headings = (MONDAY._replace(tenant=f"{version} {number}") for number in range(PAGE_ROWS // 2))
         write(one, "book", *(Row(each, Counts(output_tokens=1)) for each in headings))
@@ -146,51 +124,7 @@ def test_an_old_disk_catches_up_and_takes_nothing_back(other, tmp_path):
         copy_some(old, other)
         copy_some(other, old)
 
-        assert old.usage() == other.usage() == [Usage("acme", "toy", 3, 11, 1, 15)]
-
-
-def test_a_stream_resumed_the_next_day_counts_once_even_after_its_day_is_closed(one, other):
-    write(one, "a", Row(MONDAY, Counts(1, 50, 0, 30), "0/broken", "digest"))
-    write(other, "b", Row(TUESDAY, Counts(1, 50, 48, 80), "0/resumed", "digest", 25))
-    write(other, "b", Row(TUESDAY, Counts(1, 9, 0, 2), "0/forged", "unknown", 1))
-    copy_some(one, other)
-    copy_some(other, one)
-    expected = [
-        Usage("acme", "toy", 1, 50, 48, 80, MONDAY.day),
-        Usage("acme", "toy", 1, 9, 0, 2, TUESDAY.day),
-    ]
-    assert one.usage(by_day=True) == expected
-
-    for closer, copier in ((one, other), (other, one)):
-        closer.close_days(MONDAY.day)
-        copy_some(closer, copier)
-        assert one.usage(by_day=True) == other.usage(by_day=True) == expected
-    assert total(one, TUESDAY.day) == Counts(1, 9, 0, 2)
-    assert not any(row.digest == "digest" for page in one.pages_for(Books({})) for _, row in page.entries)
-
-
-def test_a_stream_that_is_resumed_again_and_again_is_not_free(one):
-    resumes = (Row(MONDAY, Counts(1, 5, 0, 101), f"0/{number}", "digest", 1) for number in range(50))
-    write(one, "a", Row(MONDAY, Counts(1, 5, 0, 1), "0/broken", "digest"), *resumes)
-
-    assert total(one).output_tokens == 1 + 50 * 100 - 101
-
-
-@pytest.mark.parametrize("names", list(permutations("abc")))
-def test_a_resume_joins_the_stream_that_it_follows_among_others_that_asked_the_same(one, names):
-    long, short, later = (f"0/{name}" for name in names)
-    rows = [
-        Row(MONDAY, Counts(1, 5, 0, 150), long, "digest"),
-        Row(MONDAY, Counts(1, 5, 0, 300), "0/resumed", "digest", 148),
-        Row(MONDAY, Counts(1, 5, 0, 9), short, "digest"),
-        Row(MONDAY, Counts(1, 5, 0, 200), later, "digest"),
-    ]
-    totals = []
-    for row in rows:
-        write(one, "a", row)
-        totals.append(total(one).output_tokens)
-
-    assert totals == [150, 300, 309, 509]
+        assert usage(old) == usage(other) == [Usage("acme", "toy", 3, 11, 1, 15)]
 
 
 @pytest.mark.long
@@ -216,7 +150,7 @@ def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_on
     asyncio.run(story())
     copy_some(other, one)
 
-    requests = {row.tenant: row.requests for row in one.usage()}
+    requests = {row.tenant: row.requests for row in usage(one)}
     assert (len(requests), requests["acme"], requests[OTHER_USERS]) == (MAX_USERS_A_DAY + 2, 1, 51)
 
 
@@ -225,7 +159,7 @@ def test_a_tenants_name_stays_text(one, other, name):
     write(one, "1e5", Row(MONDAY._replace(tenant=name), Counts(1)))
     copy_some(one, other)
 
-    assert [row.tenant for row in other.usage()] == [name] and other.versions() == {"1e5": 1}
+    assert [row.tenant for row in usage(other)] == [name] and other.versions() == {"1e5": 1}
 
 
 @pytest.mark.long
@@ -239,52 +173,3 @@ def test_a_flood_of_refusals_pushes_out_only_older_refusals(one):
     one.write("a", 0, 0, [], {"refused": flood})
 
     assert [len(one.parts(request_id, 9)) for request_id in ("served", "refused", "flood")] == [1, 0, 9]
-
-
-@pytest.mark.parametrize("is_forgotten", [False, True])
-def test_closing_a_day_keeps_its_total_and_leaves_no_line(tmp_path, is_forgotten):
-    async def story() -> Counts:
-        async with gateways(tmp_path) as cluster:
-            unread = await cluster.answer()
-            await cluster.answer()
-            await cluster.answer(1, resume=unread.resume(5), max_tokens=120)
-            if is_forgotten:
-                await cluster.forget_finished()
-                await cluster.answer(1, resume=unread.resume(5))
-            return await cluster.bill()
-
-    assert asyncio.run(story()) == (due := Counts(2, 20, 0, 220))
-    with closing(Database(tmp_path / "0")) as database:
-        for step in (database.forget_summed, database.close_days):
-            step(day_of(time.time(), 1))
-            assert total(database) == due
-        assert not any(row.detail for page in database.pages_for(Books({})) for _, row in page.entries)
-
-
-def test_the_accounts_of_relay_0_5_open_with_the_same_totals_and_records(tmp_path, other):
-    shutil.unpack_archive(OLD_ACCOUNTS, tmp_path)
-    with closing(Database(tmp_path / "accounts")) as old:
-        old.check()
-        copy_some(old, other)
-        assert old.usage() == other.usage() == OLD_USAGE and old.parts(None, 100)
-
-        old.close_days("9")
-        assert old.usage() == OLD_USAGE
-
-
-def test_books_that_pass_through_a_gateway_of_relay_0_5_keep_their_totals(tmp_path, other):
-    async def story() -> Counts:
-        async with gateways(tmp_path) as cluster:
-            await cluster.answer(n=2)
-            await (broken := await cluster.ask(prompt=[301] * 5)).generate(30).end()
-            await cluster.answer(1, prompt=[301] * 5, resume=broken.resume(25))
-            await (await cluster.ask(n=2)).generate(3, 4).tell()
-            return await cluster.bill()
-
-    shutil.unpack_archive(OLD_ACCOUNTS, tmp_path)
-    (tmp_path / "accounts").rename(tmp_path / "0")
-    asyncio.run(story())
-    with closing(Database(tmp_path / "0")) as upgraded:
-        other.merge(plain_pages(upgraded))
-
-        assert other.usage() == upgraded.usage() == [Usage("acme", "toy", 3, 25, 0, 307), *OLD_USAGE]

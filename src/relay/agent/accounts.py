@@ -24,13 +24,13 @@ from relay.gateway.accounts.database import Database, damage_notice, sync, those
 from relay.gateway.accounts.limiter import TICK_S, Limiter
 from relay.gateway.accounts.pages import COPY_EVERY_S, PARTNERS, Books, Page
 from relay.gateway.accounts.records import UNFINISHED, Part, RequestRecord, combined
-from relay.gateway.accounts.totals import OPEN_DAYS, Gap, UsageReport, day_of
+from relay.gateway.accounts.totals import Gap, Scope, Usage, UsageReport, is_imported, total
 from relay.gateway.errors import ApiError
+from relay.migrations.accounts.totals import ImportedUsage
 
 # A copy of a book has a row for each open stream. Each core copies its own, and the rest are passed on as
 # often as this allows.
 PASSED_ON_ROWS_PER_S = 500
-CLOSE_DAYS_EVERY_S = 600.0
 UNWRITTEN_S = 5 * COPY_EVERY_S  # A core that cannot write says so more often than this.
 MAX_PAGES = 10_000  # In one exchange.
 ENDING_S = 0.3  # A request's record is written within this time of its reply.
@@ -61,6 +61,7 @@ class Accountant:
         self.folder = AccountsFolder(folder, gossiper.name)
         self.limiter = Limiter(lambda name: gossiper.keys.tenant(name))
         self.pause: Callable[[], bool] = lambda: True  # Stops this gateway for a while. Says whether it has.
+        self._imported = ImportedUsage()
         self._unwritten, self._unwritten_s = dict[str, int](), 0.0  # As our core last said, and until when.
 
     @property
@@ -79,7 +80,6 @@ class Accountant:
         passed_on_s = time.monotonic()
         async with asyncio.TaskGroup() as group:
             group.create_task(self.folder.run())
-            group.create_task(self._keep_closing_days())
             group.create_task(self._keep_ticking())
             while True:
                 await asyncio.sleep(COPY_EVERY_S)
@@ -109,18 +109,6 @@ class Accountant:
             with suppress(ApiError, NoAnswerError, RefusedError):
                 await copy(address)
 
-    async def _keep_closing_days(self) -> None:
-        while True:
-            await asyncio.sleep(CLOSE_DAYS_EVERY_S)
-            with suppress(ApiError):
-                await self.close_days(day_of(time.time(), -1 - OPEN_DAYS))
-
-    async def close_days(self, until: str) -> None:
-        """Not while a gateway is away, which may have lines of them. Raises ApiError, as all below do."""
-        if not await self._gather():
-            await self.folder.use(lambda database: database.close_days(until))
-        await self.folder.use(lambda database: database.forget_summed(until))
-
     async def hear(self, theirs: Books) -> Books:
         if theirs.unwritten:
             self._unwritten, self._unwritten_s = theirs.unwritten, time.monotonic() + UNWRITTEN_S
@@ -138,13 +126,16 @@ class Accountant:
 
     async def usage(self, query: UsageQuery) -> UsageReport:
         """With all that the gateways which answer have saved by now."""
-        gaps, days = await self._gather(), (query.since.isoformat(), query.until.isoformat())
-        found = await self.folder.use(lambda database: database.usage(*days, by_day=query.by_day))
+        scope = Scope(query.since.isoformat(), query.until.isoformat(), query.tenant, query.by_day)
+        gaps, found = await self._gather(), await self.folder.use(partial(self._add_up, scope=scope))
         damaged = await asyncio.to_thread(those_set_aside, self.folder.path)
         gaps += [Gap(self._gossiper.name, damage_notice(each)) for each in damaged]
         names = tuple(sorted({each.gateway for each in gaps}))
-        wanted = (each for each in found if query.tenant in (None, each.tenant))
-        return UsageReport([replace(each, may_lack=names) for each in wanted], gaps)
+        return UsageReport([replace(each, may_lack=names) for each in found], gaps)
+
+    def _add_up(self, database: Database, scope: Scope) -> list[Usage]:
+        books = [book for book in database.versions() if not is_imported(book)]
+        return total([database.subtotal(books, scope), self._imported.subtotal(database, scope)], scope)
 
     async def hand_over(self, machine: str) -> None:
         """Returns once a second gateway has saved all the usage that this machine has had."""

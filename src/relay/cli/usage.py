@@ -6,7 +6,7 @@ from urllib.parse import urlencode
 
 from typer import Option, echo
 
-from relay.cli.admin import Cluster, RefusalError
+from relay.cli.admin import Cluster
 from relay.cli.groups import with_groups
 from relay.cli.tables import AsJson, json_text, shown, table
 from relay.errors import UserError
@@ -30,7 +30,8 @@ def usage(
     """Show requests and tokens, by tenant and model."""
     days = {"since": since and since.date(), "until": until and until.date()}
     query = {name: value for name, value in {"tenant": tenant, **days}.items() if value is not None}
-    found = _report(cluster, urlencode(query | {"by_day": int(by_day)}, errors="replace"))
+    encoded = urlencode(query | {"by_day": int(by_day)}, errors="replace")
+    found = cluster.call("GET", f"usage/report?{encoded}", UsageReport)
     heading = (*["day"] * by_day, "tenant", "model", "requests", "prompt", "cached", "output")
     print(json_text(found.usage) if as_json else table(heading, map(_row, found.usage)))
     for gap in found.gaps:
@@ -39,15 +40,6 @@ def usage(
         )
     if any(gap.is_certain or strict for gap in found.gaps):
         raise UserError("these totals are not known to be whole")
-
-
-def _report(cluster: Cluster, query: str) -> UsageReport:
-    try:
-        return cluster.call("GET", f"usage/report?{query}", UsageReport)
-    except RefusalError as error:
-        if error.code != "not_found":
-            raise
-    return UsageReport(cluster.call("GET", f"usage?{query}", list[Usage]), [])  # It is yet to be upgraded.
 
 
 def _row(each: Usage) -> tuple[str, ...]:

@@ -163,7 +163,7 @@ class Cores:
         self.has_a_core = asyncio.Event()  # Or has had.
         self._stopping_s, self._was_told_to_stop = math.inf, False
         self.out_of_time = asyncio.Event()  # The front is about to exit.
-        self.outbox = Outbox(self._record)
+        self.outbox = Outbox(self._record, self.report)
 
     @property
     def pools(self) -> list[PoolOrder]:
@@ -282,7 +282,7 @@ class Cores:
         return await self.outbox.settle(report, bill)
 
     def report(self, report: Report, bill: Bill) -> None:
-        if report.lines:
+        if report.line:
             self.outbox.put(report, bill)
         else:  # It only ends a record.
             question = Question(report, bill=bill, since_s=self._host.now_s())

@@ -10,6 +10,9 @@ point, running every step again finishes the job.
 from collections.abc import Callable
 from pathlib import Path
 
+from relay.migrations.accounts.folder import migrate_accounts
+
 
 def migrate(folder: Path, tell: Callable[[str], None]) -> None:
     """Raises UserError or OSError. `tell` prints a line for the operator."""
+    migrate_accounts(folder / "accounts")

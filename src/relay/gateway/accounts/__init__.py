@@ -4,5 +4,5 @@
 - At a core, `tabs` has the open requests. `limits` asks whether each may start, `book` writes them down, and
   `courier` takes that to other gateways.
 - The gateway's agent shares the same `database`, and keeps a `spare` of it. It passes books on, and adds up
-  the `totals`, in which each of the `answers` counts once.
+  the `totals`.
 """

@@ -28,7 +28,7 @@ from relay.gateway.accounts.database import (
 from relay.gateway.accounts.pages import Books, Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.tail import Tail
-from relay.gateway.accounts.totals import SUM, Counts, Entry, Row, day_of
+from relay.gateway.accounts.totals import LINE, Counts, Entry, Row
 from relay.gateway.protocol.core_table import FrontTiming
 
 GATHER_S = 0.1  # For changes that nobody is waiting for.
@@ -38,7 +38,6 @@ PATIENCE_S = 2.0  # A disk that takes longer has stalled.
 LOOK_EVERY_S = 1.0  # At whether the file has been set aside.
 TAIL_S = 30.0  # Rows stay in memory for this long, or twice, after they are written.
 REFILL_S = 120.0  # For a new file to be given the part of this book that is no longer in memory.
-SUMS_DAYS = 10  # No request is open for so long.
 MAX_UNWRITTEN_RECORDS = 10_000  # Later ones are lost. Usage never is.
 assert FrontTiming().tell_s + GATHER_S + SYNC_EVERY_S < 1
 
@@ -76,11 +75,15 @@ class Book:
 
     @property
     def unsaved(self) -> Counts:
-        lines = (row.counts for _, row in self.tail.changed(self._saved) if row.line != SUM)
+        lines = (row.counts for _, row in self.tail.changed(self._saved) if row.name.startswith(LINE))
         return reduce(Counts.plus, lines, Counts())
 
     def put(self, row: Row) -> None:
         self.tail.put(row)
+        self._has_news.set()
+
+    def add_to_sum(self, row: Row) -> None:
+        self.tail.add_to_sum(row)
         self._has_news.set()
 
     def record(self, name: str, part: Part, *, is_refusal: bool) -> None:
@@ -166,7 +169,7 @@ class Book:
         while True:
             written = self._written
             await asyncio.sleep(TAIL_S)
-            self.tail.forget(min(written, self._written), day_of(time.time(), -SUMS_DAYS))
+            self.tail.forget(min(written, self._written))
 
     async def _watch_for_damage(self) -> None:
         """The agent sets a damaged file aside. The next must be given our last rows, even if we are idle."""

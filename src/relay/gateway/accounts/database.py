@@ -11,7 +11,6 @@ import os
 import secrets
 import sqlite3
 import time
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import partial
@@ -20,20 +19,18 @@ from pathlib import Path
 import msgspec
 
 from relay.gateway.accounts import schema
-from relay.gateway.accounts.attempts import serial_of
-from relay.gateway.accounts.closings import with_closings
-from relay.gateway.accounts.lines import HAS_STUBS, Lines
-from relay.gateway.accounts.pages import PAGE_ROWS, Books, Held, Page
+from relay.gateway.accounts.pages import PAGE_ROWS, Books, Page
 from relay.gateway.accounts.records import Part
-from relay.gateway.accounts.schema import IS_LINE, MAX_RECORDS, DamageError
-from relay.gateway.accounts.totals import OLD_LINES, SUM, Counts, Entry, Heading, Row, Usage, add_up
+from relay.gateway.accounts.schema import MAX_RECORDS, DamageError, name_begins
+from relay.gateway.accounts.totals import IMPORTED_ROW, LINE, SUM, Counts, Entry, Heading, Scope, Subtotal
 
 FILE = "accounts.sqlite"
 LOCK_TIMEOUT_S, LOCK_POLL_S = 10.0, 0.01
 CHECKPOINT_TIMEOUT_S = 0.5  # Writers wait while it waits for readers.
-MAX_SUMMED_LINES = 200_000  # Of finished choices, the latest keep a line. The rest have only a stub.
 
 Records = dict[str, dict[str, Part]]  # By table, and then by any name.
+
+_LISTED = "(SELECT value FROM json_each(?))"
 
 _failed_syncs: set[Path] = set()  # Folders whose log may have a hole on disk.
 
@@ -48,7 +45,13 @@ class Database:
             self._sql.execute(f"PRAGMA {each}")
         if schema.format_of(self._sql) < schema.FORMAT:
             with self._transaction():
-                schema.migrate(self._sql)
+                self._create_tables()
+
+    def _create_tables(self) -> None:
+        if not schema.has_tables(self._sql):
+            schema.create(self._sql)
+        elif schema.format_of(self._sql) < schema.FORMAT:
+            raise DamageError("it is in an earlier format, and has not been migrated")
 
     def _use_a_log(self) -> None:
         """The core and the agent may both be making a new file, and for this lock SQLite does not wait."""
@@ -86,12 +89,14 @@ class Database:
                 self._sql.execute(f"DELETE FROM {table} WHERE number <= {last} - {MAX_RECORDS[table]}")
         return held
 
-    def _put(self, book: str, version: int, entries: Iterable[Entry]) -> None:
-        schema.put(self._sql, "counts", (schema.columns_of(book, each) for each in entries))
+    def _put(self, book: str, version: int, entries: list[Entry]) -> None:
+        if gone := [row.name for _, row in entries if row.is_gone]:
+            self._sql.execute(
+                f"DELETE FROM counts WHERE name IN {_LISTED} AND +book = ?", (_json(gone), book)
+            )
+        kept = (schema.columns_of(book, entry) for entry in entries if not entry[1].is_gone)
+        schema.put(self._sql, "counts", kept)
         schema.put(self._sql, "books", [(book, version)])
-
-    def _delete(self, lines: list[str]) -> None:
-        self._sql.execute("DELETE FROM counts WHERE line IN (SELECT value FROM json_each(?))", [_json(lines)])
 
     def _version_of(self, book: str) -> int:
         return sum(version for _, version in schema.read(self._sql, "books", "book = ?", book))
@@ -99,63 +104,34 @@ class Database:
     def versions(self) -> dict[str, int]:
         return {row[0]: row[1] for row in schema.read(self._sql, "books", "true")}
 
-    def _books(self, condition: str = "true", *values: object) -> Books:
-        versions, plain = (
-            {row[0]: row[1] for row in schema.read(self._sql, table, condition, *values)}
-            for table in ("books", "plain")
-        )
-        return Books(versions, plain=plain)
-
     def books(self) -> Books:
-        with self._transaction("DEFERRED"):
-            return self._books()
+        return Books(self.versions())
 
     def pages_for(self, theirs: Books) -> list[Page]:
         """Some of what that copy lacks."""
         pages, room = list[Page](), PAGE_ROWS
         with self._transaction("DEFERRED"):
-            for book in (books := self._books()).versions:
-                if room > 0 and not (held := theirs.held(book)).covers(ours := books.held(book)):
-                    after = held.detailed if held.detailed < ours.detailed else held.version
+            for book, ours in self.versions().items():
+                if room > 0 and (after := theirs.versions.get(book, 0)) < ours:
                     pages.append(self._page(book, after, ours, room))
-                    room -= len(pages[-1].rows) + len(pages[-1].summed)
+                    room -= len(pages[-1].entries)
         return pages
 
-    def _page(self, book: str, after: int, ours: Held, room: int) -> Page:
+    def _page(self, book: str, after: int, ours: int, room: int) -> Page:
         closed = "book = ? AND is_open = 0 AND version > ?"
         query = f"SELECT version FROM counts WHERE {closed} ORDER BY version LIMIT 1 OFFSET ?"
-        (version,) = self._sql.execute(query, (book, after, room)).fetchone() or (ours.version,)
+        (version,) = self._sql.execute(query, (book, after, room)).fetchone() or (ours,)
         rows = [*self._rows(f"{closed} AND version <= ?", book, after, version)]
         rows += self._rows("book = ? AND is_open = 1", book)
-        return Page.of(book, after, version, min(version, ours.detailed), rows)
+        return Page(book, after, version, rows)
 
     def merge(self, pages: Iterable[Page]) -> None:
         for page in pages:
             with self._transaction():
-                held = self._books("book = ?", page.book).held(page.book)
-                if (now := held.with_page(page)) != held:
-                    self._merge(page, held, now)
-
-    def _merge(self, page: Page, held: Held, now: Held) -> None:
-        """A page may bring later rows, or the details of those that we have, or both."""
-        book, entries = page.book, page.entries
-        if now.detailed > held.detailed:  # A line that it lacks has gone into a closed day.
-            replaced = f"book = ? AND is_open = 0 AND version > ? AND version <= ? AND {IS_LINE}"
-            self._sql.execute(f"DELETE FROM counts WHERE {replaced}", (book, held.detailed, now.detailed))
-        else:
-            entries = [(version, row) for version, row in entries if row.is_open or version > held.version]
-        if page.version == now.version:
-            self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [book])
-        else:
-            later = self._rows("book = ? AND version > ?", book, now.detailed)
-            kept = {(row.line, row.heading) for _, row in later}
-            entries = [
-                (at, row) for at, row in entries if not (row.is_open or (row.line, row.heading) in kept)
-            ]
-        self._put(book, now.version, entries)
-        self._sql.execute("DELETE FROM plain WHERE book = ?", [book])
-        if now.detailed < now.version:
-            schema.put(self._sql, "plain", [(book, now.detailed)])
+                if page.after <= (held := self._version_of(page.book)) < page.version:
+                    self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [page.book])
+                    news = [(version, row) for version, row in page.entries if row.is_open or version > held]
+                    self._put(page.book, page.version, news)
 
     def open_rows(self) -> int:
         query = "SELECT count(*) FROM counts WHERE book IN (SELECT book FROM books) AND is_open = 1"
@@ -164,68 +140,27 @@ class Database:
     def _rows(self, condition: str, *values: object) -> Iterator[Entry]:
         return map(schema.entry_of, schema.read(self._sql, "counts", condition, *values))
 
-    def _sums(self, since: str, until: str) -> Iterator[tuple[Heading, Counts]]:
-        rows = schema.read(self._sql, "counts", "line = ? AND day BETWEEN ? AND ?", SUM, since, until)
-        return ((Heading(*row[2:5]), Counts(*row[5:9])) for row in rows)
-
-    def _closings(self, since: str, until: str) -> list[Row]:
-        return [row for _, row in self._rows("line = ? AND day BETWEEN ? AND ?", OLD_LINES, since, until)]
-
-    def usage(self, since: str = "", until: str = "9", *, by_day: bool = False) -> list[Usage]:
-        """From one day to another, with both."""
+    def subtotal(self, books: Iterable[str], scope: Scope) -> Subtotal:
+        """Of those of these books that this file has."""
+        wanted = set(books)
+        of_those, names = f"+book IN {_LISTED}", _json(wanted)
         with self._transaction("DEFERRED"):
-            lines = Lines(self._sql)
-            answers = add_up(answer[:2] for answer in lines.answers())
-            of_lines = (row[:2] for row in with_closings(answers, lines.held, self._closings(since, until)))
-            totals = add_up(
-                (heading if by_day else Heading("", heading.tenant, heading.model), counts)
-                for rows in (self._sums(since, until), of_lines)
-                for heading, counts in rows
-                if since <= heading.day <= until and any(counts)
-            )
-        in_order = sorted(totals.items())
-        return [Usage(tenant, model, *counts, day or None) for (day, tenant, model), counts in in_order]
+            versions = {book: version for book, version in self.versions().items() if book in wanted}
+            in_scope = f"{name_begins(SUM)} AND {of_those} AND day BETWEEN ? AND ?"
+            rows = schema.read(self._sql, "counts", in_scope, names, scope.since, scope.until)
+            sums = scope.add_up((Heading(*row[2:5]), Counts(*row[5:9])) for row in rows)
+            lines = [row for _, row in self._rows(f"{name_begins(LINE)} AND {of_those}", names)]
+        return Subtotal(versions, list(sums.items()), lines)
 
-    def close_days(self, until: str) -> None:
-        """Replace the lines of answers that began on or before that day with what they come to.
-
-        Call it only with every gateway's lines: any that came later would not be added.
-        """
-        with self._transaction("DEFERRED"):
-            lines, known = Lines(self._sql), set(self._closings("", until))
-            totals, old = defaultdict[Heading, Counts](Counts), list[list[str]]()
-            for heading, counts, names in (each for each in lines.answers() if each.heading.day <= until):
-                totals[heading] = totals[heading].plus(counts)
-                old.append(names)
-        if news := set(with_closings(totals, lines.held, known)) - known:
-            with self._transaction():
-                self._put(new_book(), 1, [(1, row) for row in news])
-        for start in range(0, len(old), PAGE_ROWS):
-            self._delete([line for names in old[start : start + PAGE_ROWS] for line in names])
-        self._sql.execute(f"DELETE FROM counts WHERE {HAS_STUBS} AND day <= ?", [until])
-
-    def forget_summed(self, until: str, most: int = MAX_SUMMED_LINES) -> None:
-        """Those that nothing has followed, if they began on or before that day, or are too many."""
-        with self._transaction("DEFERRED"):
-            answers = (each.lines for each in Lines(self._sql).answers(only_linked=True))
-            followed = {line for names in answers if len(set(map(serial_of, names))) > 1 for line in names}
-        rows = (row for _, row in self._rows(f"{IS_LINE} AND is_summed") if row.line not in followed)
-        lines = sorted((row.heading.day, row.detail.began_ms, row.line) for row in rows if row.detail)
-        surplus = len(lines) - most
-        old = [line for place, (day, _, line) in enumerate(lines) if day <= until or place < surplus]
-        for start in range(0, len(old), PAGE_ROWS):
-            self._delete(old[start : start + PAGE_ROWS])
+    def imported_rows(self) -> Iterator[tuple[str, Entry]]:
+        """Each with its book."""
+        rows = schema.read(self._sql, "counts", name_begins(IMPORTED_ROW))
+        return ((columns[0], schema.entry_of(columns)) for columns in rows)
 
     def check(self) -> None:
         """Reads all of the file, and raises at any damage."""
         with self._transaction("DEFERRED"):
-            if (verdict := self._sql.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
-                raise DamageError(" ".join(verdict.split()))
-            for table in schema.SEALED:
-                all(schema.read(self._sql, table, "true"))
-            seals = " + ".join(f"(SELECT coalesce(sum(seal), 0) FROM {table})" for table in schema.SEALED)
-            if self._sql.execute(f"SELECT total = {seals} FROM seals").fetchall() != [(1,)]:
-                raise DamageError("rows of usage are missing, or are of another time")
+            schema.check(self._sql, schema.SEALED)
 
     def parts(self, request_id: str | None, most: int) -> list[Part]:
         """The latest of each table: of the requests with this id, or of all."""

@@ -1,6 +1,7 @@
 """A front's reports of usage, on their way to a core's book.
 
-What must always hold: a report is kept, through any outage, until a core has said that a disk has it.
+What must always hold: a report is kept, through any outage, until a core has said that a disk has it. And
+no counts of a request are sent after its summary, on which a core may add them to its sums.
 """
 
 import asyncio
@@ -10,8 +11,9 @@ from functools import reduce
 from itertools import islice
 
 import structlog
+from msgspec.structs import replace
 
-from relay.gateway.accounts.totals import Counts
+from relay.gateway.accounts.totals import Counts, counts_in
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.errands import Bill
 from relay.gateway.protocol.messages import Report
@@ -26,12 +28,14 @@ log = structlog.get_logger()
 
 
 class Outbox:
-    def __init__(self, send: Callable[[Report, Bill], Awaitable[object]]) -> None:
-        """`send` returns once a core has saved it, or raises ApiError."""
-        self._send = send
+    def __init__(
+        self, send: Callable[[Report, Bill], Awaitable[object]], end: Callable[[Report, Bill], None]
+    ) -> None:
+        """`send` returns once a core has saved it, or raises ApiError. `end` sends one with no counts."""
+        self._send, self._end = send, end
         self._unsaved: dict[str, tuple[Report, Bill]] = {}  # The latest of each request, by its serial.
         self._waiting: dict[str, None] = {}  # Those that are not being sent just now, the next first.
-        self._tasks: set[asyncio.Task[bool]] = set()
+        self._sending: dict[str, asyncio.Task[bool]] = {}  # Each request's last, which waits its turn.
 
     async def settle(self, report: Report, bill: Bill) -> bool:
         """Whether it is saved by now. If not, it will be."""
@@ -39,11 +43,11 @@ class Outbox:
         return bool((await asyncio.wait([sending], timeout=SETTLE_S))[0]) and sending.result()
 
     def put(self, report: Report, bill: Bill) -> asyncio.Task[bool]:
-        self._unsaved[bill.label.serial] = report, bill
-        self._waiting.pop(bill.label.serial, None)
-        self._tasks.add(task := asyncio.create_task(self._try(report, bill)))
-        task.add_done_callback(self._tasks.discard)
-        return task
+        serial = bill.label.serial
+        self._unsaved[serial] = report, bill
+        self._waiting.pop(serial, None)
+        self._sending[serial] = asyncio.create_task(self._try(report, bill, self._sending.get(serial)))
+        return self._sending[serial]
 
     async def run(self) -> None:
         """For ever. While cores fail, only one report at a time asks again."""
@@ -61,24 +65,23 @@ class Outbox:
         while self._unsaved and has_time():  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
         if self._unsaved:
-            lost = reduce(Counts.plus, (_counts_in(report) for report, _ in self._unsaved.values()))
+            lost = reduce(Counts.plus, (counts_in(each.line) for each, _ in self._unsaved.values()))
             log.error(USAGE_LOST, notice=f"No gateway has saved this front's last usage: {lost}.")
 
-    async def _try(self, report: Report, bill: Bill) -> bool:
+    async def _try(self, report: Report, bill: Bill, earlier: asyncio.Task[bool] | None) -> bool:
+        if earlier:
+            await earlier
         serial, is_saved = bill.label.serial, False
         with suppress(ApiError):
-            await self._send(report, bill)
+            await self._send(replace(report, summary=None), bill)
             is_saved = True
-        if serial not in self._unsaved or self._unsaved[serial][0] is not report:
+        if self._sending[serial] is not asyncio.current_task():
             return is_saved
-        if is_saved or not _counts_in(report).requests or len(self._waiting) >= MAX_WAITING:
-            del self._unsaved[serial]
-        else:
+        del self._sending[serial]
+        if not is_saved and len(self._waiting) < MAX_WAITING:
             self._waiting[serial] = None
+            return False
+        del self._unsaved[serial]
+        if report.summary:
+            self._end(replace(report, line=None), bill)
         return is_saved
-
-
-def _counts_in(report: Report) -> Counts:
-    lines = [each for each in report.lines if each.detail.prompt_tokens]
-    prompts = {each.detail.first_choice: each.detail.prompt_tokens for each in lines}
-    return Counts(int(bool(lines)), sum(prompts.values()), 0, sum(each.output_tokens for each in lines))

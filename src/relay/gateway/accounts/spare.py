@@ -25,20 +25,27 @@ LENGTH_BYTES = 4
 SLACK_BYTES = 4 * 2**20  # It is written afresh once it is this much larger than the SQLite file.
 
 
+def packed_pages(path: Path) -> Iterator[tuple[bytes, int]]:
+    """Up to any damage, each with the place in the file where it ends."""
+    with suppress(FileNotFoundError, zlib.error), path.open("rb") as file:
+        size_bytes = os.fstat(file.fileno()).st_size
+        while 0 < (length := int.from_bytes(file.read(LENGTH_BYTES))) < size_bytes:
+            yield zlib.decompress(file.read(length)), file.tell()
+
+
 class Spare:
     def __init__(self, folder: Path) -> None:
         self._folder, self._path = folder, folder / SPARE_FILE
-        self._books, self._sound_bytes = Books({}, plain={}), 0
+        self._books, self._sound_bytes = Books({}), 0
 
     def pages(self) -> Iterator[Page]:
         """Up to any damage. Read them all before any other use."""
-        self._books, self._sound_bytes = Books({}, plain={}), 0
-        with suppress(FileNotFoundError, zlib.error, msgspec.DecodeError), self._path.open("rb") as file:
-            size_bytes = os.fstat(file.fileno()).st_size
-            while 0 < (length := int.from_bytes(file.read(LENGTH_BYTES))) < size_bytes:
-                page = msgspec.msgpack.decode(zlib.decompress(file.read(length)), type=Page)
+        self._books, self._sound_bytes = Books({}), 0
+        with suppress(msgspec.DecodeError):
+            for packed, end_bytes in packed_pages(self._path):
+                page = msgspec.msgpack.decode(packed, type=Page)
                 self._books.note(page)
-                self._sound_bytes = file.tell()
+                self._sound_bytes = end_bytes
                 yield page
 
     def is_ahead_of(self, database: Database) -> bool:
@@ -53,7 +60,7 @@ class Spare:
             for left in self._folder.glob("*.partial"):
                 left.unlink()
             with replacing(self._path) as file:
-                books, size_bytes = self._append(file, database, Books({}, plain={})), file.tell()
+                books, size_bytes = self._append(file, database, Books({})), file.tell()
             self._books, self._sound_bytes = books, size_bytes
         elif not self._books.covers(database.books()):
             with self._path.open("ab") as file:

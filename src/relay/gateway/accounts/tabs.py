@@ -9,7 +9,6 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
-from functools import reduce
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,21 +16,20 @@ import structlog
 from msgspec.structs import replace
 
 from relay.control.joining.tenants import Tenant
-from relay.gateway.accounts.attempts import recency
 from relay.gateway.accounts.book import RETRY_S, Book
-from relay.gateway.accounts.records import COMPLETE, Part, RequestRecord
+from relay.gateway.accounts.records import Part, RequestRecord
 from relay.gateway.accounts.spans import Spans, open_spans
-from relay.gateway.accounts.totals import OPEN_DAYS, Counts, Heading, Row, day_of
+from relay.gateway.accounts.totals import LINE, Counts, Heading, Row, counts_in, day_of
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label, Line, Summary
-from relay.gateway.protocol.details import tenants_digest
 from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Report, Start
 from relay.logs import USAGE_LOST
 from relay.placement.record import Record
 from relay.ring.messages import Job
 
-IDLE_S = 20.0  # A tab with no stream is closed after this. Its front has been lost, or has left us.
+AWAITED_S = 20.0  # A core that is stopping waits no longer for the end of a tab with no stream.
+ABANDONED_S = 600.0  # Longer than a slow reader takes. Its front is lost or has left us, so its line stays.
 SWEEP_EVERY_S = 5.0
 MAX_USERS_A_DAY = 20_000  # Without keys, clients name their own tenants. Later names are counted as...
 OTHER_USERS = "(other users)"
@@ -50,39 +48,39 @@ class Tab:
     def __init__(self, label: Label, caller: Caller, grant: Grant | None = None) -> None:
         self.label, self.caller, self.name = label, caller, secrets.token_hex(8)
         self.since, self.active_s = datetime.now(UTC), time.monotonic()
-        began_s = min(now_s := time.time(), grant.at_s if grant else now_s)
-        self.day = max(day_of(began_s), day_of(now_s, 1 - OPEN_DAYS))  # An earlier one may be closed.
+        self.day = day_of(min(time.time(), grant.at_s) if grant else time.time())
         self.payer = caller.tenant  # Whose usage it counts as.
         self.sends = 0  # As in `Bill`: those that came here.
-        self.lines: dict[int, Row] = {}  # By choice.
+        self.line: Row | None = None
         self.streams: set[MeteredStream] = set()  # Those that are open.
         self.prompt_tokens = 0  # Zero until a ring has accepted it.
         self.generated_tokens = self.accepted_drafts = self.recoveries = 0  # Of streams that have ended.
         self.rings: dict[int, None] = {}
 
-    def row_for(self, line: Line) -> Row:
+    def take(self, line: Line) -> Row:
+        """Returns its line as it is now."""
         assert self.payer is not None
-        detail, heading = line.detail, Heading(self.day, self.payer, self.caller.model)
-        is_first = line.choice == detail.first_choice and detail.prompt_tokens > 0
-        of_prompt = (detail.prompt_tokens, detail.cached_tokens) if is_first else (0, 0)
-        counts = Counts(int(is_first and line.choice == 0), *of_prompt, line.output_tokens)
-        name = f"{line.choice}/{self.label.serial}"
-        digest = tenants_digest(line.digest, self.caller.tenant)
-        row = Row(heading, counts, name, digest, line.resumed_tokens, is_open=True, detail=detail)
-        row = self.lines[line.choice] = max(row, self.lines.get(line.choice, row), key=recency)
-        return row
+        heading = Heading(self.day, self.payer, self.caller.model)
+        name = f"{LINE}{self.label.serial}\n{self.caller.tenant}"  # No tenant can reach another's lines.
+        row = Row(heading, counts_in(line), name, is_open=True, is_final=line.is_final)
+        if self.line is None or self.line.recency < row.recency:
+            self.line = row
+        return self.line
+
+    def is_idle_for(self, seconds: float) -> bool:
+        return not self.streams and self.active_s < time.monotonic() - seconds
 
     def record(self, gateway: str) -> RequestRecord:
-        counts = reduce(Counts.plus, (row.counts for row in self.lines.values()), Counts())
+        counts = self.line.counts if self.line else Counts()
         return RequestRecord(
             request_id=self.label.request_id,
             serial=self.label.serial,
             arrived=self.since,
             **self.caller._asdict(),
-            prompt_tokens=self.label.prompt_tokens,
+            prompt_tokens=self.label.prompt_tokens + self.label.resumed_tokens,
             cached_tokens=counts.cached_tokens,
             output_tokens=counts.output_tokens,
-            resumed_tokens=sum(row.resumed_tokens for row in self.lines.values()),
+            resumed_tokens=self.label.resumed_tokens,
             generated_tokens=self.generated_tokens,
             accepted_drafts=self.accepted_drafts,
             recoveries=self.recoveries,
@@ -112,7 +110,7 @@ class MeteredStream:
             self._accounts.write_record(self._tab)
 
     def on_told(self, line: Line) -> None:
-        self._accounts.book.put(self._tab.row_for(line))
+        self._accounts.on_told(self._tab, line)
 
 
 class Accounts:
@@ -129,13 +127,12 @@ class Accounts:
             tasks.create_task(self.book.run())
             while True:
                 await asyncio.sleep(SWEEP_EVERY_S)
-                since_s = time.monotonic() - IDLE_S
-                for tab in [tab for tab in self._tabs.values() if not tab.streams and tab.active_s < since_s]:
-                    self._close(tab, is_alone=False, is_complete=False)
+                for tab in [tab for tab in self._tabs.values() if tab.is_idle_for(ABANDONED_S)]:
+                    self._close(tab, is_alone=False)
 
     @property
     def awaits_reports(self) -> bool:
-        return bool(self._tabs)
+        return not all(tab.is_idle_for(AWAITED_S) for tab in self._tabs.values())
 
     async def finish(self, deadline_s: float = 0) -> None:
         """Before the core exits."""
@@ -164,17 +161,21 @@ class Accounts:
                 if not tab.streams and tab.label.serial in self._tabs:
                     self.write_record(tab)
 
+    def on_told(self, tab: Tab, line: Line) -> None:
+        """A link that its front has left may deliver one after the request's end."""
+        if tab.caller.tenant is not None and self._tabs.get(tab.label.serial) is tab:
+            self.book.put(tab.take(line))
+
     async def on_report(self, report: Report, caller: Caller) -> None:
-        """Returns once the client may be told these lines. Raises ApiError if no disk has them."""
+        """Returns once the client may be told this line. Raises ApiError if no disk has it."""
         tab = self._tab_for(report.label, caller, report.grant)
-        for line in report.lines if tab.caller.tenant is not None else ():
-            self.book.put(tab.row_for(line))
-        if summary := report.summary:
-            # A report with lines may be repeated to another core, if our answer to it is lost.
-            is_alone = tab.sends == report.sends and not report.lines
-            self._close(tab, is_alone=is_alone, is_complete=summary.outcome == COMPLETE)
-            self.write_record(tab, summary)
-        if report.lines and not await self.book.saved():
+        if report.line:
+            self.on_told(tab, report.line)
+        if report.summary:
+            # A report with a line may be repeated to another core, if our answer to it is lost.
+            self._close(tab, is_alone=tab.sends == report.sends and not report.line)
+            self.write_record(tab, report.summary)
+        if report.line and not await self.book.saved():
             raise ApiError(503, "disk_failed", "No gateway can save usage just now.")
 
     def write_record(self, tab: Tab, summary: Summary | None = None) -> None:
@@ -185,7 +186,7 @@ class Accounts:
             record = replace(record, arrived=arrived, **{name: getattr(summary, name) for name in told})
             if self._spans:
                 self._spans.send(record, summary)
-        self.book.record(tab.name, Part(tab.since, record), is_refusal=not (tab.prompt_tokens or tab.lines))
+        self.book.record(tab.name, Part(tab.since, record), is_refusal=not (tab.prompt_tokens or tab.line))
 
     def _tab_for(
         self, label: Label, caller: Caller, grant: Grant | None, *, has_settings: bool = False
@@ -208,12 +209,9 @@ class Accounts:
             self._users.add(user)
         return user in self._users
 
-    def _close(self, tab: Tab, *, is_alone: bool, is_complete: bool) -> None:
+    def _close(self, tab: Tab, *, is_alone: bool) -> None:
         del self._tabs[tab.label.serial]
-        is_summed = (
-            is_alone
-            and is_complete
-            and not any(row.detail and row.detail.is_resume for row in tab.lines.values())
-        )
-        for row in tab.lines.values():
-            self.book.put(row._replace(is_open=False, is_complete=is_complete, is_summed=is_summed))
+        if tab.line and is_alone:
+            self.book.add_to_sum(tab.line)
+        elif tab.line:
+            self.book.put(tab.line._replace(is_open=False))

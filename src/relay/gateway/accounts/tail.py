@@ -5,10 +5,10 @@ What must always hold: it has every open row, and every other that was written a
 
 from itertools import takewhile
 
-from relay.gateway.accounts.attempts import recency
 from relay.gateway.accounts.pages import PAGE_ROWS, Page
-from relay.gateway.accounts.stubs import Stubs
-from relay.gateway.accounts.totals import Counts, Entry, Heading, Row
+from relay.gateway.accounts.totals import SUM, Counts, Entry, Heading, Row
+
+DAYS_IN_MEMORY = 3  # Of sums. A day that comes back after that, by a wrong clock, begins further rows.
 
 _Key = tuple[str, Heading]
 
@@ -19,26 +19,31 @@ class Tail:
         self.version, self._is_published = 0, True  # A version takes changes until it is given out.
         self._recent: dict[_Key, Entry] = {}  # In the order of their versions.
         self._open: dict[_Key, Entry] = {}
-        self._sums: dict[str, dict[Heading, Counts]] = {}  # By day.
-        self._stubs = Stubs()
+        self._sums: dict[str, tuple[str, dict[Heading, Counts]]] = {}  # By day, with the name of its rows.
+        self._days_begun = 0
 
-    def put(self, row: Row) -> None:
-        """A line. One that `is_summed` is added to the book's sum too."""
-        if (last := self._recent.get((row.line, row.heading))) and (
-            last[1].is_summed or recency(last[1]) > recency(row)
-        ):
-            return
-        self._put(row)
-        if row.is_summed:
-            sums = self._sums.setdefault(row.heading.day, {})
-            sums[row.heading] = row.counts.plus(sums.get(row.heading, Counts()))
-            self._put(Row(row.heading, sums[row.heading]))
-            self._put(self._stubs.add(row))
+    def put(self, line: Row) -> None:
+        last = self._recent.get((line.name, line.heading))
+        if last is None or last[1].recency <= line.recency:
+            self._put(line)
+
+    def add_to_sum(self, line: Row) -> None:
+        """The line leaves in the same version."""
+        heading = line.heading
+        if heading.day not in self._sums:
+            self._days_begun += 1
+        name, sums = self._sums.pop(heading.day, (f"{SUM}{self._days_begun}", {}))
+        self._sums[heading.day] = name, sums
+        if len(self._sums) > DAYS_IN_MEMORY:
+            del self._sums[next(iter(self._sums))]
+        sums[heading] = line.counts.plus(sums.get(heading, Counts()))
+        self._put(Row(heading, sums[heading], name))
+        self._put(Row(heading, Counts(), line.name))
 
     def _put(self, row: Row) -> None:
         self.version, self._is_published = self.version + self._is_published, False
         for rows in (self._recent, self._open):
-            rows.pop(key := (row.line, row.heading), None)
+            rows.pop(key := (row.name, row.heading), None)
         self._recent[key] = self.version, row
         if row.is_open:
             self._open[key] = self.version, row
@@ -50,14 +55,13 @@ class Tail:
         return list(takewhile(lambda entry: entry[0] > after, reversed(self._recent.values())))[::-1]
 
     def page(self, after: int) -> Page:
-        closed = [entry for entry in self.changed(after) if not entry[1].is_open]
+        closed = [entry for entry in self.changed(after) if not (entry[1].is_open or entry[1].is_gone)]
         version = closed[PAGE_ROWS][0] if len(closed) > PAGE_ROWS else self.version
         entries = [*(each for each in closed if each[0] <= version), *self._open.values()]
-        return Page.of(self.book, after, version, version, entries)
+        return Page(self.book, after, version, entries)
 
-    def forget(self, version: int, day: str) -> None:
-        """The closed rows up to that version, and the sums of days before that, which take no more."""
+    def forget(self, version: int) -> None:
+        """The closed rows up to that version."""
         self.floor = max(self.floor, version)
         for key in list(takewhile(lambda key: self._recent[key][0] <= version, self._recent)):
             del self._recent[key]
-        self._sums = {each: sums for each, sums in self._sums.items() if each >= day}

@@ -1,24 +1,22 @@
 """What the books hold, and how it adds up to each tenant's usage. No I/O.
 
-Each life of a core writes its own *book*, and no other. Each choice of a request has a *line* there, with its
-whole counts so far. A finished request that no other core knows of joins the book's sums. The other lines are
-not simply added up: see `answers`.
+Each life of a core writes its own *book*, and no other. An open request has a *line* there, with its whole
+counts so far. When it ends, it joins the book's sums, unless another core may have a line of it too. Then the
+lines stay, and the latest of them counts. No clock decides whether anything counts, but only under which day.
 
 What must always hold: any set of books, each of any age, adds up to no more than clients were sent.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 from msgspec import Struct
 
-from relay.gateway.protocol.details import Detail
+from relay.gateway.protocol.bills import Line
 
-OPEN_DAYS = 3  # An answer that is resumed later than this counts again.
-SUM = ""  # In place of a line's name: the book's own sum.
-OLD_LINES = "*"  # Likewise: what all books' lines of a past day came to, before they were deleted.
-STUBS = "#"  # Begins the name of a row of `stubs`, and of a line that is made again from one.
+SUM, IMPORTED_ROW, LINE = "#", "*", "/"  # How the name of each kind of row begins.
+IMPORTED_BOOK = "imported/"  # Likewise, for a book that a migration made. Only that can add such books up.
 
 
 class Counts(NamedTuple):
@@ -29,9 +27,6 @@ class Counts(NamedTuple):
 
     def plus(self, other: "Counts") -> "Counts":
         return Counts(*map(int.__add__, self, other))
-
-    def at_least(self, other: "Counts") -> "Counts":
-        return Counts(*map(max, self, other))
 
     def __str__(self) -> str:
         tokens = f"{self.prompt_tokens:,} prompt tokens and {self.output_tokens:,} output tokens"
@@ -47,13 +42,20 @@ class Heading(NamedTuple):
 class Row(NamedTuple):
     heading: Heading
     counts: Counts
-    line: str = SUM
-    digest: str = ""
-    resumed_tokens: int = 0
+    name: str = SUM
     is_open: bool = False  # It may yet leave, for the book's sum.
-    is_complete: bool = False  # Its client was sent the whole answer.
-    detail: Detail | None = None  # Protocol 10 has neither this nor the next.
-    is_summed: bool = False  # It is in the book's sum, and is kept only in case it is resumed.
+    is_final: bool = False  # As in `Line`.
+    imported: bytes = b""
+
+    @property
+    def is_gone(self) -> bool:
+        """It only says that the line of this name has joined the sum."""
+        return self.name.startswith(LINE) and not (self.is_open or self.is_final or any(self.counts))
+
+    @property
+    def recency(self) -> tuple[bool, int, Counts]:
+        """Of two lines of one request, the later has the greater."""
+        return self.is_final, self.counts.output_tokens, self.counts
 
 
 Entry = tuple[int, Row]  # With the version of its book in which it was last written.
@@ -85,11 +87,66 @@ class UsageReport(Struct, frozen=True):
     gaps: list[Gap]
 
 
+class Scope(Struct, frozen=True):
+    """Which usage is wanted."""
+
+    since: str = ""  # The first day, and the last.
+    until: str = "9"
+    tenant: str | None = None
+    by_day: bool = False
+
+    def add_up(self, entries: Iterable[tuple[Heading, Counts]]) -> dict[Heading, Counts]:
+        return add_up(
+            (heading if self.by_day else Heading("", heading.tenant, heading.model), counts)
+            for heading, counts in entries
+            if self.since <= heading.day <= self.until and self.tenant in (None, heading.tenant)
+        )
+
+
+class Subtotal(Struct, frozen=True):
+    """What some books have, within a scope."""
+
+    versions: dict[str, int]
+    sums: list[tuple[Heading, Counts]]
+    lines: list[Row]  # Of any day, since another core's clock may have put the same request under another.
+
+
+def total(subtotals: Iterable[Subtotal], scope: Scope) -> list[Usage]:
+    """No book may be in two of them."""
+    sums, lines = list[tuple[Heading, Counts]](), list[Row]()
+    for each in subtotals:
+        sums += each.sums
+        lines += each.lines
+    in_order = sorted(add_up([*sums, *scope.add_up(_once_each(lines)).items()]).items())
+    return [
+        Usage(tenant, model, *counts, day or None) for (day, tenant, model), counts in in_order if any(counts)
+    ]
+
+
+def _once_each(lines: Iterable[Row]) -> Iterator[tuple[Heading, Counts]]:
+    """Each request's latest counts, under the first day that any core gave it."""
+    by_request: dict[str, list[Row]] = {}
+    for row in lines:
+        by_request.setdefault(row.name, []).append(row)
+    for rows in by_request.values():
+        yield min(row.heading for row in rows), max(rows, key=lambda row: row.recency).counts
+
+
 def add_up(entries: Iterable[tuple[Heading, Counts]]) -> dict[Heading, Counts]:
     totals: dict[Heading, Counts] = {}
     for heading, counts in entries:
         totals[heading] = totals[heading].plus(counts) if heading in totals else counts
     return totals
+
+
+def counts_in(line: Line | None) -> Counts:
+    if line is None or not line.prompt_tokens:
+        return Counts()
+    return Counts(1, line.prompt_tokens, line.cached_tokens, line.output_tokens)
+
+
+def is_imported(book: str) -> bool:
+    return book.startswith(IMPORTED_BOOK)
 
 
 def day_of(at_s: float, days_later: int = 0) -> str:

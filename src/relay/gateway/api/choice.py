@@ -59,6 +59,7 @@ class Choice:
         token_bytes = model.plain_token_bytes if request.options.skip_special_tokens else model.token_bytes
         self._token_bytes = model.token_bytes
         self.output = Detokenizer(token_bytes, prompt.stop_criteria, model.token_bytes)
+        self.input_tokens = len(prompt.job.prompt) + len(request.resumed)
         self.cached_tokens = self.reasoning_tokens = 0
         self.error: ApiError | None = None
         # What the client has, or is about to be sent: so many tokens, and all that they released.
@@ -173,6 +174,7 @@ class Choice:
         if not resumed.tokens:
             return
         piece = self._read(resumed)
+        self.reasoning_tokens = 0  # These are input.
         if self.text_tokens:
             self.text_tokens.forget_found()
         if self._unchecked:  # No call is committed as finished before it has passed its check.

@@ -76,9 +76,7 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     answer_schema: bytes | None = None  # What a finished answer must satisfy, unless it calls a tool.
     truncation: Truncation | None = None
     cut_to: int | None = None  # The KV cache's size, once a prompt has been cut to fit it.
-    is_resume: bool = False  # Even of a choice that had had no token.
     answer: str = ""  # The serial in the id that its `resume` names.
-    steering: bytes = b""  # A hash of the fields by which it can dictate its tokens, if it has any.
     has_fingerprint: bool = False  # Its `resume` says which model it began on.
     began_under: int | None = None  # The KV cache's size as its answer began, if that could cut or end it.
     room_slots: int = 0  # As in `Terms`.

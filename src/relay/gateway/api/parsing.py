@@ -1,7 +1,6 @@
 """Turns a validated body into a `ParsedRequest`: a job for each prompt, checked against the model."""
 
 import hashlib
-import json
 import re
 import secrets
 from collections.abc import Sequence
@@ -21,10 +20,6 @@ from relay.grammar.states import GrammarError
 from relay.ring.messages import Job
 
 MAX_PROMPT_LOGPROBS = 2**16  # For one prompt, top logprobs included. They reach the gateway in one message.
-_STEERING = (
-    "logit_bias", "allowed_token_ids", "structured_outputs", "response_format", "json_schema", "grammar",
-    "guided_json", "guided_regex", "guided_choice", "guided_grammar",
-)  # fmt: skip
 DRAWN_SEED_BITS = 53  # Any more, and a JavaScript client would send back another seed to resume with.
 
 
@@ -88,9 +83,7 @@ def parse_generation(
         truncation=truncation,
         answer_schema=schema,
         is_drawn_afresh=body.seed is None and prompts[0].job.sampling.temperature > 0,
-        is_resume=body.resume is not None,
         answer=_answer_named(body),
-        steering=_steering(body),
         has_fingerprint=bool(body.resume and body.resume.system_fingerprint),
         began_under=_began_under(body),
     )
@@ -102,11 +95,6 @@ def _answer_named(body: GenerationBody) -> str:
     if not (found := re.fullmatch("[a-z]+[-_]([0-9a-f]{24})", body.resume.id)):
         raise bad_field("resume", "has an id that no reply of Relay's had; send the stream's own, or none")
     return found[1]
-
-
-def _steering(body: GenerationBody) -> bytes:
-    given = {name: value for name in _STEERING if (value := getattr(body, name))}
-    return hashlib.sha256(json.dumps(given, default=vars, sort_keys=True).encode()).digest() if given else b""
 
 
 def _check(

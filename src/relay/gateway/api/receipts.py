@@ -3,17 +3,14 @@
 What must always hold: every request to a route of the API is reported once it is over, however it ended.
 """
 
-import hashlib
 import secrets
-import socket
 import time
-import zlib
 from collections.abc import Callable, Container, Sequence
-from functools import partial
 from operator import attrgetter
 from typing import Protocol
 
 import structlog
+from msgspec.structs import replace
 from starlette.datastructures import Headers, MutableHeaders
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
@@ -21,21 +18,11 @@ from relay.gateway.api.choice import Choice
 from relay.gateway.api.key_headers import keys_in
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Reply
-from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import MAX_REQUEST_ID_CHARS, Label, Line, Summary
-from relay.gateway.protocol.details import (
-    Detail,
-    Ending,
-    choices_digest,
-    hash_of_prompt,
-    marks_of,
-    tag_of_seed,
-)
 from relay.gateway.protocol.errands import Bill, Item
 from relay.gateway.protocol.messages import Report
-from relay.placement.record import Reason
 
-_CLOCK = zlib.crc32(socket.gethostname().encode(errors="replace")) // 2
+_COMMITTED = attrgetter("committed_tokens")
 
 log = structlog.get_logger()
 
@@ -62,11 +49,8 @@ class Receipt:
         self._first_token_s: float | None = None
         self._request: ParsedRequest | None = None
         self._choices: Sequence[Choice] = ()
-        self._prompts: dict[int, bytes] = {}  # The hash of each, by its first choice.
-        self.body = hashlib.sha256()
-        self.sent_tokens: Callable[[Choice], int] = attrgetter("committed_tokens")
-        self._began_ms, self._ended_ms = _now_ms(), 0
-        self._ending, self._is_settled = Ending.OPEN, False
+        self.sent_tokens: Callable[[Choice], int] = _COMMITTED
+        self._has_reported = self._is_settled = False
 
     @property
     def request_id(self) -> str:
@@ -77,14 +61,13 @@ class Receipt:
         return round(time.monotonic() - self._arrived_s, 4)
 
     def on_parsed(self, request: ParsedRequest, choices: Sequence[Choice], reply: Reply) -> None:
-        self._request, self._choices, self._reply = request, choices, reply
+        self._request, self._choices = request, choices
         names = reply.serial, self._given_id or reply.id
-        self._bill.label = Label(
-            *names, len(choices), request.prompt_tokens, reply.model_name, is_resume=request.has_begun
-        )
+        sizes, resumed = (len(choices), request.prompt_tokens), len(request.resumed)
+        self._bill.label = Label(*names, *sizes, reply.model_name, request.has_begun, resumed)
 
     def item(self, choice: Choice) -> Item:
-        return Item(self._bill, partial(self._streamed, choice), choice.index)
+        return Item(self._bill, self._streamed, choice.index)
 
     def on_admitted(self) -> None:
         self._queued_s = self._age_s
@@ -95,72 +78,56 @@ class Receipt:
 
     async def settle(self) -> None:
         """Call before the client is told its usage."""
-        self._ending = Ending.COMPLETE
-        self._is_settled = await self._bookkeeper.settle(self._report(has_lines=True), self._bill)
+        self._has_reported, report = True, self._report(self._line(is_complete=True))
+        self._is_settled = await self._bookkeeper.settle(report, self._bill)
 
-    def on_failing(self, error: ApiError) -> None:
+    def on_failing(self) -> None:
         """A whole reply's tokens are yet in no book, and its error may take longer than this front has."""
-        if self._request and not self._request.options.stream and self._first_token_s is not None:
-            is_retriable = error.code in (Reason.SHUTDOWN, Reason.STALLED)
-            self._ending, self._ended_ms = Ending.RETRIABLE if is_retriable else Ending.BROKEN, _now_ms()
-            self._bookkeeper.report(self._report(has_lines=True), self._bill)
+        if self._request and not self._request.options.stream and (line := self._line()).prompt_tokens:
+            self._has_reported = True
+            self._bookkeeper.report(self._report(line), self._bill)
 
     def close(self, path: str) -> None:
         outcome = self.outcome or ("complete" if self.status else "disconnected")
         times = self._queued_s, self._first_token_s, self._age_s
         trace = self._headers.get("traceparent", "")[:256], self._headers.get("tracestate", "")[:512]
         summary = Summary(path, self.status, outcome, *times, self._bill.carried, *trace)
-        if outcome == "complete":
-            self._ending, has_lines = Ending.COMPLETE, not self._is_settled
-        else:
-            was_told = bool(self._request and self._request.options.stream and self._bill.grant)
-            self._ending = max(self._ending, Ending.BROKEN)
-            has_lines = was_told or self._first_token_s is not None
-        self._bookkeeper.report(self._report(summary, has_lines=has_lines), self._bill)
+        last = self._last_line(is_complete=outcome == "complete")
+        self._bookkeeper.report(self._report(last, summary), self._bill)
         if self._request is None and outcome != "complete":  # Even if no core can be told.
             log.info("request refused", request_id=self.request_id, outcome=outcome)
 
-    def _report(self, summary: Summary | None = None, *, has_lines: bool) -> Report:
-        lines = tuple(self._line(each, each.committed_tokens) for each in self._choices if has_lines)
+    def _last_line(self, *, is_complete: bool) -> Line | None:
+        """None if a core has saved all that there is to bill."""
+        if self._request is None or (is_complete and self._is_settled):
+            return None
+        line = replace(self._line(is_complete=is_complete), is_final=True)
+        return line if line.prompt_tokens or self._has_reported else None
+
+    def _report(self, line: Line | None, summary: Summary | None = None) -> Report:
         tenant = self._request.tenant if self._request else ""
-        return Report(0, self._keys, tenant, self._bill.label, lines, summary)
+        return Report(0, self._keys, tenant, self._bill.label, line, summary)
 
-    def _streamed(self, choice: Choice) -> Line | None:
+    def _streamed(self) -> Line | None:
         assert self._request
-        return self._line(choice, self.sent_tokens(choice)) if self._request.options.stream else None
+        if not self._request.options.stream:
+            return None
+        line = self._line(tokens_of=self.sent_tokens)
+        return line if line.prompt_tokens else None
 
-    def _line(self, choice: Choice, tokens: int) -> Line:
-        """As in a reply's `usage`, each prompt counts as its first choice found it."""
+    def _line(self, *, is_complete: bool = False, tokens_of: Callable[[Choice], int] = _COMMITTED) -> Line:
+        """As in the reply's `usage`. Short of a complete reply, a prompt counts once it has a new token."""
         assert self._request
-        job, first = choice.job, choice.index - choice.index % len(self._request.seeds)
-        if first not in self._prompts:
-            self._prompts[first] = hash_of_prompt(self._bill.label.model, job.prompt)
-        resumed = len(self._request.resumed)
-        counts = tokens > resumed or self._ending == Ending.COMPLETE
-        detail = Detail(
-            self._ending,
-            first,
-            len(job.prompt) * counts,
-            self._choices[first].cached_tokens * counts,
-            marks_of(
-                choice.output.tokens, resumed, tokens, salt=self._prompts[first] + self._request.steering
-            ),
-            self._request.is_resume,
-            self.body.digest()[:8],
-            _CLOCK,
-            self._began_ms,
-            self._ended_ms,
-            self._reply.began_under or 0,
-            self._request.answer,
-            job.max_tokens,
-            tag_of_seed(choice.seed),
-            tag_of_seed(self._request.seeds[0]),
-        )
-        return Line(choice.index, choices_digest(self._prompts[first], job.sampling), resumed, tokens, detail)
-
-
-def _now_ms() -> int:
-    return time.time_ns() // 1_000_000
+        resumed, per_prompt = len(self._request.resumed), len(self._request.seeds)
+        prompt_tokens = cached_tokens = output_tokens = 0
+        for first in range(0, len(self._choices), per_prompt):
+            choices = self._choices[first : first + per_prompt]
+            new_tokens = sum(max(tokens_of(each) - resumed, 0) for each in choices)
+            if new_tokens or is_complete:
+                prompt_tokens += len(choices[0].job.prompt) + resumed
+                cached_tokens += choices[0].cached_tokens
+                output_tokens += new_tokens
+        return Line(prompt_tokens, cached_tokens, output_tokens)
 
 
 class Receipts:
@@ -180,12 +147,8 @@ class Receipts:
                 headers["x-request-id"] = headers["request-id"] = receipt.request_id
             await send(message)
 
-        async def receive_and_hash() -> Message:
-            receipt.body.update((message := await receive()).get("body", b""))
-            return message
-
         try:
-            await self._app({**scope, "receipt": receipt}, receive_and_hash, send_with_id)
+            await self._app({**scope, "receipt": receipt}, receive, send_with_id)
         except Exception:
             receipt.outcome = "internal_error"
             raise

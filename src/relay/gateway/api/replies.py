@@ -40,7 +40,6 @@ class Reply(ABC):
         self.headers = ignored_header(request.options.ignored)
         self.model_name = model.name
         self.blocks = Blocks()  # Those of this reply, in a dialect that sends blocks.
-        self.began_under = request.began_under
         self._fingerprint = fingerprint_with_cut(model.system_fingerprint, request.began_under)
         # While resumed tokens are being checked, no error may hand them back under this model's fingerprint.
         self.is_vouched_for = True
@@ -49,7 +48,6 @@ class Reply(ABC):
 
     def on_began_under(self, context: int | None) -> None:
         """If its request could not say, this comes before the first token."""
-        self.began_under = context
         self._fingerprint = fingerprint_with_cut(without_cut(self._fingerprint), context)
 
     def first_events(self) -> bytes:
@@ -142,6 +140,10 @@ class Reply(ABC):
         return {"steered": offsets} if grammar and grammar.form else {}
 
     @property
+    def _input_tokens(self) -> int:
+        return self._request.prompt_tokens + len(self._request.resumed)
+
+    @property
     def _cached_tokens(self) -> int:
         """The prompts' prefix-cache hits. Each prompt counts once, as its first choice found it."""
         return sum(choice.cached_tokens for choice in self._choices[:: len(self._request.seeds)])
@@ -152,4 +154,4 @@ class Reply(ABC):
 
     @property
     def _output_tokens(self) -> int:
-        return sum(len(choice.output.tokens) for choice in self._choices)
+        return sum(len(choice.output.tokens) for choice in self._choices) - len(self._request.resumed)

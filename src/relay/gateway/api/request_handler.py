@@ -5,7 +5,6 @@ or an error with the committed prefix. However the request ends, every stream is
 """
 
 import asyncio
-import dataclasses
 import time
 import traceback
 from collections.abc import Awaitable, Coroutine, Iterable, Iterator, Sequence
@@ -111,7 +110,7 @@ class RequestHandler(Response):
 
     async def _write(self, writer: Writer, buffer: SendBuffer) -> None:
         if error := await self._for_each_choice(self._relay(each, writer, buffer) for each in self._choices):
-            self._receipt.on_failing(error)
+            self._receipt.on_failing()
             await writer.fail(error)
         else:
             if self._request.options.stream:  # A client may leave as soon as it has the last token.
@@ -176,9 +175,8 @@ class RequestHandler(Response):
         """Generates the resumed tokens again, but for the first so many."""
         resumed, self._reply.is_vouched_for = self._request.resumed, not self._request.is_by_tokens_alone
         job = replay_of(choice.job, resumed, is_scored=bool(_unscored(choice)))
-        unbilled = dataclasses.replace(self._receipt.item(choice), line=lambda: None)
         self._streams[choice.index] = await self._admissions.cluster.start(
-            job, resumed[:trusted], keys, unbilled, REPLAY_TERMS
+            job, resumed[:trusted], keys, self._receipt.item(choice), REPLAY_TERMS
         )
         self._checking = asyncio.create_task(self._start_once_checked(choice, keys, trusted))
         # A long check goes on after the 200, so that the client hears keep-alives.
@@ -202,7 +200,7 @@ class RequestHandler(Response):
             )
             self._streams[choice.index] = stream
             self._note_room(stream)
-            choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
+            choice.cached_tokens = min(stream.cached_tokens, choice.input_tokens)
 
     def _note_room(self, stream: Stream) -> None:
         if stream.room_slots and not self._is_room_known:
@@ -230,7 +228,7 @@ class RequestHandler(Response):
                 buffer.check_share()
                 # If it was queued, these were not known when the reply began.
                 self._note_room(stream)
-                choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
+                choice.cached_tokens = min(stream.cached_tokens, choice.input_tokens)
                 piece = await self._pass_on(choice, part, writer)
                 timer.lap(len(piece.tokens), choice.finish_reason, time.monotonic())
                 if choice.finish_reason is not None:

@@ -9,7 +9,6 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from relay.fields import Count, Name, Seconds, Text
-from relay.gateway.protocol.details import Detail
 
 MAX_REQUEST_ID_CHARS = 256
 
@@ -24,16 +23,16 @@ class Label(Struct, frozen=True, array_like=True, gc=False):
     prompt_tokens: Count = 0  # Each prompt counts once.
     model: Text = ""  # For a core that has had none of its streams.
     is_resume: bool = False  # No limit refuses it for its size.
+    resumed_tokens: Count = 0  # They are input too, and are not among `prompt_tokens`.
 
 
 class Line(Struct, frozen=True, array_like=True, gc=False):
-    """One choice's part of the `usage` so far. Each is the whole count, so it may be told twice."""
+    """A request's `usage` so far. Each is the whole count, so it may be told twice."""
 
-    choice: Count
-    digest: Word  # Of its model, prompt and seed, which a request that resumes it repeats.
-    resumed_tokens: Count
-    output_tokens: Count  # The resumed ones too.
-    detail: Detail
+    prompt_tokens: Count = 0  # With any resumed ones. Zero while the request counts for nothing.
+    cached_tokens: Count = 0
+    output_tokens: Count = 0
+    is_final: bool = False  # It outranks greater counts, which a shutdown can take back from a slow reader.
 
 
 class Summary(Struct, frozen=True, array_like=True, gc=False):

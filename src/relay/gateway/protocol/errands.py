@@ -34,8 +34,9 @@ class Bill:
     label: Label
     sends: int = 0  # Its `Start`s and `Report`s. A core that has had as many is alone in knowing of it.
     carried: int = 0
-    core: Core | None = None  # Where a stream of it was last sent.
+    core: Core | None = None  # Where a stream or a report of it was last sent.
     grant: Grant | None = None  # The first that a stream of it was given.
+    told: Line | None = None  # The last that went with a stream.
 
 
 @dataclass(slots=True)
@@ -43,9 +44,8 @@ class Item:
     """One choice's part of that."""
 
     bill: Bill
-    line: Callable[[], Line | None]  # None if its reply is not streamed.
+    line: Callable[[], Line | None]  # The whole request's. None unless it has streamed a token.
     choice: int = 0
-    told: Line | None = None
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -142,9 +142,12 @@ class HeldStream(_Errand):
 
     def take_told(self) -> Told | None:
         """What its client has been sent, if that is news."""
-        if not (self.item and self.is_running and (line := self.item.line()) and line != self.item.told):
+        if not (self.item and self.is_running):
             return None
-        self.item.told = line
+        line = self.item.line()
+        if line is None or line == self.item.bill.told:
+            return None
+        self.item.bill.told = line
         return Told(self.ticket, line)
 
     def _on_carried(self) -> None:
@@ -152,6 +155,7 @@ class HeldStream(_Errand):
             self.spec.on_carried()
         if self.item:
             self.item.bill.carried += 1
+            self.item.bill.told = None  # The last core may not have saved it.
 
 
 @dataclass(slots=True, eq=False)
@@ -175,6 +179,7 @@ class Question(_Errand):
         self.parts.clear()
         if self.bill:
             self.bill.sends += 1
+            self.bill.core = self.core
             return replace(self.asked, ticket=self.ticket, sends=self.bill.sends, grant=self.bill.grant)
         return replace(self.asked, ticket=self.ticket)
 

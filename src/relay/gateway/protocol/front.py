@@ -196,7 +196,7 @@ class Front:
         match errand, message:
             case HeldStream() as stream, Accepted() as accepted:
                 stream.on_accepted(accepted)
-                return [*_told([stream]), stream]  # So a book knows of it before its client can resume it.
+                return [stream]
             case HeldStream() as stream, Waited(queued_s=queued_s):
                 stream.queued_s = queued_s
                 return []
@@ -478,7 +478,9 @@ def _may_outgrow(stream: HeldStream, refuge: CoreTable) -> bool:
 
 
 def _told(errands: Iterable[Errand]) -> list[Effect]:
-    streams = (each for each in errands if isinstance(each, HeldStream))
+    """One stream of each request speaks for all its choices."""
+    running = (each for each in errands if isinstance(each, HeldStream) and each.is_running)
+    streams = {id(each.item.bill): each for each in running if each.item}.values()
     return [Send(each.core, told) for each in streams if each.core and (told := each.take_told())]
 
 

@@ -85,7 +85,7 @@ class Start(_Message, frozen=True, forbid_unknown_fields=True):
 
 
 class Told(_Message, frozen=True):
-    """What a stream's client has been sent so far."""
+    """What a stream's client has been sent so far, of all its choices."""
 
     ticket: Id
     line: Line
@@ -98,7 +98,7 @@ class Report(_Message, frozen=True):
     keys: Keys
     tenant: Text  # It counts only where no key is demanded.
     label: Label
-    lines: Annotated[tuple[Line, ...], Meta(max_length=2**10)]
+    line: Line | None = None
     summary: Summary | None = None
     sends: Count = 0  # As in `Bill`, counting this.
     grant: Grant | None = (

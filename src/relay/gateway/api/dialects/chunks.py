@@ -172,7 +172,7 @@ class ChunkedReply(Reply):
         }
 
     def _usage(self) -> Json:
-        prompt_tokens, completion_tokens = self._request.prompt_tokens, self._output_tokens
+        prompt_tokens, completion_tokens = self._input_tokens, self._output_tokens
         usage: Json = {
             "prompt_tokens": prompt_tokens,
             "completion_tokens": completion_tokens,

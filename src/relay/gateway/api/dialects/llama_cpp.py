@@ -162,7 +162,7 @@ class PlainReply(Reply):
             "tokens": tokens if self._request.options.return_token_ids else (),
             "stop": False,
             "tokens_predicted": self._output_tokens,
-            "tokens_evaluated": self._request.prompt_tokens,
+            "tokens_evaluated": self._input_tokens,
             "seed": self._choice.seed,
             "system_fingerprint": self._fingerprint if self.is_vouched_for else None,
         }
@@ -180,9 +180,7 @@ class PlainReply(Reply):
             "tokens_cached": self._cached_tokens,
             "timings": {
                 "cache_n": self._cached_tokens,
-                **_timing(
-                    "prompt", self._request.prompt_tokens - self._cached_tokens, first_s - self._began_s
-                ),
+                **_timing("prompt", self._input_tokens - self._cached_tokens, first_s - self._began_s),
                 **_timing("predicted", self._output_tokens, now_s - first_s),
             },
         }

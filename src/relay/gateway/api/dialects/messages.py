@@ -392,7 +392,7 @@ class MessageReply(BlockReply):
 
     def _usage(self) -> Json:
         return {
-            "input_tokens": self._request.prompt_tokens - self._cached_tokens,  # Anthropic counts them apart.
+            "input_tokens": self._input_tokens - self._cached_tokens,  # Anthropic counts them apart.
             "cache_read_input_tokens": self._cached_tokens,
             "cache_creation_input_tokens": 0,
             "output_tokens": self._output_tokens,

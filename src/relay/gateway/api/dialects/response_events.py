@@ -187,11 +187,11 @@ class ResponseReply(BlockReply):
 
     def _usage(self) -> Json:
         return {
-            "input_tokens": self._request.prompt_tokens,
+            "input_tokens": self._input_tokens,
             "input_tokens_details": {"cached_tokens": self._cached_tokens, "cache_write_tokens": 0},
             "output_tokens": self._output_tokens,
             "output_tokens_details": {"reasoning_tokens": self._reasoning_tokens},
-            "total_tokens": self._request.prompt_tokens + self._output_tokens,
+            "total_tokens": self._input_tokens + self._output_tokens,
         }
 
 

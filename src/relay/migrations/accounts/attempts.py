@@ -14,8 +14,16 @@ from heapq import merge
 from itertools import product
 from operator import attrgetter
 
-from relay.gateway.accounts.totals import STUBS, Counts, Row
-from relay.gateway.protocol.details import MARK_BYTES, Detail, Ending, by_place, shortened
+from relay.migrations.accounts.rows import (
+    MARK_BYTES,
+    STUBS,
+    Detail,
+    Ending,
+    OldRow,
+    at_least,
+    by_place,
+    shortened,
+)
 
 MAX_TRIED = 32  # On each side of a resume, of those with its prompt and seed, in all but the last search.
 TRIES, TRIES_AN_ATTEMPT = 50_000, 10  # For all searches among those. Only forged resumes use them up.
@@ -27,15 +35,15 @@ def serial_of(line: str) -> str:
     return line.partition("/")[2]
 
 
-def recency(row: Row) -> tuple[bool, int, int, bool]:
-    """Of two copies of a line, the later has the greater. Its count may be less: see `EventWriter.rewind`."""
+def recency(row: OldRow) -> tuple[bool, int, int, bool]:
+    """Of two copies of a line, the later has the greater."""
     return row.is_summed, row.detail.ending if row.detail else 0, row.counts.output_tokens, bool(row.detail)
 
 
 class Attempt:
     """One choice of one request, by the last that any core heard of it."""
 
-    def __init__(self, copies: list[Row]) -> None:
+    def __init__(self, copies: list[OldRow]) -> None:
         self.row = row = max(copies, key=recency)
         self.heading = min(each.heading for each in copies)
         self.detail = row.detail or _plain_detail(copies)
@@ -81,9 +89,9 @@ class Attempt:
         return all(earlier.agrees(place, mark) for place, mark in self.marks.items())
 
 
-def _plain_detail(copies: list[Row]) -> Detail:
+def _plain_detail(copies: list[OldRow]) -> Detail:
     """For a line that Relay 0.5 wrote, or passed on."""
-    row, counts = copies[0], reduce(Counts.at_least, (each.counts for each in copies))
+    row, counts = copies[0], reduce(at_least, (each.counts for each in copies))
     choice, is_resume = int(row.line.partition("/")[0]), bool(row.resumed_tokens)
     return Detail(Ending.OPEN, choice, counts.prompt_tokens, counts.cached_tokens, b"", is_resume, b"", 0, 0)
 

@@ -9,11 +9,10 @@ What must always hold: the result depends on the set of lines alone, and not on 
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from functools import reduce
-from typing import NamedTuple
 
-from relay.gateway.accounts.attempts import Attempt, choices_in, serial_of
-from relay.gateway.accounts.totals import Counts, Heading, Row
-from relay.gateway.protocol.details import Detail, Ending
+from relay.gateway.accounts.totals import Counts, Heading
+from relay.migrations.accounts.attempts import Attempt, choices_in, serial_of
+from relay.migrations.accounts.rows import Detail, Ending, OldRow, at_least
 
 RETRY_MS = 120_000  # A request that is sent again later than this is a new one.
 RETRY_SKEW_MS = 2000
@@ -21,14 +20,9 @@ RETRY_SKEW_MS = 2000
 _Choice = list[Attempt]  # The first, and the resumes that took it over in turn.
 
 
-class Answer(NamedTuple):
-    heading: Heading  # That of its first day.
-    counts: Counts  # Beyond what is in a book's sum.
-    lines: list[str]
-
-
-def answers_in(lines: Iterable[Row]) -> Iterator[Answer]:
-    copies: dict[str, dict[str, list[Row]]] = defaultdict(lambda: defaultdict(list))
+def answers_in(lines: Iterable[OldRow]) -> Iterator[tuple[Heading, Counts]]:
+    """Each under its first day, with what it counts beyond what is in a book's sum."""
+    copies: dict[str, dict[str, list[OldRow]]] = defaultdict(lambda: defaultdict(list))
     for row in lines:
         copies[row.digest][row.line].append(row)
     answers: dict[str, list[_Choice]] = defaultdict(list)
@@ -38,13 +32,12 @@ def answers_in(lines: Iterable[Row]) -> Iterator[Answer]:
         beyond |= _shared({choice[0]: _beyond_allowance(choice) for choice in choices if len(choice) > 1})
         for choice in choices:
             answers[f"{_id_of(choice)} {choice[0].heading.tenant}"].append(choice)
-    for choices, replaced in _with_retries([answers[each] for each in sorted(answers)]):
+    for choices in _without_retried([answers[each] for each in sorted(answers)]):
         attempts = [each for choice in choices for each in choice]
         summed = _total([[each] for each in attempts if each.row.is_summed])
         repeated = Counts(output_tokens=max(sum(beyond.get(choice[0], 0) for choice in choices), 0))
         counts = Counts(*map(int.__sub__, _total(choices).plus(repeated), summed))
-        names = [each.row.line for choice in (*choices, *replaced) for each in choice]
-        yield Answer(min(each.heading for each in attempts), counts, names)
+        yield min(each.heading for each in attempts), counts
 
 
 def _id_of(choice: _Choice) -> str:
@@ -53,22 +46,21 @@ def _id_of(choice: _Choice) -> str:
     return first.row.line if resumes and not resumes[0].row.detail else serial_of(first.row.line)
 
 
-def _with_retries(answers: list[list[_Choice]]) -> Iterator[tuple[list[_Choice], list[_Choice]]]:
-    """Each that counts, with what it replaces: a 503 that was not resumed, but sent again as it was."""
-    failed: dict[tuple[str, bytes], deque[tuple[Detail, list[_Choice], list[_Choice]]]] = {}
+def _without_retried(answers: list[list[_Choice]]) -> Iterator[list[_Choice]]:
+    """A 503 that was not resumed, but sent again as it was, did not count."""
+    failed: dict[tuple[str, bytes], deque[tuple[Detail, list[_Choice]]]] = {}
     for choices in sorted(answers, key=lambda each: each[0][0].detail.began_ms):
-        detail, replaced = choices[0][0].detail, list[_Choice]()
+        detail = choices[0][0].detail
         alike = failed.get(request := (choices[0][0].heading.tenant, detail.body))
         while alike and alike[0][0].ended_ms + RETRY_MS < detail.began_ms:
-            yield alike.popleft()[1:]
+            yield alike.popleft()[1]
         if alike and (found := next((each for each in alike if _is_retry(detail, each[0])), None)):
             alike.remove(found)
-            replaced = [*found[1], *found[2]]
         if detail.ending == Ending.RETRIABLE and all(len(each) == 1 for each in choices):
-            failed.setdefault(request, deque()).append((detail, choices, replaced))
+            failed.setdefault(request, deque()).append((detail, choices))
         else:
-            yield choices, replaced
-    yield from (each[1:] for alike in failed.values() for each in alike)
+            yield choices
+    yield from (each[1] for alike in failed.values() for each in alike)
 
 
 def _is_retry(later: Detail, failed: Detail) -> bool:
@@ -84,7 +76,7 @@ def _total(choices: list[_Choice]) -> Counts:
         for each in counted:
             requests |= 1 if each.row.detail else each.row.counts.requests
             read = Counts(0, each.detail.prompt_tokens, each.detail.cached_tokens)
-            prompts[prompt] = prompts[prompt].at_least(read)
+            prompts[prompt] = at_least(prompts[prompt], read)
     return reduce(Counts.plus, prompts.values(), Counts(requests, output_tokens=output_tokens))
 
 

@@ -7,27 +7,28 @@ from, or a closing that `is_complete`: one by a gateway that had them.
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-from relay.gateway.accounts.answers import answers_in
-from relay.gateway.accounts.totals import OLD_LINES, Counts, Heading, Row, add_up
+from relay.gateway.accounts.totals import Counts, Heading, add_up
+from relay.migrations.accounts.answers import answers_in
+from relay.migrations.accounts.rows import OldRow, at_least
 
 
 def with_closings(
-    answers: Mapping[Heading, Counts], lines: Sequence[Row], closings: Iterable[Row]
-) -> Iterator[Row]:
-    """The closing that each heading would now get. `answers` are what the lines come to."""
+    answers: Mapping[Heading, Counts], lines: Sequence[OldRow], closings: Iterable[OldRow]
+) -> Iterator[tuple[Heading, Counts]]:
+    """`answers` are what the lines come to."""
     complete, doubtful = dict[Heading, Counts](), dict[Heading, Counts]()
     for row in closings:
         totals = complete if row.is_complete else doubtful
-        totals[row.heading] = row.counts.at_least(totals.get(row.heading, row.counts))
+        totals[row.heading] = at_least(row.counts, totals.get(row.heading, row.counts))
     with_lines = {row.heading for row in lines}
     tenants = {heading.tenant for heading in doubtful.keys() - complete.keys() if heading in with_lines}
     plain = (
         row._replace(detail=None) for row in lines if row.heading.tenant in tenants and not row.is_summed
     )
-    as_plain = add_up(answer[:2] for answer in answers_in(plain))
+    as_plain = add_up(answers_in(plain))
     for heading in answers.keys() | complete.keys() | doubtful.keys():
-        counts = answers.get(heading, Counts()).at_least(complete.get(heading, Counts()))
+        counts = at_least(answers.get(heading, Counts()), complete.get(heading, Counts()))
         if heading in complete or doubtful.get(heading) in (None, as_plain.get(heading)):
-            yield Row(heading, counts, OLD_LINES, is_complete=True)
+            yield heading, counts
         else:
-            yield Row(heading, counts.at_least(doubtful[heading]), OLD_LINES)
+            yield heading, at_least(counts, doubtful[heading])

@@ -1,0 +1,72 @@
+"""Turns a page of an old book into pages of today's, in the same way on every gateway. No I/O.
+
+The versions stay, so a later copy of a book replaces an earlier one, as it did. But a copy that had passed
+through Relay 0.5 lacked its lines' details after some version. So each book becomes up to three:
+
+- its sums and its open lines, which change together;
+- its other rows, as far as they have their details;
+- the *plain* rows after that, which count only until some gateway has those details.
+"""
+
+from collections.abc import Iterator, Mapping
+from itertools import zip_longest
+
+import msgspec
+from msgspec import Struct
+
+from relay.gateway.accounts.pages import Page
+from relay.gateway.accounts.totals import IMPORTED_BOOK, IMPORTED_ROW, Counts, Heading, Row
+from relay.migrations.accounts.rows import SUM, Detail, OldRow
+
+_SUMS, _DETAILED, _PLAIN = "/sums", "/detailed", "/plain"
+
+OldEntry = tuple[int, OldRow]  # With the version in which it was last written.
+
+old_row_in = msgspec.msgpack.Decoder(OldRow).decode
+
+
+class OldPage(Struct, frozen=True):
+    """As in the spare copy of Relay 0.6."""
+
+    book: str
+    after: int
+    version: int
+    rows: list[tuple[int, tuple[Heading, Counts, str, str, int, bool, bool]]]
+    details: list[Detail | None]  # Of those.
+    summed: list[OldEntry]
+    detailed: int  # Rows that are later than this version may be plain.
+
+    @property
+    def entries(self) -> list[OldEntry]:
+        paired = zip_longest(self.rows, self.details)
+        rows = [(version, OldRow(*plain)._replace(detail=detail)) for (version, plain), detail in paired]
+        return rows + self.summed
+
+
+def pages_of(book: str, after: int, version: int, detailed: int, entries: list[OldEntry]) -> Iterator[Page]:
+    name = IMPORTED_BOOK + book
+    # Twice the versions, so that open lines with their details can follow the same ones without.
+    sums = Page(name + _SUMS, 2 * after, 2 * version + (detailed >= version), [])
+    with_details, plain = Page(name + _DETAILED, after, detailed, []), Page(name + _PLAIN, 0, version, [])
+    for written, old in entries:
+        if old.line == SUM or old.is_open:
+            sums.entries.append((2 * written, _row_of(old)))
+        else:
+            (with_details if written <= detailed else plain).entries.append((written, _row_of(old)))
+    yield sums
+    if after < detailed:
+        yield with_details
+    if detailed < version:
+        yield plain
+
+
+def _row_of(old: OldRow) -> Row:
+    if old.line == SUM:
+        return Row(old.heading, old.counts)
+    packed = msgspec.msgpack.encode(old)
+    return Row(old.heading, Counts(), IMPORTED_ROW + old.line, old.is_open, imported=packed)
+
+
+def is_superseded(book: str, written: int, versions: Mapping[str, int]) -> bool:
+    """Whether this row is plain, and from a part of its book that is here with its details."""
+    return book.endswith(_PLAIN) and written <= versions.get(book.removesuffix(_PLAIN) + _DETAILED, 0)

@@ -1,0 +1,107 @@
+"""Rewrites `accounts/` in today's format: the SQLite file in one transaction, and then the spare copy.
+
+What must always hold: the old spare is replaced only once the file has all that it had.
+"""
+
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from relay.errors import UserError
+from relay.gateway.accounts import schema
+from relay.gateway.accounts.database import FILE, LOCK_TIMEOUT_S, Database, set_aside
+from relay.gateway.accounts.pages import Page
+from relay.gateway.accounts.spare import SPARE_FILE, Spare, packed_pages
+from relay.gateway.accounts.totals import Counts, Heading
+from relay.migrations.accounts.books import OldEntry, OldPage, pages_of
+from relay.migrations.accounts.rows import Detail, OldRow
+
+_SEALED = "books", "counts", "plain"  # Relay 0.5 had no seals, and no third table.
+_decode_detail = msgspec.msgpack.Decoder(Detail).decode
+
+
+def migrate_accounts(folder: Path) -> None:
+    """Raises UserError or OSError."""
+    try:
+        try:
+            _migrate(folder)
+        except sqlite3.Error as error:
+            if not schema.is_damage(error):
+                raise
+            _restore(folder)
+    except sqlite3.Error as error:
+        raise UserError(f"{folder} cannot be upgraded ({error}); make room there, and start again") from None
+
+
+def _migrate(folder: Path) -> None:
+    if _is_old(folder / FILE):
+        with closing(sqlite3.connect(folder / FILE, LOCK_TIMEOUT_S, isolation_level=None)) as sql, sql:
+            sql.text_factory = partial(str, encoding="utf-8", errors="replace")
+            sql.execute("PRAGMA temp_store=MEMORY")
+            sql.execute("BEGIN IMMEDIATE")
+            _rewrite(sql)
+    if any(_old_spare(folder)):  # In a backup, it may have more than the file.
+        with closing(Database(folder)) as database:
+            database.merge(_old_spare(folder))
+            Spare(folder).follow(database)
+
+
+def _is_old(file: Path) -> bool:
+    """One that cannot even be opened is left to the agent, which serves without it or restores it."""
+    uri = f"{file.absolute().as_uri()}?mode=rw"
+    with suppress(sqlite3.Error), closing(sqlite3.connect(uri, uri=True)) as sql:
+        return schema.format_of(sql) < schema.FORMAT and schema.has_tables(sql)
+    return False
+
+
+def _restore(folder: Path) -> None:
+    damaged = set_aside(folder)
+    folder.mkdir(0o700)
+    with suppress(FileNotFoundError):
+        (folder / SPARE_FILE).hardlink_to(damaged / SPARE_FILE)
+    _migrate(folder)
+    with closing(Database(folder)) as database:
+        database.salvage_records(damaged)
+
+
+def _old_spare(folder: Path) -> Iterator[Page]:
+    """Up to any damage. A spare of today's gives none."""
+    with suppress(msgspec.DecodeError):
+        for packed, _ in packed_pages(folder / SPARE_FILE):
+            old = msgspec.msgpack.decode(packed, type=OldPage)
+            yield from pages_of(old.book, old.after, old.version, old.detailed, old.entries)
+
+
+def _rewrite(sql: sqlite3.Connection) -> None:
+    has_seals = schema.format_of(sql) > 0
+    schema.check(sql, _SEALED if has_seals else ())
+    versions = dict(sql.execute("SELECT book, version FROM books"))
+    plain_after = (
+        dict(sql.execute("SELECT book, version FROM plain")) if has_seals else dict.fromkeys(versions, 0)
+    )
+    for (trigger,) in sql.execute("SELECT name FROM sqlite_master WHERE type = 'trigger'").fetchall():
+        sql.execute(f"DROP TRIGGER {trigger}")
+    for table in ("books", "plain", "seals"):
+        sql.execute(f"DROP TABLE IF EXISTS {table}")
+    sql.execute("ALTER TABLE counts RENAME TO old_counts")
+    sql.execute("DROP INDEX by_version")
+    sql.execute("CREATE INDEX old_by_book ON old_counts (book)")
+    schema.create(sql)
+    for book, version in versions.items():
+        entries = list(map(_entry_of, sql.execute("SELECT * FROM old_counts WHERE book = ?", [book])))
+        for page in pages_of(book, 0, version, plain_after.get(book, version), entries):
+            schema.put(sql, "counts", (schema.columns_of(page.book, entry) for entry in page.entries))
+            schema.put(sql, "books", [(page.book, page.version)])
+    sql.execute("DROP TABLE old_counts")
+
+
+def _entry_of(columns: tuple[Any, ...]) -> OldEntry:
+    line, digest, resumed, is_open, is_complete = columns[9:14]
+    detail, _, is_summed = columns[14:17] or (None, None, False)
+    rest = bool(is_open), bool(is_complete), detail and _decode_detail(detail), bool(is_summed)
+    return columns[1], OldRow(Heading(*columns[2:5]), Counts(*columns[5:9]), line, digest, resumed, *rest)
