@@ -4,6 +4,8 @@
 The rest stay as lines, of which the greatest counts. Through 16 faults of gateways, cores, fronts and stages, all three gateways had exactly what clients were told:
 1,557 requests, 26 of them resumed, with 55,722 prompt, 44,764 cached and 90,292 output tokens (`python -m experiments.tenants faults 1`).
 
+Since 0.7, [each request is billed by itself](bills.md). What this page says of matching resumes and retries, of stubs and of closing days now holds only for imported accounts.
+
 Before this, usage was a line in a log, and a killed gateway left no trace of 1,900 tokens that it had delivered. The options below were weighed on paper; only the chosen ones were built.
 
 ## Who counts

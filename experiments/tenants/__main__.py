@@ -113,12 +113,13 @@ async def faults(seed: str = "0") -> None:
             body |= {"seed": rng.getrandbits(60), "stop": rng.choice([[], ["\n\n"], ["se"]])}
             got, resume = [], {}
             while not (usage := await clients.stream(rng.choice(clients.urls), "acme", body | resume, got)):
+                had = len(resume["resume"]["token_ids"]) if resume else 0
+                others.update(broken=len(got) > had, tokens_before_breaks=len(got) - had)
                 resume = {"resume": {"token_ids": [token for token, _ in got]}} if got else {}
                 await asyncio.sleep(0.2)
             cached = usage["prompt_tokens_details"]["cached_tokens"]
             told.update(requests=1, prompt_tokens=usage["prompt_tokens"], cached_tokens=cached)
             told.update(output_tokens=usage["completion_tokens"])
-            others.update(resumed=bool(resume))
 
     async with clients_of(PATIENCE_S, gateways=3, profile="lan", speculation="off") as clients:
         await clients.add({"acme": {}})

@@ -17,7 +17,7 @@ from pathlib import Path
 import jsonschema_rs
 
 import bills
-from replies import WITH_IDS, Choice, Reading, opening, readings
+from replies import WITH_IDS, Choice, Reading, opening, parts_of, readings
 
 PROMISES = dict(re.findall(r"^\| (P\d+) \| (.*?) \|", Path(__file__).with_name("PROMISES.md").read_text(), re.M))
 CITIES = "sydney", "melbourne", "perth", "brisbane"
@@ -370,7 +370,7 @@ class Judge:
                 )
             if whole.logprobs:
                 is_there = not is_whole or all(
-                    i in held.logprobs for i in whole.logprobs if reading.is_stream or i >= resumed(reading)
+                    i in held.logprobs for i in whole.logprobs if reading.is_stream or i >= reading.resumed_tokens
                 )
                 wrong = [
                     (i, each, whole.logprobs.get(i))
@@ -394,7 +394,7 @@ class Judge:
                 )
                 self.form(name, request, held)
         if is_whole:
-            counts = reading.output_tokens, true.output_tokens
+            counts = reading.output_tokens, true.output_tokens + true.resumed_tokens - reading.resumed_tokens
             self.check("P13", counts[0] == counts[1], f"{name} counted {counts[0]} tokens, not {counts[1]}")
             is_seeded = all(seed is not None and (seed - body["seed"]) % 2**64 == 0 for seed in reading.seeds)
             self.check("P15", is_seeded, f"{name} carried the seeds {reading.seeds}")
@@ -628,10 +628,6 @@ def overlap(one: dict, other: dict) -> bool:
     return one["sent"] < other["ended"] and other["sent"] < one["ended"]
 
 
-def parts_of(error: dict) -> list[dict]:
-    return error.get("choices") or [{"index": 0, "committed": error.get("committed")}]
-
-
 def begins(body: dict, true: Reading, whole: list | str, held: list | str) -> bool:
     """One invalid choice ends the others wherever they have got to, so then `held` may be the longer."""
     return starts(whole, held) or (true.is_invalid and body.get("n", 1) > 1 and starts(held, whole))
@@ -653,10 +649,6 @@ def is_part_of(true: Reading, reading: Reading) -> bool:
         for index, choice in reading.choices.items()
         for held, whole in zip(parts(choice), parts(true.choices[index]))
     )
-
-
-def resumed(reading: Reading) -> int:
-    return len((reading.attempt["resume"] or {}).get("token_ids", ()))
 
 
 def difference(held: str, whole: str) -> str:

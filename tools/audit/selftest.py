@@ -199,14 +199,15 @@ def only_with(kind: str, plant):
     return lambda lines: first(lines, kind) and plant(lines)
 
 
-def bill(change, before_s: float | None = None):
-    """Changes the last usage of a tenant that had one whole answer; if given, so long before a disk was lost."""
+def bill(change, before_s: float | None = None, is_resumed: bool = False):
+    """Changes the last usage of a tenant whose one answer was completed; if given, so long before a disk was lost."""
 
     def plant(lines: list[dict]) -> None:
         at = first(lines, "fault", forgets_s=10)["at"] - before_s if before_s else math.inf
         requests = [each for each in lines if each["kind"] == "request" and each["body"]["user"].startswith("u")]
-        resumed = (each for each in requests if before_s or each["attempts"][-1]["resume"])
-        told = [each for each in resumed if [*readings(each)][-1].end == "complete"]
+        resumes = [False, True] if is_resumed else [False]
+        fitting = (each for each in requests if [bool(x["resume"]) for x in each["attempts"]] == resumes)
+        told = [each for each in fitting if [*readings(each)][-1].end == "complete"]
         tenant = next(each["body"]["user"] for each in told[::-1] if each["attempts"][-1]["ended"] < at)
         change(next(row for row in first(lines, "usage", is_idle=True)["rows"] if row["tenant"] == tenant))
 
@@ -299,7 +300,7 @@ LIES = {
     "a reply of a model that was not serving": ("P90", other_model(0)),
     "a request refused in a change of model": ("P90", only_with("model", refuse_a_stock_client)),
     "a stream cut by an upgrade": ("P89", cut_by("P89")),
-    "a resumed request billed twice": ("P113", bill(add(requests=1))),
+    "a request and its resume billed twice": ("P113", bill(add(requests=2), is_resumed=True)),
     "one token too many billed": ("P113", bill(add(output_tokens=1))),
     "one token too few billed": ("P113", bill(add(prompt_tokens=-1))),
     "usage lost from over 10 s before a disk": ("P113", bill(lambda row: row.update(output_tokens=0), before_s=10)),

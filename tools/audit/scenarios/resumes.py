@@ -105,6 +105,7 @@ async def choices(run: Run) -> None:
             batch = plain(run.rng, prompt=prompts, n=2, max_tokens=40, temperature=1, user=tenant, **more)
             (whole,) = readings(batch | {"attempts": [await send(up, batch, up.urls[0])]})
             run.saw("P3", "the choices of a list", sorted(whole.choices), list(range(6)))
+            told = [whole]
             for index, choice in whole.choices.items():
                 body = batch["body"] | {"prompt": prompts[index // 2], "n": 1, "seed": choice.seed}
                 single = batch | {"body": body, "is_plain": False}
@@ -113,13 +114,15 @@ async def choices(run: Run) -> None:
                 run.saw("P15", "a choice of a list, beside a request of its own", ours, its)
                 had = choice.tokens[: run.rng.randrange(1, 20)]
                 resume = {"token_ids": had, "system_fingerprint": next(iter(whole.fingerprints))}
-                end, (tokens, *_) = held(single, await send(up, single, run.rng.choice(up.urls), resume))
+                end, (tokens, *_) = held(single, resumed := await send(up, single, run.rng.choice(up.urls), resume))
+                told += readings(single | {"attempts": [resumed]})
+                counts = [told[-1].prompt_tokens, told[-1].output_tokens]
+                run.saw("P113", "a resume's usage", counts, [alone.prompt_tokens + len(had), len(tokens)])
                 run.saw("P26", "a choice that is resumed by itself", [end, had + tokens], ["complete", choice.tokens])
             rows = [x for x in json.loads(await up.admin(up.machines[0], "usage", "--json")) if x["tenant"] == tenant]
             billed = [sum(row[name] for row in rows) for name in ("requests", "prompt_tokens", "output_tokens")]
-            run.saw(
-                "P113", "the usage of a list that was resumed", billed, [1, whole.prompt_tokens, whole.output_tokens]
-            )
+            due = [len(told), sum(x.prompt_tokens for x in told), sum(x.output_tokens for x in told)]
+            run.saw("P113", "the usage of a list and its resumes", billed, due)
 
 
 async def smaller_spare(run: Run) -> None:
