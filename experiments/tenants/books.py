@@ -53,7 +53,7 @@ def main(folder: Path, tenants: int, days: int, carried: int) -> None:
     with timed("a new spare"):
         Spare(folder / "ours").follow(ours)
     with timed("a copy to an empty disk"):
-        while pages := ours.pages_for(copy.books()):
+        while pages := ours.pages_after(dict.fromkeys(ours.versions(), 0) | copy.versions()):
             copy.merge(pages)
     for each in sorted((folder / "ours").iterdir()):
         print(f"{each.name}: {each.stat().st_size / 1e6:.0f} MB")

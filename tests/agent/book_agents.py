@@ -1,15 +1,21 @@
 """Gateways' agents that copy each other's books, in one process."""
 
 import asyncio
+from collections import Counter
+from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 
-from relay.agent.accounts import Accountant
+import msgspec
+
+from relay.agent.accounts import Accountant, UsageQuery
+from relay.agent.book_copies import LOST_S
+from relay.agent.other_gateways import OtherGateways
 from relay.control.joining.client import NoAnswerError
+from relay.control.joining.roster import Gateway, Roster
 from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.pages import Books
-from relay.gateway.accounts.totals import Counts, Heading, Row
+from relay.gateway.accounts.totals import LINE, Counts, Heading, Row
 from relay.gateway.errors import ApiError
 from tests.gateway.billing import total, write
 
@@ -17,38 +23,83 @@ DAY = Heading("2027-01-01", "tenant", "toy")
 
 
 class Agents:
-    """Each one's address is its name. None copies anything by itself, unless a test runs it."""
+    """Each one's address is its name. None copies anything by itself, until a test lets it `mend`."""
 
-    def __init__(self, folder: Path, names: str) -> None:
-        self._folder, self._loop = folder, asyncio.get_running_loop()
-        gateways = {name: SimpleNamespace(address=name) for name in names}
-        roster = SimpleNamespace(gateways=gateways, current_gateways=gateways, addresses_for=lambda _: names)
-        self._gossipers = {
-            name: SimpleNamespace(name=name, roster=roster, others=names.replace(name, "")) for name in names
+    def __init__(self, folder: Path, names: Collection[str]) -> None:
+        self._folder, self._loop, self._now_s = folder, asyncio.get_running_loop(), 0.0
+        self.roster, self.linked = Roster(gateways={name: Gateway(1, name, "") for name in names}), set(names)
+        self._gossipers = {name: SimpleNamespace(name=name) for name in names}
+        self.of = {
+            name: Accountant(folder / name, each, OtherGateways(each, self, self))
+            for name, each in self._gossipers.items()
         }
-        self.of = {name: Accountant(folder / name, each, self) for name, each in self._gossipers.items()}
+        self.calls = Counter[str]()  # By the gateway that was called.
+        self.before_call = lambda _name, _path: None
         self.link(names)
 
-    def link(self, names: str) -> None:
+    def link(self, names: Collection[str]) -> None:
         """Only these hear each other."""
+        self.linked = set(names)
         for name, each in self._gossipers.items():
-            others = names.replace(name, "") if name in names else ""
-            each.answering = {
-                other: SimpleNamespace(standing=SimpleNamespace(name=other)) for other in others
-            }
+            each.roster, each.others = self.roster, self.roster.current_gateways.keys() - {name}
+            heard = sorted(each.others & self.linked) if name in self.linked else []
+            each.answering = {other: SimpleNamespace(standing=SimpleNamespace(name=other)) for other in heard}
+            each.silent = sorted(each.others - set(heard))
 
-    def ask(self, address: str, path: str, _reply: type, request: Books):
-        if path == "pause":
-            return self.of[address].pause()
+    def remove(self, name: str) -> None:
+        self.roster = self.roster.merge(Roster(removed=frozenset({name})))
+        self.link(self.linked - {name})
+
+    def ask(self, address: str, path: str, reply: type, request: object):
+        self.calls[address] += 1
+        self.before_call(address, path)
+        if address not in self.linked:
+            raise NoAnswerError(f"{address} is cut off")
         try:
-            return asyncio.run_coroutine_threadsafe(self.of[address].hear(request), self._loop).result()
+            answer = asyncio.run_coroutine_threadsafe(
+                self._answer(address, path, request), self._loop
+            ).result()
         except ApiError as error:
             raise NoAnswerError(str(error)) from None
+        return msgspec.json.decode(msgspec.json.encode(answer), type=reply)
 
-    def serve(self, name: str, serial: str) -> None:
+    async def _answer(self, name: str, path: str, request):
+        agent = self.of[name]
+        if path == "pause":
+            return agent.pause()
+        if path == "hand-over":
+            return await agent.copies.hand_over(name) or ""
+        return await {"books": agent.copies.hear, "subtotals": agent.totals.subtotals}[path](request)
+
+    async def mend(self, rounds: int = 4) -> None:
+        """Each round lasts as long as it takes to call a gateway lost."""
+        for _ in range(rounds):
+            self._now_s += LOST_S
+            for name in sorted(self.linked):
+                try:
+                    await self.of[name].copies.mend(self._now_s)
+                except ApiError:
+                    assert (self._folder / name).is_file(), "only a gateway without a disk may fail"
+
+    def serve(self, name: str, serial: str, book: str = "") -> None:
+        """One request, in that gateway's own book unless another is named."""
         with closing(Database(self._folder / name)) as database:
-            write(database, name, Row(DAY, Counts(1, 5, 0, 9), f"/{serial}"))
+            write(database, book or f"{name}/book", Row(DAY, Counts(1, 5, 0, 9), LINE + serial))
 
     def requests_on(self, name: str) -> int:
         with closing(Database(self._folder / name)) as database:
             return total(database).requests
+
+    def books_on(self, name: str) -> dict[str, int]:
+        with closing(Database(self._folder / name)) as database:
+            return database.versions()
+
+    def holders(self, book: str) -> set[str]:
+        """Among those that are linked."""
+        return {
+            name for name in self.linked if (self._folder / name).is_dir() and book in self.books_on(name)
+        }
+
+    async def requests_by(self, name: str) -> int:
+        """As `relay usage` shows them there."""
+        return sum(each.requests for each in (await self.of[name].usage(UsageQuery())).usage)

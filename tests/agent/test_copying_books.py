@@ -1,25 +1,17 @@
 """Agents copy books, hand them over, and say what a total lacks (P113, P202)."""
 
 import asyncio
-import time
-from contextlib import closing
-from pathlib import Path
-from unittest.mock import Mock
+from collections import Counter
 
 import pytest
 
 from relay.agent.accounts import UsageQuery
-from relay.control.joining.client import NotFoundError
 from relay.gateway.accounts.book import Book
 from relay.gateway.accounts.courier import Courier
-from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.pages import Books
-from relay.gateway.accounts.totals import Counts, Row, day_of
+from relay.gateway.accounts.totals import Counts, Row
 from relay.gateway.errors import ApiError
 from tests.agent.book_agents import DAY, Agents
-from tests.gateway.billing import accounts_in, write
-
-STREAMS = 1500  # At each of two gateways.
 
 
 @pytest.mark.parametrize("asked", "ab")
@@ -44,7 +36,7 @@ def test_a_hand_over_that_fails_says_so(tmp_path, asked, fault):
         elif fault == "no disk there":
             (tmp_path / "a").touch()
         else:
-            await agents.of["b"].hear(Books({}, unwritten={"b": 2}))
+            await agents.of["b"].copies.hear(Books({}, unwritten={"b/book": 2}))
 
         with pytest.raises(ApiError):
             await agents.of[asked].hand_over("b")
@@ -64,10 +56,12 @@ def test_what_a_gateway_serves_until_it_has_stopped_is_taken_over(tmp_path):
     asyncio.run(story())
 
 
-def test_usage_is_not_called_taken_over_from_a_gateway_that_cannot_be_asked_to_stop(tmp_path):
+def test_usage_is_not_called_taken_over_from_a_gateway_that_does_not_stop(tmp_path, monkeypatch):
+    monkeypatch.setattr("relay.agent.accounts.PAUSING_S", 0.1)
+
     async def story() -> None:
         agents = Agents(tmp_path, "ab")
-        agents.of["b"].pause = Mock(side_effect=NotFoundError("as from Relay 0.5"))
+        agents.of["b"].pause = lambda: False
         with pytest.raises(ApiError, match="SIGTERM"):
             await agents.of["a"].take_over("b")
 
@@ -79,7 +73,7 @@ def test_a_total_names_the_gateways_that_it_lacks(tmp_path):
         (agents := Agents(tmp_path, "abc")).serve("b", "saved")
         whole = await agents.of["a"].usage(UsageQuery())
         agents.link("ab")
-        await agents.of["b"].hear(Books({}, unwritten={"b": 2}))
+        await agents.of["b"].copies.hear(Books({}, unwritten={"b/book": 2}))
         short = await agents.of["a"].usage(UsageQuery())
 
         assert not whole.gaps and [each.may_lack for each in whole.usage] == [()]
@@ -94,7 +88,7 @@ def test_what_a_core_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
     monkeypatch.setattr(Book, "is_failing", True)
 
     async def story() -> None:
-        book, held = Book(tmp_path), dict[str, int]()
+        book, held = Book(tmp_path, "own"), dict[str, int]()
 
         async def tell(address: str, books: Books) -> Books:
             if address == "other":
@@ -119,27 +113,38 @@ def test_what_a_core_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
     asyncio.run(story())
 
 
-@pytest.mark.long
-def test_a_gateways_own_book_is_copied_at_once_and_anothers_is_passed_on_later(tmp_path: Path):
-    def open_streams(book: str) -> list[Row]:
-        heading = DAY._replace(day=day_of(time.time()))
-        return [Row(heading, Counts(1, 5, 0, 1), f"/{book}{n}", is_open=True) for n in range(STREAMS)]
+def test_a_courier_keeps_to_its_books_holders_unless_both_are_lost(tmp_path, monkeypatch):
+    monkeypatch.setattr("relay.gateway.accounts.courier.COPY_EVERY_S", 0.01)
+    monkeypatch.setattr("relay.gateway.accounts.courier.RETRY_S", 0.01)
 
     async def story() -> None:
-        agents, core = Agents(tmp_path, "bc"), accounts_in(tmp_path / "b")
-        with closing(Database(tmp_path / "b")) as database:
-            write(database, "a", *open_streams("a"))
-        for row in open_streams("b"):
-            core.book.put(row)
-        courier = Courier(core.book, lambda: "bc", lambda address, books: agents.of[address].hear(books))
-        running, seen = asyncio.gather(agents.of["b"].run(), core.run(), courier.run()), [set()]
-        async with asyncio.timeout(120):
-            while len(seen[-1]) < 2:
-                await asyncio.sleep(0.1)
-                if (books := set(await agents.of["c"].folder.use(Database.versions))) != seen[-1]:
-                    seen.append(books)
-        running.cancel()
+        book, lost, called = Book(tmp_path, "own"), {"first"}, Counter[str]()
 
-        assert seen == [set(), {own := core.book.tail.book}, {"a", own}]
+        async def tell(address: str, _: Books) -> Books:
+            called[address] += 1
+            version = book.tail.page(0).version
+            book.put(Row(DAY, Counts(1), f"/{version}"))  # So there is always more to deliver.
+            if address in lost:
+                raise OSError("lost")
+            return Books({book.tail.book: version})
+
+        async def called_while(*addresses: str) -> set[str]:
+            """Until each of these has had many calls."""
+            called.clear()
+            while min(called[each] for each in addresses) < 20:
+                await book.progress.wait()
+            return set(called)
+
+        book.put(Row(DAY, Counts(1), "/0"))
+        registrars = ["own", "first", "second", "third", "fourth"]
+        running = asyncio.create_task(Courier(book, lambda: registrars, tell).run())
+        async with asyncio.timeout(120):
+            assert await called_while("first", "second") == {"first", "second"}
+            lost |= {"second", "fourth"}
+            await called_while("third")
+            lost.clear()
+            await called_while("first", "second")
+            assert await called_while("first", "second") == {"first", "second"}
+        running.cancel()
 
     asyncio.run(story())

@@ -11,7 +11,9 @@ import httpx
 import psutil
 import pytest
 
-from relay.gateway.accounts.database import FILE
+from relay.control.joining.roster import site_of
+from relay.gateway.accounts.database import FILE, Database
+from relay.gateway.accounts.holders import owner_of
 from tests.agent.machines import is_whole, power_off
 from tests.agent.machines import machines as machines
 from tests.gateway.readings import connect, metric
@@ -35,6 +37,11 @@ def has_a_token(front: Machine) -> bool:
 def billed(gateway: Machine) -> int | None:
     done = gateway.operate("usage", "--json")
     return None if done.returncode else sum(row["output_tokens"] for row in json.loads(done.stdout))
+
+
+def books_on(gateway: Machine) -> list[str]:
+    with closing(Database(gateway.folder.accounts)) as database:
+        return list(database.versions())
 
 
 def fill_disk(machine: Machine) -> None:
@@ -140,6 +147,44 @@ def test_usage_outlives_a_gateway_whose_disk_is_full_and_whose_agent_hangs(machi
     assert [(row["output_tokens"], row["may_lack"]) for row in json.loads(done.stdout)] == [
         (15, [third.name])
     ]
+
+
+def test_usage_outlives_its_holders_if_they_are_lost_one_after_another(machines):
+    first = machines.serve("toy", "--speculation=off", "--site=oslo")
+    token, flags = first.token("--gateway"), ("--gateway", "--no-worker", "--front-processes=1")
+    sites = ["lima", "lima", "pune", "pune", "oslo"]
+    joined = [machines.join(f"g{n}", token, *flags, f"--site={site}") for n, site in enumerate(sites)]
+    machines.wait_until(lambda: all(each.is_serving() for each in (first, *joined)))
+    left, owner = {each.name: each for each in (first, *joined)}, joined[0].name
+    told = tokens_from(joined[0], 5) + tokens_from(joined[2], 7)
+
+    def holders() -> set[str]:
+        return {name for name, each in left.items() if owner in map(owner_of, books_on(each))}
+
+    def is_on_three_in_all_sites() -> bool:
+        return len(holders()) >= 3 and set(map(site_of, holders())) == set(map(site_of, left))
+
+    machines.wait_until(lambda: billed(first) == told and is_on_three_in_all_sites())
+    assert [billed(each) for each in left.values()] == [told] * 6
+    machines.wait_until(lambda: len(holders()) == 3)
+
+    lost = []
+    for name in sorted(holders(), key=lambda name: name != owner):
+        lost.append(left.pop(name))
+        power_off(machines, lost[-1])
+        machines.wait_until(is_on_three_in_all_sites)
+    asked = next(iter(left.values()))
+    done = asked.operate("usage", "--json", "--strict")
+    assert done.returncode == 1 and sum(row["output_tokens"] for row in json.loads(done.stdout)) == told
+    assert all(f"may lack usage of {each.name}" in done.stderr for each in lost)
+
+    refused = asked.operate("remove", owner)
+    assert refused.returncode == 1 and "may have no copy" in refused.stderr and "--force" in refused.stderr
+    for each in lost:
+        machines.reboot(each)
+        left[each.name] = each
+    machines.wait_until(lambda: holders() == {each.name for each in lost})
+    assert [billed(each) for each in left.values()] == [told] * 6
 
 
 def test_a_lone_gateway_whose_disk_is_full_says_what_totals_lack_and_what_a_stop_loses(machines):

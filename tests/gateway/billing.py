@@ -14,6 +14,7 @@ from starlette.datastructures import Headers
 
 from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.outbox import Outbox
+from relay.gateway.accounts.pages import Page
 from relay.gateway.accounts.tabs import Accounts, Caller
 from relay.gateway.accounts.totals import Counts, Row, Scope, Usage, is_imported
 from relay.gateway.accounts.totals import total as total_of
@@ -49,8 +50,13 @@ def total(database: Database, **scope) -> Counts:
     return reduce(Counts.plus, counts, Counts())
 
 
+def pages_for(source: Database, versions: dict[str, int]) -> list[Page]:
+    """Some of what a copy with these versions lacks, of any book."""
+    return source.pages_after(dict.fromkeys(source.versions(), 0) | versions)
+
+
 def copy_some(source: Database, target: Database) -> bool:
-    target.merge(pages := source.pages_for(target.books()))
+    target.merge(pages := pages_for(source, target.versions()))
     return bool(pages)
 
 

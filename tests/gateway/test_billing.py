@@ -7,12 +7,11 @@ from random import Random
 import pytest
 
 from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.pages import Books
 from relay.gateway.accounts.totals import LINE, Counts, day_of
 from relay.gateway.errors import ApiError
 from relay.placement.record import Reason
 from tests.gateway.billed import bill as bill
-from tests.gateway.billing import model, usage
+from tests.gateway.billing import model, pages_for, usage
 from tests.gateway.scripted import ScriptedGateway
 
 pytestmark = pytest.mark.untimed
@@ -22,7 +21,7 @@ DAY_S = 86_400
 
 def rows_in(folder) -> list:
     with closing(Database(folder)) as database:
-        return [row for page in database.pages_for(Books({})) for _, row in page.entries]
+        return [row for page in pages_for(database, {}) for _, row in page.entries]
 
 
 @pytest.fixture

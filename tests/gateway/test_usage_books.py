@@ -13,14 +13,24 @@ import pytest
 
 from relay.gateway.accounts.book import Book
 from relay.gateway.accounts.database import FILE, Database
-from relay.gateway.accounts.pages import PAGE_ROWS, Books
+from relay.gateway.accounts.pages import PAGE_ROWS
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import MAX_RECORDS
 from relay.gateway.accounts.tabs import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, Tab
 from relay.gateway.accounts.totals import Counts, Heading, Row, Usage
 from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.messages import Report
-from tests.gateway.billing import ACME, accounts_in, copy_some, report_of, save, total, usage, write
+from tests.gateway.billing import (
+    ACME,
+    accounts_in,
+    copy_some,
+    pages_for,
+    report_of,
+    save,
+    total,
+    usage,
+    write,
+)
 
 MONDAY = Heading("2026-01-05", "acme", "toy")
 COMPLETE = Summary("/v1/completions", 200, "complete", 0, 0, 0, 0)
@@ -75,7 +85,7 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
             copy_some(source, target)
 
         assert list(map(total, copies)) == [sent] * 3
-        kept = {row.name for page in copies[0].pages_for(Books({})) for _, row in page.entries}
+        kept = {row.name for page in pages_for(copies[0], {}) for _, row in page.entries}
         assert 1 < len(kept) < 45  # The rest are in the sums.
 
     asyncio.run(story())

@@ -105,7 +105,7 @@ def test_the_spare_is_rewritten_and_a_second_start_writes_nothing(tmp_path, show
     assert files == {each: each.read_bytes() for each in folder.iterdir()}
 
     (restored := opened("restored")).merge(Spare(folder).pages())
-    assert usage(restored, by_day=True) == shown[LATEST] and restored.books() == opened(LATEST).books()
+    assert usage(restored, by_day=True) == shown[LATEST] and restored.versions() == opened(LATEST).versions()
 
 
 @pytest.mark.parametrize(("of_file", "of_spare"), [(EARLIER, LATEST), (LATEST, EARLIER)])

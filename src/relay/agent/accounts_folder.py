@@ -8,12 +8,13 @@ import asyncio
 import sqlite3
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
-from relay.gateway.accounts.database import Database, set_aside
+from relay.gateway.accounts import write_log
+from relay.gateway.accounts.database import FILE, Database, set_aside
 from relay.gateway.accounts.pages import COPY_EVERY_S
 from relay.gateway.accounts.schema import DamageError, is_damage
 from relay.gateway.accounts.spare import SPARE_FILE, Spare
@@ -31,6 +32,7 @@ class AccountsFolder:
         self._is_sound, self._repairs, self._check_s = False, 0, 0.0
         self._tending: asyncio.Task[None] | None = None
         self._unfilled: Path | None = None  # What was set aside, until there has been room to restore it.
+        self._to_drop: Mapping[str, int] = {}
 
     async def run(self) -> None:
         """For ever."""
@@ -66,6 +68,19 @@ class AccountsFolder:
         self._is_sound = False
         raise _RepairError(503, "disk_failed", f"{self._gateway} is restoring {self.path}; try again")
 
+    def make_room(self) -> None:
+        """Before another gateway's pages are written. It blocks, and raises OSError or `sqlite3.Error`."""
+        write_log.make_room(self.path / FILE)
+
+    async def drop(self, versions: Mapping[str, int]) -> None:
+        """The copies of these books, unless they have gone further. Raises ApiError."""
+        self._to_drop = versions
+        try:
+            while self._to_drop:
+                await self.tend()
+        finally:
+            self._to_drop = {}
+
     async def tend(self) -> None:
         """Brings the spare up to date, after a check if one is due. Raises ApiError if that fails."""
         if self._tending is None or self._tending.done():
@@ -82,6 +97,7 @@ class AccountsFolder:
             if not (was_sound := self._is_sound) or time.monotonic() > self._check_s:
                 self._with_database(self._check)
             if was_sound:  # Otherwise readers are waiting.
+                self._with_database(self._drop)
                 self._with_database(self._follow)
         except sqlite3.Error as error:
             if not is_damage(error):
@@ -101,6 +117,15 @@ class AccountsFolder:
     def _follow(self, database: Database) -> None:
         with suppress(OSError):  # A full disk can still be read.
             self._spare.follow(database)
+            self.make_room()
+
+    def _drop(self, database: Database) -> None:
+        versions, self._to_drop = self._to_drop, {}
+        if versions:
+            with suppress(OSError):
+                self._spare.rewrite(database, without=versions)  # First, or it would be ahead of the file.
+                for book, version in versions.items():
+                    database.drop(book, version)
 
     def _restore(self) -> None:
         self._is_sound, self._repairs = False, self._repairs + 1

@@ -26,6 +26,7 @@ from relay.agent.gossip import Gossiper
 from relay.agent.models import Models
 from relay.agent.state_folder import StateFolder
 from relay.agent.steward import Steward
+from relay.agent.usage_totals import SubtotalQuery
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.control.changes.config import SetConfig
 from relay.control.joining import key_commands
@@ -103,6 +104,8 @@ class AdminApi:
             ),
             web.post("/remove", _handler(partial(self._remove, check_caller), check_caller)),
             web.post("/books", _handler(self._books, check_caller)),
+            web.post("/subtotals", _handler(self._subtotals, check_caller)),
+            web.post("/hand-over", _handler(self._hand_over, check_caller)),
             web.post("/pause", _handler(self._pause, check_caller)),
             web.post("/pause-front", _handler(self._pause_front, check_caller)),
             web.post("/records", _handler(self._records, check_caller)),
@@ -219,8 +222,14 @@ class AdminApi:
         return await self._accountant.records(_query(request, RecordsQuery))
 
     async def _books(self, request: web.Request) -> object:
-        """This and the next three are for gateways' own use."""
-        return await self._accountant.hear(await _body(request, Books))
+        """This and the rest are for gateways' own use."""
+        return await self._accountant.copies.hear(await _body(request, Books))
+
+    async def _subtotals(self, request: web.Request) -> object:
+        return await self._accountant.totals.subtotals(await _body(request, SubtotalQuery))
+
+    async def _hand_over(self, _: web.Request) -> object:
+        return await self._accountant.copies.hand_over(self._gossiper.name) or ""
 
     async def _pause(self, _: web.Request) -> object:
         return self._accountant.pause()

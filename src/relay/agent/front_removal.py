@@ -10,8 +10,7 @@ from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from enum import StrEnum
 
-from relay.agent.gossip import Gossiper
-from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
+from relay.agent.other_gateways import OtherGateways, call_each
 from relay.control.joining.roster import FRONT_SUFFIX
 from relay.gateway.errors import ApiError
 
@@ -30,11 +29,9 @@ class FrontSeen(StrEnum):
 
 
 class FrontStopper:
-    def __init__(
-        self, gossiper: Gossiper, registrars: Registrars, linked: Callable[[], Awaitable[Collection[str]]]
-    ) -> None:
+    def __init__(self, others: OtherGateways, linked: Callable[[], Awaitable[Collection[str]]]) -> None:
         """`linked` gives the fronts that have a link to this gateway's core."""
-        self._gossiper, self._registrars, self._linked = gossiper, registrars, linked
+        self._others, self._linked = others, linked
         self._asked_s: dict[str, float] = {}
         self._heard: dict[str, tuple[float, bool]] = {}  # When each last called, and whether it had stopped.
 
@@ -47,8 +44,7 @@ class FrontStopper:
         with suppress(TimeoutError):
             async with asyncio.timeout(STOPPING_S):
                 while True:
-                    others = (self._ask_at(address, machine) for address in self._gossiper.answering)
-                    seen = set(await asyncio.gather(self.ask(machine), *others))
+                    seen = await self._ask_everywhere(machine)
                     was_linked = was_linked or FrontSeen.LINKED in seen
                     is_gone = seen == {FrontSeen.ABSENT} and not was_linked
                     if FrontSeen.STOPPED in seen or is_gone:
@@ -56,6 +52,13 @@ class FrontStopper:
                     await asyncio.sleep(ASK_EVERY_S)
         problem = f"{machine} did not stop when asked, so its latest usage would be lost"
         raise ApiError(503, "not_confirmed", f"{problem}; stop it first")
+
+    async def _ask_everywhere(self, machine: str) -> set[FrontSeen]:
+        ours, body = await self.ask(machine), {"node": machine}
+        theirs, _ = await call_each(
+            self._others.answering, lambda name: self._others.ask(name, "pause-front", FrontSeen, body)
+        )
+        return {ours, *theirs.values()}
 
     async def ask(self, machine: str) -> FrontSeen:
         """Puts the request in that machine's news."""
@@ -73,9 +76,3 @@ class FrontStopper:
 
     def hear(self, machine: str, *, has_stopped: bool) -> None:
         self._heard[machine] = time.monotonic(), has_stopped
-
-    async def _ask_at(self, address: str, machine: str) -> FrontSeen:
-        with suppress(NoAnswerError, RefusedError):
-            body = {"node": machine}
-            return await asyncio.to_thread(self._registrars.ask, address, "pause-front", FrontSeen, body)
-        return FrontSeen.ABSENT

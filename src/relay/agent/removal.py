@@ -16,6 +16,7 @@ from relay.agent.front_removal import FrontStopper
 from relay.agent.gossip import Gossiper
 from relay.control.joining.roster import machine_of
 from relay.errors import UserError
+from relay.gateway.accounts.holders import may_be_all_holders
 from relay.gateway.errors import ApiError
 
 
@@ -37,7 +38,7 @@ async def remove(
     is_running_gateway = guard is not None and await gossiper.answers(name)
     if guard and name in gossiper.roster.current_gateways and not is_running_gateway:
         with _as_refusal():
-            await _check_silent_gateway(guard, name)
+            await _check_silent_gateway(guard, gossiper, name)
     async with commands.exclusively() if is_running_gateway else nullcontext():
         if caller in gossiper.roster.removed:
             raise UserError(f"nothing has changed: {caller} has just been removed")
@@ -49,10 +50,13 @@ async def remove(
         await commands.confirm(change)
 
 
-async def _check_silent_gateway(guard: UsageGuard, name: str) -> None:
+async def _check_silent_gateway(guard: UsageGuard, gossiper: Gossiper, name: str) -> None:
     if await guard.drains.has_a_core(name):
         why = f"{name} still serves, but its agent does not answer, so its latest usage would be lost"
         raise ApiError(503, "not_confirmed", f"{why}; stop it first")
+    if may_be_all_holders(silent := gossiper.silent, gossiper.roster):
+        why = f"{len(silent)} gateways do not answer, and some usage may have no copy on any other"
+        raise ApiError(503, "not_confirmed", f"{why}; start them again first, if you can")
 
 
 @contextmanager

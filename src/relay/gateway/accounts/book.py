@@ -21,11 +21,11 @@ from relay.gateway.accounts.database import (
     Database,
     Records,
     damage_notice,
-    new_book,
     sync,
     those_set_aside,
 )
-from relay.gateway.accounts.pages import Books, Page
+from relay.gateway.accounts.holders import new_book
+from relay.gateway.accounts.pages import Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.tail import Tail
 from relay.gateway.accounts.totals import LINE, Counts, Entry, Row
@@ -49,8 +49,8 @@ class BookLostError(Exception):
 
 
 class Book:
-    def __init__(self, folder: Path) -> None:
-        self._folder, self.tail = folder, Tail(new_book())
+    def __init__(self, folder: Path, owner: str) -> None:
+        self._folder, self.tail = folder, Tail(new_book(owner))
         self._records: Records = {}
         self._written = self._saved = 0  # The versions that this disk has, and that any has.
         self._has_news, self._is_awaited, self._is_unsynced = (asyncio.Event() for _ in range(3))
@@ -124,7 +124,7 @@ class Book:
 
         def read() -> list[Page]:
             with closing(Database(self._folder)) as database:
-                return database.pages_for(Books(database.versions() | {self.tail.book: after}))
+                return database.pages_after({self.tail.book: after})
 
         return [self.tail.page(after)] if after >= self.tail.floor else await asyncio.to_thread(read)
 

@@ -1,7 +1,8 @@
-"""Takes a core's own book to other gateways, from memory. So neither its agent nor its disk need work.
+"""Takes a core's own book to its two other holders, from memory. So neither its agent nor its disk need work.
 
-Each of a few *routes* keeps to one gateway until that fails, and then tries its next. While the core cannot
-write, one more goes to its own agent, which must know that its totals are short.
+A *route* goes to each. While one of them works, the agents find a stand-in for a holder that is lost. If both
+fail, each tries the gateways that come next. While the core cannot write, one more route goes to its own
+agent, which must know that its totals are short.
 """
 
 import asyncio
@@ -10,14 +11,17 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from relay.gateway.accounts.book import RETRY_S, Book
-from relay.gateway.accounts.pages import COPY_EVERY_S, PARTNERS, Books
+from relay.gateway.accounts.holders import COPIES
+from relay.gateway.accounts.pages import COPY_EVERY_S, Books
+
+PARTNERS = COPIES - 1
 
 Tell = Callable[[str, Books], Awaitable[Books]]  # To a registrar's address. It raises OSError.
 
 
 class Courier:
     def __init__(self, book: Book, registrars: Callable[[], Sequence[str]], tell: Tell) -> None:
-        """The first of the `registrars` is this gateway's own."""
+        """The `registrars` begin with the book's holders, and the first is this gateway's own."""
         self._book, self._registrars, self._tell = book, registrars, tell
         self._are_due = [asyncio.Event() for _ in range(1 + PARTNERS)]  # By route.
 
@@ -46,6 +50,9 @@ class Courier:
                 (book.copies.discard if route else book.copies.add)(route)
                 book.on_saved(0)
                 continue
+            if turn and book.copies - {0, route}:  # The other route works, so this goes back to its holder.
+                turn = 0
+                book.copies.discard(route)
             address = addresses[turn % len(addresses)]
             try:
                 held = {address: await self._deliver(address, held.get(address), is_own=not route)}
@@ -62,7 +69,7 @@ class Courier:
         tail, wanted = self._book.tail, self._book.tail.version
         while (held or 0) < wanted:
             pages = [] if held is None else await self._book.pages(held)
-            ours = Books({}, pages, False, {tail.book: tail.version} if is_own else {})
+            ours = Books({}, pages, {tail.book: tail.version} if is_own else {})
             for each in self._are_due[1:] if is_own else ():  # Totals are called short until one has this.
                 each.set()
             before, held = held, (await self._tell(address, ours)).versions.get(tail.book, 0)

@@ -1,4 +1,4 @@
-"""A gateway's SQLite file: every core's book, and the records of its own core's requests.
+"""A gateway's SQLite file: the books that it holds, and the records of its own core's requests.
 
 The core writes its own book, and the agent copies in the others'. Every method blocks, and raises
 `sqlite3.Error` or OSError.
@@ -8,25 +8,23 @@ no open row that had left by then. No damaged row is ever returned.
 """
 
 import os
-import secrets
 import sqlite3
 import time
-from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 import msgspec
 
-from relay.gateway.accounts import schema
-from relay.gateway.accounts.pages import PAGE_ROWS, Books, Page
+from relay.gateway.accounts import schema, write_log
+from relay.gateway.accounts.pages import PAGE_ROWS, Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import MAX_RECORDS, DamageError, name_begins
 from relay.gateway.accounts.totals import IMPORTED_ROW, LINE, SUM, Counts, Entry, Heading, Scope, Subtotal
 
 FILE = "accounts.sqlite"
 LOCK_TIMEOUT_S, LOCK_POLL_S = 10.0, 0.01
-CHECKPOINT_TIMEOUT_S = 0.5  # Writers wait while it waits for readers.
 
 Records = dict[str, dict[str, Part]]  # By table, and then by any name.
 
@@ -43,6 +41,7 @@ class Database:
         self._use_a_log()
         for each in ("synchronous=NORMAL", "temp_store=MEMORY", "recursive_triggers=ON"):
             self._sql.execute(f"PRAGMA {each}")
+        self._sql.execute(f"PRAGMA journal_size_limit={write_log.KEPT_BYTES}")
         if schema.format_of(self._sql) < schema.FORMAT:
             with self._transaction():
                 self._create_tables()
@@ -104,16 +103,13 @@ class Database:
     def versions(self) -> dict[str, int]:
         return {row[0]: row[1] for row in schema.read(self._sql, "books", "true")}
 
-    def books(self) -> Books:
-        return Books(self.versions())
-
-    def pages_for(self, theirs: Books) -> list[Page]:
-        """Some of what that copy lacks."""
+    def pages_after(self, versions: Mapping[str, int]) -> list[Page]:
+        """Some of what a copy with these versions lacks of these books."""
         pages, room = list[Page](), PAGE_ROWS
         with self._transaction("DEFERRED"):
             for book, ours in self.versions().items():
-                if room > 0 and (after := theirs.versions.get(book, 0)) < ours:
-                    pages.append(self._page(book, after, ours, room))
+                if room > 0 and versions.get(book, ours) < ours:
+                    pages.append(self._page(book, versions[book], ours, room))
                     room -= len(pages[-1].entries)
         return pages
 
@@ -133,9 +129,23 @@ class Database:
                     news = [(version, row) for version, row in page.entries if row.is_open or version > held]
                     self._put(page.book, page.version, news)
 
-    def open_rows(self) -> int:
-        query = "SELECT count(*) FROM counts WHERE book IN (SELECT book FROM books) AND is_open = 1"
-        return int(self._sql.execute(query).fetchone()[0])
+    def drop(self, book: str, version: int) -> None:
+        """Deletes a copy, unless it is at another version.
+
+        It goes back a page at a time, so that no writer waits long, and what is left is always a sound copy.
+        """
+        closed = "FROM counts WHERE book = ? AND is_open = 0"
+        while version:
+            with self._transaction():
+                if self._version_of(book) != version:
+                    return
+                query = f"SELECT version - 1 {closed} ORDER BY version DESC LIMIT 1 OFFSET {PAGE_ROWS}"
+                (version,) = self._sql.execute(query, [book]).fetchone() or (0,)
+                self._sql.execute(f"DELETE {closed} AND version > ?", (book, version))
+                self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [book])
+                self._sql.execute("DELETE FROM books WHERE book = ?", [book])
+                if version:
+                    schema.put(self._sql, "books", [(book, version)])
 
     def _rows(self, condition: str, *values: object) -> Iterator[Entry]:
         return map(schema.entry_of, schema.read(self._sql, "counts", condition, *values))
@@ -159,8 +169,7 @@ class Database:
 
     def check(self) -> None:
         """Reads all of the file, and raises at any damage."""
-        with self._transaction("DEFERRED"):
-            schema.check(self._sql, schema.SEALED)
+        schema.check(self._sql, schema.SEALED)
 
     def parts(self, request_id: str | None, most: int) -> list[Part]:
         """The latest of each table: of the requests with this id, or of all."""
@@ -186,16 +195,12 @@ class Database:
                 self._sql.executemany(f"INSERT OR IGNORE INTO main.{table} VALUES (?, ?, ?, ?)", rows)
 
 
-def new_book() -> str:
-    return secrets.token_hex(8)
-
-
 def sync(folder: Path) -> None:
     """Make what has been committed survive a power cut. Unlike SQLite's own sync, this holds up no writer.
 
     Linux takes the pages of a failed sync for written. So the next one also moves the log into the file.
     """
-    for path in (folder / f"{FILE}-wal", folder, folder.parent):  # SQLite keeps no lock on these.
+    for path in (write_log.path_of(folder / FILE), folder, folder.parent):  # SQLite keeps no lock on these.
         descriptor = os.open(path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
@@ -205,9 +210,8 @@ def sync(folder: Path) -> None:
         finally:
             os.close(descriptor)
     if folder in _failed_syncs:
-        with closing(sqlite3.connect(folder / FILE, CHECKPOINT_TIMEOUT_S)) as sql:
-            if sql.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
-                raise OSError("a sync has failed, and its log is too busy to be written again")
+        if not write_log.empty(folder / FILE):
+            raise OSError("a sync has failed, and its log is too busy to be written again")
         _failed_syncs.discard(folder)
 
 

@@ -4,9 +4,8 @@ from msgspec import Struct
 
 from relay.gateway.accounts.totals import Entry
 
-PAGE_ROWS = 5000  # Copying so many holds up the core's writes for some tens of milliseconds.
+PAGE_ROWS = 2000  # Copying so many holds up the core's writes for some tens of milliseconds.
 COPY_EVERY_S = 2.0
-PARTNERS = 3  # The gateways that each one calls. They are at different sites, if there are any.
 
 
 class Page(Struct, frozen=True):
@@ -26,12 +25,7 @@ class Books(Struct, frozen=True):
 
     versions: dict[str, int]  # Of every book that the sender has.
     pages: list[Page] = []  # Some of what the receiver was last known to lack.
-    wants_pages: bool = True
     unwritten: dict[str, int] = {}  # How far that gateway's own core has got, if it cannot write its book.
-
-    def covers(self, other: "Books") -> bool:
-        """Whether this has all that it could get from the other."""
-        return all(self.versions.get(book, 0) >= version for book, version in other.versions.items())
 
     def note(self, page: Page) -> None:
         if page.after <= self.versions.get(page.book, 0) < page.version:

@@ -19,6 +19,7 @@ FORMAT = 4
 MAX_RECORDS = {"served": 200_000, "refused": 50_000}
 SEALED = "books", "counts"
 ROWS_A_STATEMENT = 50  # Each step of one waits for the GIL, and an old SQLite takes only 999 values.
+ROWS_A_CHECK = 1000
 
 _TABLES = [
     "CREATE TABLE books (book TEXT PRIMARY KEY, version INTEGER, seal INTEGER) WITHOUT ROWID",
@@ -92,14 +93,24 @@ def read(sql: sqlite3.Connection, table: str, condition: str, *values: object) -
 
 
 def check(sql: sqlite3.Connection, sealed: Sequence[str]) -> None:
-    """In a transaction. Reads all of the file, and raises at any damage."""
+    """Reads all of the file, and raises at any damage. In short steps, as a reader makes the log grow."""
     if (verdict := sql.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
         raise DamageError(" ".join(verdict.split()))
     for table in sealed:
-        all(read(sql, table, "true"))
+        _check_seals(sql, table)
     seals = " + ".join(f"(SELECT coalesce(sum(seal), 0) FROM {table})" for table in sealed)
     if sealed and sql.execute(f"SELECT total = {seals} FROM seals").fetchall() != [(1,)]:
         raise DamageError("rows of usage are missing, or are of another time")
+
+
+def _check_seals(sql: sqlite3.Connection, table: str) -> None:
+    key = sql.execute("SELECT cid, name FROM pragma_table_info(?) WHERE pk ORDER BY pk", [table]).fetchall()
+    names, marks = ", ".join(name for _, name in key), ", ".join("?" * len(key))
+    in_order = f"ORDER BY {names} LIMIT {ROWS_A_CHECK}"
+    rows = list(read(sql, table, f"true {in_order}"))
+    while rows:
+        last = [rows[-1][place] for place, _ in key]
+        rows = list(read(sql, table, f"({names}) > ({marks}) {in_order}", *last))
 
 
 def columns_of(book: str, entry: Entry) -> tuple[object, ...]:

@@ -8,7 +8,7 @@ What must always hold: it has nothing that the SQLite file had not synced. If it
 
 import os
 import zlib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from copy import deepcopy
 from pathlib import Path
@@ -18,6 +18,7 @@ import msgspec
 
 from relay.durable import replacing
 from relay.gateway.accounts.database import FILE, Database, sync
+from relay.gateway.accounts.holders import covers
 from relay.gateway.accounts.pages import Books, Page
 
 SPARE_FILE = "usage.spare"
@@ -49,31 +50,36 @@ class Spare:
                 yield page
 
     def is_ahead_of(self, database: Database) -> bool:
-        theirs = database.versions()
-        return any(theirs.get(book, 0) < version for book, version in self._books.versions.items())
+        return not covers(database.versions(), self._books.versions)
 
     def follow(self, database: Database) -> None:
         size_bytes = self._path.stat().st_size if self._path.exists() else None
         most_bytes = (self._folder / FILE).stat().st_size + SLACK_BYTES
         if size_bytes != self._sound_bytes or self._sound_bytes > most_bytes:
-            database.check()  # Or the one sound copy might be replaced.
-            for left in self._folder.glob("*.partial"):
-                left.unlink()
-            with replacing(self._path) as file:
-                books, size_bytes = self._append(file, database, Books({})), file.tell()
-            self._books, self._sound_bytes = books, size_bytes
-        elif not self._books.covers(database.books()):
+            self.rewrite(database)
+        elif not covers(self._books.versions, database.versions()):
             with self._path.open("ab") as file:
                 books = self._append(file, database, self._books)
                 file.flush()
                 os.fsync(file.fileno())
                 self._books, self._sound_bytes = books, file.tell()
 
-    def _append(self, file: IO[bytes], database: Database, books: Books) -> Books:
+    def rewrite(self, database: Database, without: Collection[str] = ()) -> None:
+        database.check()  # Or the one sound copy might be replaced.
+        for left in self._folder.glob("*.partial"):
+            left.unlink()
+        with replacing(self._path) as file:
+            books, size_bytes = self._append(file, database, Books({}), without), file.tell()
+        self._books, self._sound_bytes = books, size_bytes
+
+    def _append(
+        self, file: IO[bytes], database: Database, books: Books, without: Collection[str] = ()
+    ) -> Books:
         """Returns what the file then has."""
-        wanted, books = database.books(), deepcopy(books)
-        while not books.covers(wanted):
-            pages = database.pages_for(books)
+        wanted = {book: version for book, version in database.versions().items() if book not in without}
+        books = deepcopy(books)
+        while not covers(books.versions, wanted):
+            pages = database.pages_after({book: books.versions.get(book, 0) for book in wanted})
             sync(self._folder)
             for page in pages:
                 packed = zlib.compress(msgspec.msgpack.encode(page), level=1)

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import structlog
 from msgspec.structs import replace
 
+from relay.control.joining.roster import machine_of
 from relay.control.joining.tenants import Tenant
 from relay.gateway.accounts.book import RETRY_S, Book
 from relay.gateway.accounts.records import Part, RequestRecord
@@ -115,7 +116,7 @@ class MeteredStream:
 
 class Accounts:
     def __init__(self, gateway: str, folder: Path) -> None:
-        self._gateway, self.book = gateway, Book(folder)
+        self._gateway, self.book = gateway, Book(folder, machine_of(gateway))
         self._spans: Spans | None = None
         self._tabs: dict[str, Tab] = {}  # By serial.
         self._day, self._users = datetime.now(UTC).date(), set[str]()
