@@ -114,6 +114,12 @@ class HollowCluster:
         serving = sum(ring.state == "serving" for ring in status.rings)
         return serving, len({node.name for node in status.nodes if node.role in ("stage", "spare")})
 
+    def lapses(self) -> int:
+        """Of workers' and cores' leases, so far."""
+        logs = [folder.with_suffix(".log") for folder in self.hosts]
+        logs += [each.folder.logs / "gateway.log" for each in self.gateways]
+        return sum(log.read_text().count("lease lapsed") for log in logs)
+
     def prepare_loss(self, what: Loss) -> Callable[[], Lost]:
         """Choosing takes a moment, so it is done beforehand."""
         workers = [node for node in self.gateways[0].nodes().values() if node.role != "gateway"]

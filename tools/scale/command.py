@@ -95,6 +95,26 @@ def squeeze(
 
 
 @scale.command()
+def churn(
+    gateways: Annotated[int, Option(min=3, max=100)] = 7,
+    share: Annotated[float, Option(min=0.05, max=1, help="Of a processor, for each agent.")] = 0.3,
+    requests: Annotated[int, Option(min=100, help="In all the books together.")] = 143_000,
+    seconds: Annotated[int, Option(min=10, help="For which the agents are held back and watched.")] = 120,
+    state_dir: StateDir = None,
+    node_port: FirstPort = FIRST_PORT,
+) -> None:
+    """Have busy gateways copy and add up usage. Exits 1 if etcd fails, a total is wrong or a log is long."""
+    from tools.scale.churn import Churn
+    from tools.scale.cluster import HollowCluster, Layout
+
+    with ExitStack() as stack:
+        cluster = HollowCluster(_new_folder(state_dir, stack), Layout.of(2, gateways), stack)
+        figures = Churn(cluster, partial(_tell, time.monotonic())).run(node_port, share, requests, seconds)
+    typer.echo(json.dumps(figures._asdict()))
+    raise typer.Exit(not figures.has_passed)
+
+
+@scale.command()
 @with_groups
 def machines(
     token: Annotated[

@@ -47,13 +47,13 @@ def run_squeeze(
     await_forming(cluster, tell)
     load = Load(cluster, Traffic(streams=STREAMS, seconds=seconds + WATCH_S, ramp_s=CALM_S), Pace())
     sleep_until(load.steady.start)
-    lapsed = before = _lapses(cluster)
+    lapsed = before = cluster.lapses()
     tell(f"Squeezing the gateways for {seconds} s; {before} leases have lapsed so far")
     _squeeze(cluster, cores.gateways, seconds)
     ended_s, whole_after_s = time.monotonic(), 0
     while time.monotonic() < ended_s + WATCH_S:
         time.sleep(LOOK_EVERY_S)
-        (rings, workers), earlier, lapsed = cluster.progress(), lapsed, _lapses(cluster)
+        (rings, workers), earlier, lapsed = cluster.progress(), lapsed, cluster.lapses()
         tell(f"{workers} workers are registered, {rings} rings serve, and {lapsed - before} leases lapsed")
         if (rings, workers, lapsed) != (cluster.layout.rings, cluster.layout.workers, earlier):
             whole_after_s = round(time.monotonic() - ended_s)
@@ -74,7 +74,3 @@ def _pin(pid: int, cores: list[int]) -> None:
         with suppress(psutil.Error, ProcessLookupError):
             for thread in process.threads():
                 os.sched_setaffinity(thread.id, cores)
-
-
-def _lapses(cluster: HollowCluster) -> int:
-    return sum(folder.with_suffix(".log").read_text().count("lease lapsed") for folder in cluster.hosts)

@@ -1,0 +1,170 @@
+"""Gateways with little processor time have many requests to copy and to add up. Does etcd go on answering?
+
+Each agent is held to a share of a processor, so that a few gateways are as busy as many would be. Then each
+is given a book that the others lack, and all are asked for the cluster's usage at once.
+"""
+
+import os
+import secrets
+import signal
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+from random import Random
+from typing import NamedTuple
+
+import msgspec
+import psutil
+
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.client import NoAnswerError, Registrars
+from relay.gateway.accounts import write_log
+from relay.gateway.accounts.database import FILE, Database
+from relay.gateway.accounts.holders import COPIES, new_book
+from relay.gateway.accounts.totals import LINE, Counts, Heading, Row, Usage, day_of
+from tools.machines import Machine
+from tools.scale.cluster import HollowCluster
+from tools.scale.options import Pace
+from tools.scale.run import await_forming
+
+TENANTS, ROWS_A_VERSION = 10_000, 20
+HELD_BEFORE_S, LOOK_EVERY_S = 20, 10
+READ_TIMEOUT_S = 3.0
+READ_OF_ETCD = b'{"key":"cmVsYXkvcGxhbm5lcg=="}'
+THROTTLE_EVERY_S, MOST_CREDIT_S = 0.01, 0.02
+
+
+class ChurnFigures(NamedTuple):
+    reads: int = 0  # Of etcd, through each gateway.
+    failed_reads: int = 0
+    lapsed: int = 0
+    wrong_totals: int = 0  # Or refused. Each gateway is asked at the start, and again at the end.
+    misplaced_books: int = 0  # At the end, those that are not whole on exactly three gateways.
+    most_log_mb: int = 0
+    most_agent_mb: int = 0
+
+    @property
+    def has_passed(self) -> bool:
+        faults = self.failed_reads + self.lapsed + self.wrong_totals + self.misplaced_books
+        return not faults and self.most_log_mb <= write_log.MAX_BYTES >> 20
+
+
+class Churn:
+    def __init__(self, cluster: HollowCluster, tell: Callable[[str], None]) -> None:
+        self._cluster, self._tell = cluster, tell
+        self._reads: list[bool] = []
+        self._log_bytes = self._agent_bytes = 0
+        self._books: dict[str, int] = {}  # With their versions.
+        self._requests = Counter[str]()  # By tenant.
+
+    def run(self, first_port: int, share: float, requests: int, seconds: int) -> ChurnFigures:
+        cluster, gateways = self._cluster, self._cluster.gateways
+        cluster.start_gateways(TENANTS, ["--front-processes=1"])
+        cluster.start_workers(Pace(), first_port)
+        await_forming(cluster, self._tell)
+        lapsed_before = cluster.lapses()
+        with ThreadPoolExecutor(len(gateways)) as threads:
+            with _held_to(share, [each.process.pid for each in gateways]):
+                self._watch(f"Each agent is held to {share} of a processor", HELD_BEFORE_S)
+                for gateway in gateways:
+                    self._write_book(gateway, requests // len(gateways))
+                first_totals = threads.map(self._is_exact, gateways)
+                self._watch(f"The books have {self._requests.total():,} requests", seconds)
+            totals = [*first_totals, *map(self._is_exact, gateways)]
+        return ChurnFigures(
+            len(self._reads),
+            self._reads.count(False),
+            cluster.lapses() - lapsed_before,
+            totals.count(False),
+            self._misplaced_books(),
+            self._log_bytes >> 20,
+            self._agent_bytes >> 20,
+        )
+
+    def _write_book(self, gateway: Machine, requests: int) -> None:
+        """Each request keeps a line, as if it had moved between cores. No other kind costs as much."""
+        rng, day, book = Random(gateway.name), day_of(time.time()), new_book(gateway.name)
+        entries = []
+        for number in range(requests):
+            heading = Heading(day, f"t{rng.randrange(TENANTS)}", "toy")
+            row = Row(heading, Counts(1, 500, 0, 500), LINE + secrets.token_hex(12), is_final=True)
+            entries.append((1 + number // ROWS_A_VERSION, row))
+            self._requests[heading.tenant] += 1
+        with closing(Database(gateway.folder.accounts)) as database:
+            self._books[book] = database.write(book, 0, entries[-1][0], entries, {})
+
+    def _is_exact(self, gateway: Machine) -> bool:
+        began_s, done = time.monotonic(), gateway.operate("usage", "--json", "--strict")
+        self._tell(f"{gateway.name} took {time.monotonic() - began_s:.1f} s for usage {done.stderr}".strip())
+        due = [Usage(tenant, "toy", n, 500 * n, 0, 500 * n) for tenant, n in sorted(self._requests.items())]
+        return not done.returncode and msgspec.json.decode(done.stdout, type=list[Usage]) == due
+
+    def _misplaced_books(self) -> int:
+        copies = Counter[tuple[str, int]]()
+        for gateway in self._cluster.gateways:
+            with closing(Database(gateway.folder.accounts)) as database:
+                copies.update(database.versions().items())
+        return sum(copies[each] != COPIES for each in self._books.items())
+
+    def _watch(self, what: str, seconds: int) -> None:
+        self._tell(what)
+        worker = StateFolder(next(iter(self._cluster.hosts)) / "0").worker
+        addresses = worker.gateways()
+        with closing(Registrars(worker, READ_TIMEOUT_S)) as registrars, ThreadPoolExecutor() as threads:
+            for _ in range(seconds // LOOK_EVERY_S):
+                reads = threads.map(lambda address: _can_read_etcd(registrars, address), addresses)
+                for _ in range(LOOK_EVERY_S):
+                    time.sleep(1)
+                    self._note_sizes()
+                self._reads += (answered := list(reads))
+                self._tell(f"etcd answers through {sum(answered)} of {len(answered)} gateways")
+
+    def _note_sizes(self) -> None:
+        for gateway in self._cluster.gateways:
+            self._log_bytes = max(self._log_bytes, write_log.size_of(gateway.folder.accounts / FILE))
+            self._agent_bytes = max(self._agent_bytes, psutil.Process(gateway.process.pid).memory_info().rss)
+
+
+def _can_read_etcd(registrars: Registrars, address: str) -> bool:
+    """A lease cannot lapse while etcd has no leader, so lapses alone would miss that."""
+    with suppress(NoAnswerError):
+        return bool(registrars.send(address, "v3/kv/range", READ_OF_ETCD))
+    return False
+
+
+@contextmanager
+def _held_to(share: float, pids: Sequence[int]) -> Iterator[None]:
+    has_ended = threading.Event()
+    thread = threading.Thread(target=_throttle, args=(share, pids, has_ended))
+    thread.start()
+    try:
+        yield
+    finally:
+        has_ended.set()
+        thread.join()
+
+
+def _throttle(share: float, pids: Sequence[int], has_ended: threading.Event) -> None:
+    """Each process earns `share` of the time that passes, and is stopped while it has used more."""
+    credit_s, used_s, last_s = dict.fromkeys(pids, 0.0), {pid: _used_s(pid) for pid in pids}, time.monotonic()
+    try:
+        while not has_ended.wait(THROTTLE_EVERY_S):
+            passed_s, last_s = time.monotonic() - last_s, time.monotonic()
+            for pid in pids:
+                before_s, was_stopped, used_s[pid] = used_s[pid], credit_s[pid] < 0, _used_s(pid)
+                earned_s = share * passed_s - (used_s[pid] - before_s)
+                credit_s[pid] = min(credit_s[pid] + earned_s, MOST_CREDIT_S)
+                if (credit_s[pid] < 0) != was_stopped:
+                    os.kill(pid, signal.SIGCONT if was_stopped else signal.SIGSTOP)
+    finally:
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+def _used_s(pid: int) -> float:
+    """By Linux's clock of that process, which is far finer than the ticks in /proc."""
+    return time.clock_gettime(~pid << 3 | 2)
