@@ -35,9 +35,10 @@ from relay.control.joining.keyring import (
     id_of,
 )
 from relay.control.joining.messages import ROSTER, Sealed
-from relay.control.joining.migration import StoredKeys
 from relay.control.joining.roster import Gateway, Roster, rumour_of
 from relay.errors import UserError
+from relay.migrations.sealed import unseal
+from relay.migrations.stored_keys import StoredKeys
 
 GATEWAYS, WORKERS = tuple(f"g-{each}" for each in "abcdefg"), ("w-a", "w-b", "w-c")
 STEPS = 70
@@ -116,8 +117,11 @@ class Inherited(NamedTuple):
         return f"the older version's {id_of(self.subject)} of {self.tenant}"
 
     def is_in(self, known: Knowledge) -> bool:
-        ours, last = known.keys.shard(self.subject).old, self.last.old
-        return ours.texts >= last.texts and ours.records.get(self.subject) == last.records.get(self.subject)
+        key, ours, last = self.subject, known.keys.shard(self.subject), self.last
+        if key in last.revoked:
+            return key in ours.revoked
+        has_its_record = key not in last.issued or ours.issued.get(key) == last.issued[key]
+        return ours.lists.found >= last.lists.found and has_its_record
 
 
 @dataclass(frozen=True)
@@ -130,7 +134,7 @@ class Disk:
     @cached_property
     def knowledge(self) -> Knowledge:
         if self.parts:
-            return Knowledge(*sealing.unseal(self.parts, SECRET)[:2])
+            return Knowledge(*unseal(self.parts, SECRET)[:2])
         return Knowledge(
             self.roster, self.keys.merge(self.old_keys.converted().shards if self.old_keys else {})
         )
@@ -185,6 +189,7 @@ class History:
         self._tenants: dict[str, set[str]] = {}  # That the operator has given each key, by its digest.
         self._unwanted: set[str] = set()  # Keys that they have tried to revoke.
         self._deleted: set[str] = set()  # Under the older version.
+        self._once_deleted: set[str] = set()  # In any copy of that time. Such a key may end, though in use.
         self._tokens: dict[str, Roster] = {}  # The gateways that each names.
         self._is_ending = False
         self._machines: dict[str, Machine] = {}
@@ -216,6 +221,8 @@ class History:
             self._tenants[digest] = {"a", "b", id_of(digest)}
             self._confirm(Inherited(digest, past.live.get(digest), last.shard(digest)))
         self._deleted = set(past.deleted)
+        copies = (msgspec.convert(each, StoredKeys) for each in past.copies)
+        self._once_deleted = {key for each in copies for key in _deleted_in(each)}
         self._note_holders()
         self._now += 1
 
@@ -273,6 +280,8 @@ class History:
     def _migrate(self, gateway: Machine, stored: StoredKeys) -> None:
         held = [change for change in self._confirmed if change.is_in(gateway.disk.knowledge)]
         gateway.memory = gateway.disk = Disk(gateway.disk.roster, self._rules.convert(stored))
+        if not all(key in gateway.keys.shard(key).revoked for key in _deleted_in(stored)):
+            raise BrokenPromiseError(f"{gateway.name} left a deletion that a later copy could undo")
         if lost := [change for change in held if not self._obeys(gateway, change)]:
             raise BrokenPromiseError(f"{gateway.name} lost {lost} in its migration")
 
@@ -333,14 +342,14 @@ class History:
 
     def _hear_worker(self, gateway: Machine, name: str, shown: dict[str, Sealed]) -> dict[str, Sealed]:
         has_content = any(part.content for part in shown.values()) and self._rules.are_workers_witnesses
-        roster, keys, is_old = sealing.unseal(shown if has_content else {}, SECRET)
-        self._learn(gateway, gateway.roster, gateway.keys.from_worker(keys).shards)
+        roster, keys, has_keys = unseal(shown if has_content else {}, SECRET)
+        self._learn(gateway, gateway.roster, keys.shards)
         is_all, before = _seal(gateway).covers(shown), gateway.roster
         self._learn(gateway, roster.merge(Roster(machines={name: ""})))
         gateway.rule.on_hearsay(before, gateway.roster)
         if is_all:
             gateway.rule.on_worker(name)
-        return _seal(gateway).answer(shown, is_old=is_old)
+        return _seal(gateway).answer(shown, roster_has_keys=has_keys)
 
     def _round(self) -> None:
         self._now, self._rounds = self._now + 1, self._rounds + 1
@@ -406,7 +415,7 @@ class History:
         if joiner.is_gateway:
             self._exchange(joiner, gateway)
         else:
-            answer = _seal(gateway).answer({}, is_old=False)
+            answer = _seal(gateway).answer({}, roster_has_keys=False)
             joiner.disk = joiner.memory = Disk(parts=sealing.after_answer({}, {}, answer))
 
     def _new_key(self, tenant: str) -> str:
@@ -602,16 +611,18 @@ class History:
             if key in self._deleted:
                 return not look_up(gateway.keys, key, {key: "a"})
             taken, shard = gateway.keys.look_up(key), gateway.keys.shard(key)
-            is_overruled = key in shard.issued or (key in self._unwanted and not taken)
+            is_imported = key in shard.issued and not shard.issued[key].revision
+            may_end = key in self._unwanted or (key in self._once_deleted and key in shard.revoked)
+            is_overruled = is_imported or (may_end and not taken)
             return is_overruled or (taken.tenant if taken else None) == change.tenant
         if change.kind == "ended":
-            return key in gateway.keys.shard(key).refused and not look_up(gateway.keys, key, gateway.file)
+            return key in gateway.keys.shard(key).revoked and not look_up(gateway.keys, key, gateway.file)
         if change.kind == "issued":
             is_inherited = (
                 len(self._tenants[key]) > 1
             )  # A copy from before the upgrade may say it is deleted.
             may_be_refused = key in self._unwanted or (
-                is_inherited and key in gateway.keys.shard(key).refused
+                is_inherited and key in gateway.keys.shard(key).revoked
             )
             return may_be_refused or bool(look_up(gateway.keys, key, None))
         return change.is_in(gateway.memory.knowledge)
@@ -669,6 +680,11 @@ class History:
                 key for key, each in gateway.keys.in_use() if each.tenant not in self._tenants[key]
             ]:
                 raise BrokenPromiseError(f"{gateway.name} takes {strays} for a tenant that nobody gave them")
+
+
+def _deleted_in(stored: StoredKeys) -> set[str]:
+    """Deleted keys have no secret there. Nor have those that only a gateway's own file brought back."""
+    return {key for key, each in stored.records.items() if each.generation > 1 and not each.secret}
 
 
 def _differing(ours: Keyring, theirs: Keyring) -> dict[str, Shard]:

@@ -19,7 +19,10 @@ from relay.durable import make_folder, replacing, sync_folder
 from relay.errors import UserError
 
 LOOK_EVERY_S = 0.25
-MARK, LOCK, FETCHED = "made-by-relay", "lock", "files"
+MARK, LOCK, FETCHED = "made-by-relay", "in-use", "files"
+BARRIER = "lock"  # An empty folder, which stops the builds that check no format. See `migrations`.
+# Of a state folder. A build that raises it writes the number into MARK before it converts anything.
+FORMAT = 1
 _PART = r"(?!\.\.?(/|\Z))[^/\x00-\x1f]+"
 NAME_PATTERN = rf"\A{_PART}(/{_PART})*\Z"  # A relative path with no `.`, `..` or control character.
 _EARLIER_MARKS = ("tls/worker/node-key.pem", "tls/etcd/node-key.pem")  # Of `serve` and `join`, and of `up`.
@@ -149,6 +152,15 @@ def adopt(state_dir: Path) -> None:
         raise UserError(f"{state_dir} holds files that are not Relay's; give --state-dir an empty folder")
     state_dir.mkdir(parents=True, exist_ok=True)
     (state_dir / MARK).touch()
+    stated = (state_dir / MARK).read_bytes().strip()
+    if stated.isdigit() and int(stated) > FORMAT:
+        raise UserError(f"a later version of Relay has converted {state_dir}; install that version again")
+
+
+def last_claimed_s(state_dir: Path) -> float:
+    """0 if this build never has."""
+    lock = state_dir / LOCK
+    return lock.stat().st_mtime if lock.exists() else 0.0
 
 
 @contextmanager
@@ -177,5 +189,6 @@ def claimed(state_dir: Path) -> Iterator[Path]:
                 with suppress(OSError):
                     (state_dir / LOCK).unlink()
                     (state_dir / MARK).unlink()
+                    shutil.rmtree(state_dir / BARRIER, ignore_errors=True)
                     if is_new:
                         state_dir.rmdir()

@@ -11,13 +11,15 @@ from relay.control import keys, wire
 from relay.transport.frames import header
 from relay.transport.tcp import split_address
 from relay.transport.tls import Credentials
+from tests.agent.machines import OUR_VERSION
 from tests.gateway.readings import TIMEOUT_S
 from tools.machines import Machine
 
 
 def ask(credentials: Credentials, path: str, body: object) -> httpx.Response:
     url, content = f"{credentials.registrar_urls()[0]}/{path}", msgspec.json.encode(body)
-    return httpx.post(url, content=content, verify=credentials.registrar_context(), trust_env=False)
+    context = credentials.registrar_context()
+    return httpx.post(url, content=content, headers=OUR_VERSION, verify=context, trust_env=False)
 
 
 def entry(credentials: Credentials, key: bytes) -> tuple[bytes, int]:

@@ -16,10 +16,13 @@ from experiments.own_etcd import Etcd
 from relay.agent.etcd_connection import pool_prefix, prefix_of, with_edition
 from relay.cli import build_app
 from relay.control.joining.keyring import digest_of, id_of
+from relay.control.protocols import PROTOCOLS_HEADER, SPOKEN
 from relay.processes import wait_until
 from relay.transport.tls import Credentials
 from tests.processes import has_ended
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
+
+OUR_VERSION = {PROTOCOLS_HEADER: str(SPOKEN)}  # As an agent calls a registrar.
 
 
 def voters(machine: Machine) -> dict[str, int]:
@@ -91,7 +94,9 @@ def machines(tmp_path: Path) -> Iterator[Machines]:
 def ask(gateway: Machine, caller: Credentials, path: str) -> int | None:
     url = f"https://{gateway.folder.gateway.gateways()[0]}/{path}"
     try:
-        return httpx.get(url, verify=caller.registrar_context(), trust_env=False).status_code
+        return httpx.get(
+            url, headers=OUR_VERSION, verify=caller.registrar_context(), trust_env=False
+        ).status_code
     except httpx.TransportError:
         return None
 

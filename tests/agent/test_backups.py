@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from relay.agent.witness import sealed_parts
-from relay.control.joining.sealing import unseal
+from relay.migrations.sealed import unseal
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.transport.certificates import Authority
 from tests.agent.changing import NO_WORKER, SIBLING, change, serves

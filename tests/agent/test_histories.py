@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.keyring import Keyring, Shard
-from relay.control.joining.migration import StoredKeys
 from relay.control.joining.roster import Roster
+from relay.migrations.stored_keys import StoredKeys
 from tools.histories import Rules, failure_of
 
 pytestmark = pytest.mark.long
@@ -38,11 +38,8 @@ class BelievesItIsAlone(CatchUp):
         return super().problem(roster) if len(roster.current_gateways) > 1 else None
 
 
-def makes_tombstones_of_deletions(stored: StoredKeys) -> Keyring:
-    keys = stored.converted()
-    return keys.merge(
-        Keyring.of(revoked=[key for each in keys.shards.values() for key in each.refused]).shards
-    )
+def revokes_keys_that_are_in_use(stored: StoredKeys) -> Keyring:
+    return stored.converted().merge(Keyring.of(revoked=stored.records).shards)
 
 
 def forgets_deletions(stored: StoredKeys) -> Keyring:
@@ -64,7 +61,7 @@ def believes_its_own_file(keys: Keyring, digest: str, own_file: Mapping[str, str
     [
         Rules(catch_up=BelievesOneOther),
         Rules(catch_up=BelievesItIsAlone),
-        Rules(convert=makes_tombstones_of_deletions),
+        Rules(convert=revokes_keys_that_are_in_use),
         Rules(convert=forgets_deletions),
         Rules(merge_keys=prefers_the_others_shards),
         Rules(covers=lambda *_: True),

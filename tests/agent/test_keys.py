@@ -112,8 +112,8 @@ def test_a_gateway_on_loopback_demands_a_key_once_another_has_a_file(
     assert revoke_key(first, "sk-second-0123456789").returncode == 0
     machines.wait_until(lambda: status_for(second, "sk-second-0123456789") == 401)
 
-    second.folder.old_api_keys.write_text("sk-stray-0123456789 eve\n")
-    machines.wait_until(lambda: second.has_said(f"relay keys import {second.folder.old_api_keys}"))
+    (stray := second.folder.path / "api-keys").write_text("sk-stray-0123456789 eve\n")
+    machines.wait_until(lambda: second.has_said(f"relay keys import {stray}"))
     assert status_for(second, "sk-stray-0123456789") == 401
     assert file.read_text() == text
 

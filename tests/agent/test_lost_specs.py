@@ -4,14 +4,11 @@ import asyncio
 import shutil
 from itertools import count
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from relay.agent.lost_specs import LostSpecs
-from relay.control.joining.messages import ROSTER, HandedBack
-from relay.control.joining.roster import Roster
-from relay.control.joining.sealing import SealedCopy, decrypt, unseal
+from relay.control.joining.messages import HandedBack
 from tests.agent.operations import Site, add_unused_shard, write_template
 from tests.agent.operations import site as site
 
@@ -92,18 +89,3 @@ def test_a_search_that_takes_long_is_seldom_repeated(site: Site) -> None:
     assert not site.first.files.replicas
     look(lost, 1000)
     assert site.state["model"] == "b"
-
-
-def test_a_gateway_that_goes_back_to_0_5_learns_from_workers_of_no_pool_that_it_lacks(site: Site) -> None:
-    """That release reads a sealed roster as a `Roster`, and serves nothing if it names such a pool."""
-    site.serve()
-    backup = site.first.roster
-    site.do(site.first.set(kv_disk_gb=3, stall_s=50))
-    roster = site.sealed.merge(Roster(removed=frozenset({"w-5"})))
-    parts = SealedCopy(roster, site.first.folder.keys, b"secret").answer({}, is_old=False)
-
-    known = backup.merge(msgspec.json.decode(decrypt(ROSTER, parts[ROSTER].content, b"secret"), type=Roster))
-
-    assert known.catalog.pools == backup.catalog.pools
-    assert known.removed == {"w-5"} and known.catalog.settings.options.stall_s == 50
-    assert unseal(parts, b"secret").roster == roster

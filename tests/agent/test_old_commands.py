@@ -14,11 +14,7 @@ from relay.agent.model_files import ModelFiles
 from relay.agent.serve_command import ServeCommand
 from relay.agent.serve_plan import Plan, Planner
 from relay.agent.state_folder import StateFolder
-from relay.control.changes import precedence
-from relay.control.joining.catalog import Catalog
 from relay.control.joining.messages import Layout
-from relay.control.joining.roster import Roster
-from relay.control.joining.settings import LONG_AGO
 from relay.model.checkpoint import TOY
 from relay.options import ServingOptions
 from relay.terminal import Notes
@@ -46,25 +42,14 @@ def test_the_same_command_changes_nothing(folder: StateFolder) -> None:
     assert catalog.pools == folder.roster.catalog.pools and catalog.settings.options.max_queue_s == 10
 
 
-def test_nor_does_it_with_notes_from_an_upgrade_that_was_taken_back(folder: StateFolder) -> None:
-    """Relay 0.5 passes them on, and adds none for the flags that it is given."""
-    notes = precedence.seen({"model": str(TOY), "max_queue_s": 100.0, "kv_disk_gb": 4.0}, LONG_AGO)
-    folder.save_roster(folder.roster.merge(Roster(catalog=Catalog(settings=notes))))
-
-    catalog = plan(folder).catalog
-
-    assert catalog.pools == folder.roster.catalog.pools and catalog.settings.options.max_queue_s == 10
+def test_a_flag_that_changes_with_the_upgrade_sets_only_itself(folder: StateFolder) -> None:
+    assert plan(folder, speculation="off").replica.spec.options == {"speculation": "off", "kv_disk_gb": 0}
     assert plan(folder, kv_disk_gb=7.0).replica.spec.options == {"kv_disk_gb": 7}
     assert plan(folder, max_queue_s=50.0).catalog.settings.options.max_queue_s == 50
 
 
-def test_a_flag_that_changes_with_the_upgrade_sets_only_itself(folder: StateFolder) -> None:
-    assert plan(folder, speculation="off").replica.spec.options == {"speculation": "off", "kv_disk_gb": 0}
-    assert plan(folder, kv_disk_gb=7.0).replica.spec.options == {"kv_disk_gb": 7}
-
-
 def test_on_a_disk_that_cannot_tell_what_has_changed_no_flag_has(folder: StateFolder) -> None:
-    folder.served.unlink()
+    (folder.path / "replica.json").unlink()
 
     assert plan(folder, kv_disk_gb=7.0).catalog.pools == folder.roster.catalog.pools
 

@@ -11,7 +11,7 @@ import pytest
 from relay.agent.witness import sealed_parts
 from relay.control.joining.keyring import digest_of
 from relay.control.joining.roster import Gateway, Roster
-from relay.control.joining.sealing import unseal
+from relay.migrations.sealed import unseal
 from relay.transport.certificates import Authority
 from tests.agent.machines import ask, import_keys, power_off, revoke_key, status_for
 from tests.agent.machines import machines as machines

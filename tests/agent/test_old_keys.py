@@ -12,14 +12,16 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from relay.agent.first_keys import gather_keys, make_first_keys, migrate
+from relay.agent.first_keys import gather_keys, make_first_keys
 from relay.agent.state_folder import StateFolder
 from relay.agent.witness import sealed_parts
 from relay.control.joining import sealing
 from relay.control.joining.keyring import Keyring, digest_of, id_of
-from relay.control.joining.messages import ROSTER
-from relay.control.joining.migration import StoredKey, StoredKeys
+from relay.control.joining.messages import ROSTER, Sealed
 from relay.control.joining.roster import Roster
+from relay.migrations.folder import migrate
+from relay.migrations.sealed import unseal
+from relay.migrations.stored_keys import StoredKey, StoredKeys
 from relay.options import ApiOptions
 
 FOLDERS = Path(__file__).with_name("old_folders")
@@ -40,7 +42,7 @@ def copied(version: str, name: str, to: Path) -> StateFolder:
 def migrated(folder: StateFolder, own_file: Path | None = None) -> str:
     """Returns what was said."""
     said: list[str] = []
-    migrate(folder, own_file, said.append)
+    migrate(folder.path, own_file, said.append)
     return "\n".join(said)
 
 
@@ -56,7 +58,7 @@ def text_of(stamp: int, *names: str) -> Keyring:
 @both_versions
 def test_a_folder_opens_whole_with_no_key_left_in_the_clear(version: str, tmp_path: Path) -> None:
     folder = copied(version, "first", tmp_path)
-    before, text = folder.roster, folder.old_api_keys.read_text()
+    before, text = folder.roster, (folder.path / "api-keys").read_text()
 
     said = migrated(folder)
 
@@ -68,9 +70,9 @@ def test_a_folder_opens_whole_with_no_key_left_in_the_clear(version: str, tmp_pa
     assert migrated(folder) == ""
 
 
-@both_versions
-def test_a_key_that_was_brought_back_survives_a_copy_that_says_it_is_deleted(
-    version: str, tmp_path: Path
+@pytest.mark.parametrize(("version", "in_use"), [("0.3", IN_USE), ("0.4", IN_USE - {"returned"})])
+def test_copies_agree_in_any_order_and_a_deletion_that_one_has_recorded_is_for_ever(
+    version: str, in_use: set[str], tmp_path: Path
 ) -> None:
     folders = [copied(version, name, tmp_path) for name in ("first", "second", "second-earlier")]
     for folder in folders:
@@ -78,7 +80,38 @@ def test_a_key_that_was_brought_back_survives_a_copy_that_says_it_is_deleted(
     assert tenants(folders[-1].keys) == {"kept"}
 
     for order in itertools.permutations(folder.keys for folder in folders):
-        assert tenants(reduce(lambda ours, theirs: ours.merge(theirs.shards), order)) == IN_USE
+        assert tenants(reduce(lambda ours, theirs: ours.merge(theirs.shards), order)) == in_use
+
+
+def record_of(generation: int, revision: int = 1, tenant: str = "acme") -> Keyring:
+    record = StoredKey(generation, revision, tenant, key_of("acme") if generation % 2 else "")
+    return StoredKeys(records={digest_of(key_of("acme")): record}).converted()
+
+
+def test_a_key_that_was_deleted_at_the_upgrade_stays_so_whatever_copy_of_0_4_turns_up() -> None:
+    assert tenants(record_of(3)) == {"acme"}
+    assert tenants(record_of(2).merge(record_of(3).shards)) == set()
+
+
+def test_a_key_has_the_last_tenant_that_0_4_gave_it() -> None:
+    earlier, later = record_of(1, 1, "zed"), record_of(1, 2)
+
+    assert tenants(earlier.merge(later.shards)) == tenants(later.merge(earlier.shards)) == {"acme"}
+
+
+def test_the_records_of_0_4_in_a_shard_of_0_5_or_0_6_become_issues_and_revocations(tmp_path: Path) -> None:
+    folder, (kept, deleted) = StateFolder(tmp_path), (digest_of(key_of(each)) for each in ("kept", "deleted"))
+    stored = {kept: [1, 1, "kept", True], deleted: [2, 1, "", False]}
+    shards = {key[:2]: msgspec.json.encode({"old": {"records": {key: x}}}) for key, x in stored.items()}
+    folder.keys_folder.mkdir()
+    for name, content in shards.items():
+        (folder.keys_folder / f"{name}.json").write_bytes(content)
+    on_a_worker = {name: Sealed(b"", sealing.encrypt(name, each, b"secret")) for name, each in shards.items()}
+
+    migrated(folder)
+
+    assert tenants(folder.keys) == {"kept"} and folder.keys.shard(deleted).revoked == {deleted}
+    assert unseal(on_a_worker, b"secret").keys == folder.keys
 
 
 def test_no_file_brings_back_a_key_that_was_deleted_under_0_4(tmp_path: Path) -> None:
@@ -103,7 +136,9 @@ def test_a_backup_in_the_old_files_place_changes_nothing_and_the_commands_are_na
     version: str, tmp_path: Path
 ) -> None:
     folder = copied(version, "second", tmp_path)
-    folder.old_api_keys.write_text(f"{key_of('kept')} kept\n{key_of('returned')} returned\nsk-leaked eve\n")
+    (folder.path / "api-keys").write_text(
+        f"{key_of('kept')} kept\n{key_of('returned')} returned\nsk-leaked eve\n"
+    )
 
     said = migrated(folder)
 
@@ -128,21 +163,21 @@ def test_a_migration_that_was_cut_short_is_run_again(version: str, tmp_path: Pat
 def test_the_old_file_stays_if_it_is_the_one_that_api_keys_names(tmp_path: Path) -> None:
     folder = copied("0.4", "second", tmp_path)
 
-    migrated(folder, own_file=folder.old_api_keys)
+    migrated(folder, own_file=(folder.path / "api-keys"))
 
-    assert folder.old_api_keys.exists() and tenants(folder.keys) == IN_USE
+    assert (folder.path / "api-keys").exists() and tenants(folder.keys) == IN_USE
 
 
 def test_a_workers_copy_from_0_4_has_the_keys_and_stays_until_it_has_their_shards() -> None:
     worker = FOLDERS / "0.4" / "worker"
     parts, secret = sealed_parts(StateFolder(worker)), bytes.fromhex((worker / "seal-secret").read_text())
 
-    roster, keys, is_old = sealing.unseal(parts, secret)
+    roster, keys, roster_has_keys = unseal(parts, secret)
 
-    assert tenants(keys) == IN_USE and roster.removed and is_old
+    assert tenants(keys) == IN_USE and roster.removed and roster_has_keys
     few, many = (sealing.SealedCopy(roster, each, secret) for each in (keys, keys.merge(text_of(1).shards)))
-    assert few.answer(parts, is_old=True)[ROSTER].content
-    assert not many.answer(parts, is_old=True)[ROSTER].content
+    assert few.answer(parts, roster_has_keys=True)[ROSTER].content
+    assert not many.answer(parts, roster_has_keys=True)[ROSTER].content
 
 
 def test_remarks_and_lines_that_were_switched_off_are_neither_keys_nor_tenants() -> None:
@@ -190,13 +225,6 @@ def test_the_last_text_of_0_3_counts_though_its_disk_turns_up_after_the_upgrade(
     ours = closed(text_of(2, "leaked"), 5)
 
     assert tenants(ours.merge(text_of(3, "kept").shards)) == {"kept"}
-
-
-def test_a_worker_that_saw_an_abandoned_upgrade_does_not_undo_later_edits_under_0_3() -> None:
-    workers, ours = closed(text_of(2, "leaked"), 5), text_of(6, "kept")
-
-    for gateway in ours, closed(ours, 7):
-        assert tenants(gateway.merge(gateway.from_worker(workers).shards)) == {"kept"}
 
 
 def test_up_keeps_the_keys_that_an_older_version_made_for_it(tmp_path: Path) -> None:

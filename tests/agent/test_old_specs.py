@@ -10,12 +10,12 @@ from pathlib import Path
 import pytest
 
 from relay.agent import model_files
-from relay.agent.old_specs import migrate_record
 from relay.agent.serve_command import ServeCommand
 from relay.agent.serve_plan import Planner
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.messages import Layout
 from relay.control.joining.replica import Replica
+from relay.migrations.folder import migrate
 from relay.model.checkpoint import TOY
 from relay.options import ServingOptions
 from relay.terminal import Terminal
@@ -28,12 +28,13 @@ pytestmark = pytest.mark.parametrize("version", ["0.3", "0.4"])
 
 def migrated(version: str, name: str, to: Path) -> StateFolder:
     folder = StateFolder(shutil.copytree(FOLDERS / version / f"spec-of-{name}", to / name))
-    record = folder.served.read_text().replace('"STATE', f'"{folder.path}').replace('"MODEL', f'"{TOY}')
-    folder.served.write_text(record)
-    if (model := Replica.load(folder.served).path("model/toy")) != TOY:
+    served = folder.path / "replica.json"
+    record = served.read_text().replace('"STATE', f'"{folder.path}').replace('"MODEL', f'"{TOY}')
+    served.write_text(record)
+    if (model := Replica.load(served).path("model/toy")) != TOY:
         shutil.copytree(TOY, model)
     for _ in range(2):
-        migrate_record(folder, is_serve=name == "first")
+        migrate(folder.path, None, print)
     return folder
 
 

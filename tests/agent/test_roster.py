@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 
 from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED, CatchUp
 from relay.control.joining.roster import EtcdChoice, Gateway, Roster
+from relay.migrations.roster import successors_in
 
 words, stamps = st.sampled_from("abc"), st.integers(0, 2)
 rosters = st.builds(
@@ -52,6 +53,8 @@ def test_it_stays_away_when_the_new_one_moves_unless_it_comes_back_itself() -> N
 
 def test_so_does_one_that_gave_way_before_the_upgrade() -> None:
     roster = Roster(gateways={"old": Gateway(1, "here", ""), "new": Gateway(2, "here", "")})
+
+    roster = roster.merge(successors_in(roster))
 
     assert list(after_starts(("new", "there"), roster=roster).current_gateways) == ["new"]
 

@@ -207,6 +207,14 @@ def add_small(site: Site) -> None:
     site.do(site.last.models.add(ServeModel(name="small", model=str(site.model("b")), wait=False)))
 
 
+def forget_notes(site: Site) -> None:
+    """Relay 0.5 made none."""
+    catalog = site.sealed.catalog
+    site.sealed = replace(site.sealed, catalog=replace(catalog, settings=replace(catalog.settings, notes={})))
+    site.first.folder.save_roster(site.sealed)
+    site.first.power_on()
+
+
 @on_one_gateway
 @pytest.mark.parametrize("release", ["0.5", "this"])
 def test_a_model_stays_removed_though_it_had_moved(site: Site, release: str) -> None:
@@ -216,6 +224,7 @@ def test_a_model_stays_removed_though_it_had_moved(site: Site, release: str) -> 
     add_small(site)
     if release == "0.5":
         site.gossip(site.sealed.catalog.advance(first, Phase.REMOVED))
+        forget_notes(site)
     else:
         site.do(site.last.models.remove(NameModel(name=NAME, wait=False)))
 
@@ -226,12 +235,10 @@ def test_a_model_stays_removed_though_it_had_moved(site: Site, release: str) -> 
 
 
 @on_one_gateway
-def test_a_replacement_by_the_last_release_holds_though_a_setting_followed(site: Site) -> None:
+def test_a_replacement_under_0_5_holds_though_a_setting_followed(site: Site) -> None:
     site.serve()
-    notes = site.sealed.catalog.settings
     site.do(site.first.replace(site.model("b")))
-    site.sealed = replace(site.sealed, catalog=replace(site.sealed.catalog, settings=notes))
-    site.first.roster = site.sealed
+    forget_notes(site)
     chosen = site.do(site.first.set(kv_disk_gb=3))
 
     assert site.serve() == chosen

@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from relay.control.joining import key_commands, sealing
 from relay.control.joining.key_commands import CreateKey, ImportedKey, RevokeKeys
+from relay.control.joining.key_lists import KeyList, KeyLists
 from relay.control.joining.keyring import (
     MAX_KEYS,
     MAX_ROUND_TRIPS,
@@ -18,24 +19,20 @@ from relay.control.joining.keyring import (
     id_of,
 )
 from relay.control.joining.messages import ROSTER, Sealed
-from relay.control.joining.old_keys import OldKey, OldKeys, OldText
 from relay.control.joining.roster import Roster
 from relay.errors import UserError
+from relay.migrations.sealed import unseal
 
 SECRET = b"the authority's"
 FIRST, SECOND, THIRD = map(digest_of, ("first", "second", "third"))
 BOTH = Keyring.of({FIRST: Issue(1, "alice"), SECOND: Issue(1, "bob")})
 
 words, numbers = st.sampled_from("abc"), st.integers(0, 2)
-old_keys = st.builds(
-    OldKeys,
-    st.frozensets(st.builds(OldText, numbers, words, st.tuples(st.tuples(words, words)))),
-    numbers,
-    st.dictionaries(words, st.builds(OldKey, numbers, numbers, words, st.booleans())),
+lists = st.builds(
+    KeyLists, st.frozensets(st.builds(KeyList, numbers, words, st.tuples(st.tuples(words, words)))), numbers
 )
-shards = st.builds(
-    Shard, st.dictionaries(words, st.builds(Issue, numbers, words)), st.frozensets(words), old_keys
-)
+issues = st.builds(Issue, numbers, words, revision=numbers)
+shards = st.builds(Shard, st.dictionaries(words, issues), st.frozensets(words), lists)
 
 
 def many(count: int, start: int = 0) -> Keyring:
@@ -47,7 +44,7 @@ def call_gateway(held: dict[str, Sealed], copy: sealing.SealedCopy) -> tuple[dic
     answer, moved_bytes = dict[str, Sealed](), 0
     for _ in range(MAX_ROUND_TRIPS):
         shown = sealing.to_show(held, answer)
-        answer = copy.answer(shown, is_old=False)
+        answer = copy.answer(shown, roster_has_keys=False)
         held = sealing.after_answer(held, shown, answer)
         moved_bytes += sum(len(part.content) for part in (*shown.values(), *answer.values()))
     assert not answer
@@ -84,7 +81,7 @@ def test_one_change_moves_one_shard_in_gossip_and_to_a_worker() -> None:
 
     assert list(after.offer(before.hashes).shards) == [digest_of("7")[:2]]
     assert moved_bytes < all_bytes / 50
-    assert sealing.unseal(held, SECRET).keys == after
+    assert unseal(held, SECRET).keys == after
 
 
 def test_a_worker_can_forge_no_part_and_drops_one_that_cannot_be_opened() -> None:
@@ -92,7 +89,7 @@ def test_a_worker_can_forge_no_part_and_drops_one_that_cannot_be_opened() -> Non
     forged, _ = call_gateway({}, sealing.SealedCopy(Roster(), many(1), b"another's"))
     swapped = {ROSTER: held[FIRST[:2]], SECOND[:2]: held[FIRST[:2]]}
 
-    assert sealing.unseal(forged, SECRET) == sealing.unseal(swapped, SECRET) == (Roster(), Keyring(), False)
+    assert unseal(forged, SECRET) == unseal(swapped, SECRET) == (Roster(), Keyring(), False)
     assert call_gateway(forged, copy)[0].keys() == held.keys()
 
 

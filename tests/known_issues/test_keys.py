@@ -1,20 +1,11 @@
 """Keys that work, or can be found, though they should not."""
 
 from relay.control.joining.keyring import digest_of
-from relay.control.joining.migration import StoredKey, StoredKeys
+from relay.migrations.stored_keys import StoredKeys
 from tests.known_issues.marks import known_issue
 
 KEY = "sk-5d1c7e90ab34f268"
 DIGEST = digest_of(KEY)
-
-
-@known_issue("S410")
-def test_a_key_that_was_deleted_at_the_upgrade_stays_so_whatever_copy_of_0_4_turns_up() -> None:
-    deleted = StoredKeys(records={DIGEST: StoredKey(2)}).converted()
-    upgraded = deleted.merge(deleted.closing(1000).shards)
-    brought_back = StoredKeys(records={DIGEST: StoredKey(3, 1, "acme", KEY)}).converted()
-
-    assert upgraded.merge(brought_back.shards).look_up(DIGEST) is None
 
 
 @known_issue("S410")

@@ -11,7 +11,7 @@ from relay.gateway.protocol.front import Front
 from relay.gateway.protocol.messages import Standing
 from relay.placement.timing import HEARTBEAT_S
 from tests.control.planning import tight_fit
-from tests.control.pool_world import FIRST, TICK_S, World, needs
+from tests.control.pool_world import TICK_S, World, needs
 from tests.gateway.paper_cells import conversation
 from tests.gateway.paper_front import cut_off as cut_off
 from tests.known_issues.marks import known_issue
@@ -42,21 +42,6 @@ def test_a_posting_that_is_recorded_late_does_not_win_a_tie_with_one_that_has_be
     catalog = catalog.merge(catalog.post(["w-3"], other)).merge(catalog.advance([other], Phase.OPEN))
 
     assert catalog.merge(decided).pool_of("w-3") == other
-
-
-@known_issue("H940")
-def test_a_gateway_of_a_new_edition_that_serves_one_model_serves_every_one() -> None:
-    """It sees the two spares that were upgraded before it, and none of the old edition's workers."""
-    world = World(0, [2] * 4, needs(1, rings=1), gateways=1)
-    added = world.ask("g-0", "b", needs(1), "more")
-    world.run_for(60)
-
-    for pool in FIRST.id, added:
-        world.kill_worker(world.rings[pool][0][0].name)
-    world.kill_gateway("g-0", 0)
-    world.run_for(TICK_S)
-
-    assert set(world.served()) in (set(), {"main", "more"})
 
 
 @known_issue("H1061")

@@ -9,7 +9,7 @@ from functools import partial, reduce
 from relay.agent import gossip
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED
-from relay.control.joining.client import TIMEOUT_S, NoAnswerError, Registrars
+from relay.control.joining.client import TIMEOUT_S, NoAnswerError, OtherVersionError, Registrars
 from relay.control.joining.keyring import SHARDS_A_MESSAGE, Keyring, Offer
 from relay.control.joining.messages import Gossip
 from relay.control.joining.roster import Roster, machine_of, rumour_of
@@ -75,23 +75,23 @@ def record(
         if not replies or (_has_listened(replies) and told == roster.current_gateways):
             break
         time.sleep(gossip.EVERY_S)
+    reasons = list(map(str, failures))
     if not replies:
         raise UserError(
-            f"no gateway answers ({'; '.join(failures)}), so nothing has changed; start one, and try again"
+            f"no gateway answers ({'; '.join(reasons)}), so nothing has changed; start one, and try again"
         )
     saved, gateways = _holders(replies, roster), roster.current_gateways
     if not roster.are_most(saved):
-        if not all(reply.standing.name for reply in replies):
-            failures.append(gossip.OTHER_VERSION.format("another gateway"))
-        failures += [f"{reply.standing.name} cannot save it" for reply in replies if not reply.is_saved]
+        reasons += [f"{reply.standing.name} cannot save it" for reply in replies if not reply.is_saved]
         is_a_disk_full = not all(reply.is_saved for reply in replies)
         advice = "make room on the disk" if is_a_disk_full else "start the others, or remove them too"
         raise UserError(
             f"done, but only {len(saved)} of {len(gateways)} gateways have it "
-            f"({'; '.join(failures)}); {advice}"
+            f"({'; '.join(reasons)}); {advice}"
         )
-    if keys and not all(reply.standing.name for reply in replies):  # It goes on serving by its own keys.
-        raise UserError(f"done on most gateways, but {gossip.OTHER_VERSION.format('one that ignores it')}")
+    others = [each for each in failures if isinstance(each, OtherVersionError)]
+    if keys and others:  # Such a gateway goes on serving by its own keys.
+        raise UserError(f"done on most gateways, but {others[0]}")
     if not _has_listened(replies):
         raise UserError(f"done here, but {UNACCOMPANIED}")
 
@@ -123,18 +123,18 @@ def _until_it_has(keys: Keyring, ask: Callable[[Gossip], Gossip], message: Gossi
 
 def _tell(
     folder: StateFolder, roster: Roster, message: Gossip, keys: Keyring
-) -> tuple[list[Gossip], list[str]]:
+) -> tuple[list[Gossip], list[NoAnswerError]]:
     """The replies, and why there are no more. A silent gateway holds up nothing that is settled."""
     timeout_s = (
         TIMEOUT_S + max(len(message.keys.shards), min(len(keys.shards), SHARDS_A_MESSAGE)) * SAVING_A_SHARD_S
     )
 
-    def tell(address: str) -> Gossip | str:
+    def tell(address: str) -> Gossip | NoAnswerError:
         try:
             with closing(Registrars(folder.gateway, timeout_s)) as registrars:  # It may outlive the rest.
                 return _until_it_has(keys, partial(registrars.ask, address, "gossip", Gossip), message)
         except NoAnswerError as error:
-            return str(error)
+            return error
 
     threads = ThreadPoolExecutor()
     calls = [threads.submit(tell, address) for address in folder.registrars(roster)]
@@ -144,4 +144,4 @@ def _tell(
         results = [call.result() for call in calls if call in done]
         replies = [each for each in results if isinstance(each, Gossip)]
         if not pending or _is_settled(replies, roster):
-            return replies, [each for each in results if isinstance(each, str)]
+            return replies, [each for each in results if isinstance(each, NoAnswerError)]

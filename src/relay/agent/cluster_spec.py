@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from relay.agent.state_folder import StateFolder
-from relay.control.changes.recipes import Recipe, recipe_of
+from relay.control.changes.recipes import Recipe, recipe_for, recipe_of
 from relay.control.joining.catalog import Catalog
 from relay.control.joining.manifest import File, Range, describe_file
 from relay.control.joining.messages import ClusterSpec, Layout
@@ -63,14 +63,8 @@ def write_spec(
     return Replica(spec.identified(), places, is_whole=True, is_original=True)
 
 
-def recipe_for(replica: Replica) -> Recipe:
-    spec = replica.spec
-    places = {option: replica.original(name) for option, name in spec.file_options.items()}
-    return Recipe.of(str(replica.original(spec.model)), replica.serving, spec.layout).with_flags(places)
-
-
 def recipe_at(folder: StateFolder, spec: str, catalog: Catalog) -> Recipe | None:
-    """Or as this machine's own record has it, for a pool of Relay 0.5."""
+    """As the roster notes it, or else as this machine's own record has it."""
     return recipe_of(spec, catalog) or (recipe_for(held) if (held := folder.replica_of(spec)) else None)
 
 

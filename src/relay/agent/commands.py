@@ -21,10 +21,11 @@ from relay.control.joining.keyring import Keyring
 from relay.control.joining.merging import canonical
 from relay.control.joining.messages import ROSTER, Sealed
 from relay.control.joining.roster import Roster
-from relay.control.joining.sealing import encrypt, unseal
+from relay.control.joining.sealing import encrypt
 from relay.control.keys import ROOT
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
+from relay.migrations.sealed import unseal
 from relay.transport.certificates import Authority
 
 LOOK_EVERY_S = 0.05

@@ -7,8 +7,9 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from relay.agent.state_folder import StateFolder
-from relay.disk import LOCK, FolderInUseError, claimed, state_home
+from relay.disk import LOCK, FolderInUseError, state_home
 from relay.errors import UserError
+from relay.migrations.folder import locked
 
 
 @contextmanager
@@ -18,10 +19,10 @@ def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[StateFolder]:
         candidates = _candidates(kind)
         while state_dir is None:
             with suppress(FolderInUseError):
-                path = stack.enter_context(claimed(next(candidates)))
+                path = stack.enter_context(locked(next(candidates)))
                 break
         else:
-            path = stack.enter_context(claimed(state_dir))
+            path = stack.enter_context(locked(state_dir))
         (folder := StateFolder(path)).overflow.clear()
         stack.callback(folder.overflow.clear)
         yield folder

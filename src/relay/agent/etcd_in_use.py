@@ -47,12 +47,8 @@ def choice_of(stamp: int, urls: tuple[str, ...], credentials: Credentials | None
 
 
 class EtcdInUse:
-    def __init__(
-        self, folder: StateFolder, gossiper: Gossiper, pin: bytes, urls: tuple[str, ...], own_url: str
-    ) -> None:
-        """`urls` are the cluster spec's, which hold for as long as the roster is one of Relay 0.3."""
+    def __init__(self, folder: StateFolder, gossiper: Gossiper, pin: bytes, own_url: str) -> None:
         self._folder, self._gossiper, self._pin, self._own_url = folder, gossiper, pin, own_url
-        self._first = choice_of(0, urls, folder.outside_etcd if folder.outside_etcd.key.exists() else None)
         self._opened: Opened | None = None
         self._through_others: EtcdConnection | None = None
         self._to_leader: EtcdConnection | None = None
@@ -62,8 +58,7 @@ class EtcdInUse:
     @property
     def choice(self) -> EtcdChoice:
         """Without its stamp, which changes whenever `relay serve` starts."""
-        chosen = self._gossiper.roster.etcd_choice
-        return replace(chosen, stamp=0) if chosen.stamp else self._first
+        return replace(self._gossiper.roster.etcd_choice, stamp=0)
 
     @property
     def opened(self) -> Opened:

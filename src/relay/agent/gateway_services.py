@@ -17,7 +17,6 @@ from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_in_use import Chore, EtcdInUse, Persist
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.etcd_tunnel import tunnel
-from relay.agent.first_keys import is_stray
 from relay.agent.front_removal import FrontStopper
 from relay.agent.gossip import Gossiper
 from relay.agent.lost_specs import LostSpecs
@@ -36,6 +35,7 @@ from relay.control.joining.messages import Access, News, SpecSource
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Gateway, Roster, next_stamp
 from relay.control.protocols import EDITION
+from relay.migrations.keys import stray_file_in
 from relay.processes import LOOPBACK, Ports, ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.certificates import Authority
@@ -81,10 +81,7 @@ class GatewayServices:
         proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
         self.etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
         self._duties = DutyTable(self.gossiper.roster)
-        outside_etcd = next((each.spec.layout.etcd for each in reversed(self._folder.replicas())), ())
-        self._etcd_in_use = EtcdInUse(
-            self._folder, self.gossiper, machine.identity.pin, outside_etcd, self.etcd_url
-        )
+        self._etcd_in_use = EtcdInUse(self._folder, self.gossiper, machine.identity.pin, self.etcd_url)
         self.steward = Steward(self.gossiper, self._etcd_in_use, model_files, terminal.say)
         self.lost_specs = LostSpecs(self._folder, self.gossiper, model_files)
         self._cell_keeper = CellKeeper(self.gossiper, self.steward, terminal.say)
@@ -119,8 +116,8 @@ class GatewayServices:
         return sources
 
     def access(self) -> Access:
-        gossiper, path = self.gossiper, self._folder.old_api_keys
-        stray_file = str(path) if is_stray(path, self._api.options.api_keys) else None
+        gossiper, path = self.gossiper, stray_file_in(self._folder.path, self._api.options.api_keys)
+        stray_file = str(path) if path else None
         longest = gossiper.roster.longest_context
         return Access(
             gossiper.problem,

@@ -20,11 +20,10 @@ from relay.agent.key_store import KeyStore
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.catching_up import CatchUp, Standing
-from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.client import OTHER_VERSION, NoAnswerError, OtherVersionError, Registrars
 from relay.control.joining.keyring import MAX_ROUND_TRIPS, Keyring
 from relay.control.joining.messages import EtcdState, Gossip
 from relay.control.joining.roster import Roster
-from relay.control.protocols import EDITION, SPOKEN
 
 EVERY_S = 0.5
 SAVE_EVERY_S = 0.1
@@ -33,7 +32,6 @@ SAVES_A_ROSTER_CHECK = 100  # Likewise. Commands find the gateways by that file.
 TIMEOUT_S = 2.0
 FRESH_S = EVERY_S + TIMEOUT_S
 AMONG_MANY_S = 1.5  # Between calls to a gateway whose word must stay fresh.
-OTHER_VERSION = "another version of Relay is running on {}; install the same version on every machine"
 
 
 class Heard(NamedTuple):
@@ -67,6 +65,7 @@ class Gossiper:
         self._folder, self._registrars, self._on_change = folder, registrars, on_change
         self._heard: dict[str, Heard] = {}  # By address.
         self._synced: dict[str, tuple[float, Standing]] = {}  # Likewise. We have all that it had by then.
+        self._of_other_versions: set[str] = set()  # The addresses whose last reply said so.
         self._spreading, self._spread_s = asyncio.Lock(), -math.inf  # When the last whole round began.
 
     def gossip_for(self, theirs: Gossip | None) -> Gossip:
@@ -77,7 +76,7 @@ class Gossiper:
         is_saved = self._saved is self.roster
         is_gateway = theirs is not None and bool(theirs.standing.name)
         keys = self.keys.offer(theirs.keys.hashes if theirs and is_gateway else None)
-        return Gossip(roster, self.etcd, specs, standing, self._digest, is_saved, SPOKEN, keys, EDITION)
+        return Gossip(roster, self.etcd, specs, standing, self._digest, is_saved, keys)
 
     @property
     def keys(self) -> Keyring:
@@ -91,17 +90,11 @@ class Gossiper:
     def problem(self) -> str | None:
         """Why this gateway may neither answer nor vote. None once it is level with its cluster."""
         problem = self._catching_up.problem(self.roster)
-        if problem and (names := self._of_other_versions):
-            return OTHER_VERSION.format(" and ".join(names))
-        return problem
-
-    @property
-    def _of_other_versions(self) -> list[str]:
-        """The gateways that are up, but whose word we cannot take."""
-        since_s = time.monotonic() - FRESH_S
-        fresh = {at: heard.gossip for at, heard in self._heard.items() if heard.at_s > since_s}
-        others = {at for at, gossip in fresh.items() if SPOKEN.differences(gossip.protocols)}
-        return [name for name, each in self.roster.reachable_gateways.items() if each.address in others]
+        if not (problem and self._of_other_versions):
+            return problem
+        gateways = self.roster.reachable_gateways.items()
+        names = [name for name, each in gateways if each.address in self._of_other_versions]
+        return OTHER_VERSION.format(" and ".join(names)) if names else problem
 
     @property
     def awaited_workers(self) -> list[str]:
@@ -207,7 +200,7 @@ class Gossiper:
 
     async def hear_keys(self, keys: Keyring) -> None:
         """From a worker."""
-        if await self.key_store.merge(self.keys.from_worker(keys).shards):
+        if await self.key_store.merge(keys.shards):
             self._catching_up.on_more_to_come()
 
     async def hear_say(self, roster: Roster, worker: str | None = None, *, is_all: bool = True) -> None:
@@ -314,13 +307,26 @@ class Gossiper:
             return EVERY_S
         return AMONG_MANY_S if self._must_hear_all or theirs.etcd.has_quorum else gateways * EVERY_S / 2
 
+    async def _ask(self, address: str, ours: Gossip) -> Gossip:
+        """Raises as `Registrars` does."""
+        try:
+            theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
+        except OtherVersionError:
+            self._of_other_versions.add(address)
+            raise
+        except NoAnswerError:
+            self._of_other_versions.discard(address)
+            raise
+        self._of_other_versions.discard(address)
+        return theirs
+
     async def _exchange(self, address: str) -> None:
         """Until both have the same keys."""
         with suppress(NoAnswerError, OSError):
             for _ in range(MAX_ROUND_TRIPS):
                 ours = self.gossip_for(self._heard[address].gossip if address in self._heard else None)
                 asked_s = time.monotonic()
-                theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
+                theirs = await self._ask(address, ours)
                 await self._take(theirs, is_whole=True)
                 is_latest = address not in self._synced or self._synced[address][0] < asked_s
                 if is_latest and self.keys.covers(theirs.keys):

@@ -12,14 +12,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from relay.agent.cluster_spec import recipe_for, with_options
+from relay.agent.cluster_spec import with_options
 from relay.agent.commands import Commands, saving
 from relay.agent.gossip import Gossiper
 from relay.agent.new_spec import check_options, spec_for
 from relay.agent.steward import Steward, planning_of
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
 from relay.control.changes.precedence import OF_MODEL, commanded, overruling, removal
-from relay.control.changes.recipes import Recipe, note_recipe
+from relay.control.changes.recipes import Recipe, note_recipe, recipe_for
 from relay.control.changes.sight import Sight
 from relay.control.changes.staffing import Loss, Staffing, interrupting, staff
 from relay.control.changes.steps import LIMITS_S
@@ -67,7 +67,7 @@ class Models:
         names = tuple(dict.fromkeys(listed(asked.name)))
         if not (names and asked.name.isprintable()):
             raise UserError("--name must be printable text, with commas between several names")
-        if not self._catalog.current:  # Gateways of Relay 0.5 could each remove one of the last two.
+        if not self._catalog.current:
             raise UserError("every model has been removed; start `relay serve` again, with the one to serve")
         base = self._recipe_of(next(iter(self._catalog.current.values())))
         replica, _, notes = await asyncio.to_thread(

@@ -31,7 +31,7 @@ from relay.agent.pool_status import PoolStatus
 from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.catalog import POOL_PATTERN
-from relay.control.joining.client import REFUSED
+from relay.control.joining.client import REFUSED, SAME_VERSION
 from relay.control.joining.messages import (
     ACCESS_HELD_S,
     Access,
@@ -44,9 +44,10 @@ from relay.control.joining.messages import (
 )
 from relay.control.joining.replica import SPEC_HEADER, Replica
 from relay.control.joining.roster import Roster, machine_of
-from relay.control.joining.sealing import SealedCopy, unseal
-from relay.control.protocols import EDITION
+from relay.control.joining.sealing import SealedCopy
+from relay.control.protocols import EDITION, PROTOCOLS_HEADER, SPOKEN, Protocols
 from relay.errors import UserError
+from relay.migrations.sealed import unseal
 from relay.transport.certificates import Authority, key_digest_in
 from relay.transport.door import Door
 from relay.transport.tcp import listen_on
@@ -54,13 +55,15 @@ from relay.transport.tls import Holder, Role, holder_of
 
 MAX_BODY_BYTES = 4 * 2**20
 MAX_GOSSIP_BYTES = 2**30  # Gateways are trusted, and no roster may be too large for a revocation to spread.
-MAX_OLD_COPY_BYTES, LARGE_COPY_S = 32 * 2**20, 60.0
+MAX_LARGE_COPY_BYTES, LARGE_COPY_S = 32 * 2**20, 60.0
 MAX_HANDED_BACK_BYTES = 128 * 2**20  # The largest tokenizers take a third of this.
 MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
 CONNECTIONS_PER_NODE = 64
 IDLE_CONNECTION_S = 75.0
 ACCESS_LOOK_S = 0.05
 NO_MEMBER = "this gateway runs no member of etcd"
+# By these a machine learns its duties, or adds to what this gateway stores. It must speak our protocol.
+BETWEEN_AGENTS = {"/news", "/spec", "/gossip", "/witness", "/hand-back", "/readmit", "/books", "/pause"}
 GATEWAYS: Sequence[Role] = ("gateway",)
 NODES: Sequence[Role] = ("worker", "gateway")
 FRONTS_TOO: Sequence[Role] = (*NODES, "front")
@@ -104,7 +107,9 @@ class Registrar:
 
     @asynccontextmanager
     async def listening(self, host: str, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:
-        app = web.Application(middlewares=[_explain_failures], client_max_size=MAX_BODY_BYTES)
+        middlewares = [_explain_failures, self._check_protocols]
+        app = web.Application(middlewares=middlewares, client_max_size=MAX_BODY_BYTES)
+        app.on_response_prepare.append(_state_protocols)
         app.router.add_get("/authority", self._show_authority)
         app.router.add_post("/enrol", self._enrol)
         app.router.add_get("/news", self._news)
@@ -139,6 +144,18 @@ class Registrar:
                 yield
         finally:
             await runner.cleanup()
+
+    @web.middleware
+    async def _check_protocols(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """A refusal ends the caller's agent. So it waits until this gateway is level: before that, the other
+        gateways may all be of the caller's version, and serving."""
+        if request.path in BETWEEN_AGENTS:
+            name = machine_of(self._identify(request, FRONTS_TOO).name)
+            if SPOKEN.differences(Protocols.parse(request.headers.get(PROTOCOLS_HEADER, ""))):
+                reason = f"{name} runs another version of Relay than {self._gossiper.name}; {SAME_VERSION}"
+                self._host.on_refusal(request.remote or "?", reason)
+                raise UserError(reason) if self._gossiper.is_level else NotYetError(reason)
+        return await handler(request)
 
     def _caller(self, request: web.Request, roles: Sequence[Role] = NODES) -> Holder:
         """Raises NotYetError while this gateway is behind, since the caller may have been removed."""
@@ -215,10 +232,9 @@ class Registrar:
     async def _witness(self, request: web.Request) -> web.Response:
         """A worker shows its sealed copy, and takes our part in place of each that we have merged."""
         name, shown = machine_of(self._identify(request).name), await self._testimony(request)
-        known, is_old, is_all = Roster(), False, shown.whole == self._seal().digest
+        known, has_keys, is_all = Roster(), False, shown.whole == self._seal().digest
         if shown.parts is not None:
-            roster = self._gossiper.roster
-            known, keys, is_old = await asyncio.to_thread(unseal, shown.parts, self._seal_secret, roster)
+            known, keys, has_keys = await asyncio.to_thread(unseal, shown.parts, self._seal_secret)
             await self._gossiper.hear_keys(keys)
             is_all = self._seal().covers(shown.parts)
         if name not in self._gossiper.roster.machines:
@@ -226,7 +242,7 @@ class Registrar:
         await self._gossiper.hear_say(known, name, is_all=is_all)
         self._identify(request)  # It may have brought word of its own removal.
         ours = self._seal()
-        parts = None if shown.parts is None else ours.answer(shown.parts, is_old=is_old)
+        parts = None if shown.parts is None else ours.answer(shown.parts, roster_has_keys=has_keys)
         return _json(Testimony(ours.digest, parts, self._host.lost_specs.asked_for))
 
     async def _hand_back(self, request: web.Request) -> web.Response:
@@ -239,11 +255,11 @@ class Registrar:
         return web.Response()
 
     async def _testimony(self, request: web.Request) -> Testimony:
-        """A roster of Relay 0.4 has all the keys in one part, so one worker at a time may send more."""
+        """A sealed roster may have all the keys in it, so one worker at a time may send more."""
         if (request.content_length or 0) <= MAX_BODY_BYTES:
             return msgspec.json.decode(await request.read(), type=Testimony)
         async with self._reading_a_large_copy, asyncio.timeout(LARGE_COPY_S):
-            body = await request.clone(client_max_size=MAX_OLD_COPY_BYTES).read()
+            body = await request.clone(client_max_size=MAX_LARGE_COPY_BYTES).read()
             return msgspec.json.decode(body, type=Testimony)
 
     def _seal(self) -> SealedCopy:
@@ -346,6 +362,10 @@ async def _explain_failures(request: web.Request, handler: Handler) -> web.Strea
         )
     except (NotYetError, EtcdError, OSError) as error:
         return web.Response(status=503, text=str(error))
+
+
+async def _state_protocols(_: web.Request, response: web.StreamResponse) -> None:
+    response.headers[PROTOCOLS_HEADER] = str(SPOKEN)
 
 
 def _certificate(request: web.Request) -> bytes:

@@ -6,9 +6,8 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from relay.agent.cluster_spec import recipe_at, recipe_for
+from relay.agent.cluster_spec import recipe_at
 from relay.agent.lost_specs import at_hand
-from relay.agent.old_specs import with_notes
 from relay.agent.own_lineage import own_lineage, with_use
 from relay.agent.serve_command import Inheritance, ServeCommand, last_flags, spec_of
 from relay.agent.spellings import changed_flags, place_of, with_spellings
@@ -16,12 +15,13 @@ from relay.agent.state_folder import StateFolder
 from relay.control.changes import precedence
 from relay.control.changes.config import OF_POOL, dashed, typed
 from relay.control.changes.precedence import OF_MODEL
-from relay.control.changes.recipes import Recipe, note_recipe
+from relay.control.changes.recipes import Recipe, note_recipe, recipe_for
 from relay.control.joining.catalog import Catalog, Phase, Pool, give_same_tokens
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster
 from relay.control.joining.settings import MOST
 from relay.errors import UserError
+from relay.migrations.flags import migrate_flags
 from relay.model.errors import CheckpointError
 from relay.options import ServingOptions
 from relay.terminal import Terminal
@@ -57,7 +57,8 @@ class Planner:
         self._written: list[tuple[object, Replica]] = []  # Each with what it inherited.
 
     def plan(self, roster: Roster) -> Plan:
-        catalog = with_notes(roster.catalog, self._folder, self._flags, self._last_flags)
+        held = self._folder.replicas()
+        catalog = migrate_flags(roster.catalog, self._folder.path, held, self._flags, self._last_flags)
         catalog = with_spellings(catalog, self._flags)
         catalog = catalog.merge(Catalog(settings=precedence.live_change(self._command.serving, catalog)))
         new = set(precedence.unseen(self._flags, catalog))
@@ -170,8 +171,7 @@ class Planner:
             theirs = theirs | {name: getattr(held.serving, name, theirs.get(name)) for name in names}
         key = theirs, recipe and recipe.places
         if not (replica := next((each for its_key, each in self._written if its_key == key), None)):
-            records = filter(None, (*reversed(folder.replicas()), Replica.found_at(folder.served)))
-            recipes = filter(None, (recipe, *map(recipe_for, records)))
+            recipes = filter(None, (recipe, *map(recipe_for, reversed(folder.replicas()))))
             paths = [place for each in recipes for place in each.places.values()]
             inherited = Inheritance(theirs, held, paths, must_keep_its_spec(roster), self._last_flags)
             last_stamp = max([catalog.last_stamp, *(each.spec.stamp for each in folder.replicas())])

@@ -14,19 +14,17 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from relay import migrations
 from relay.agent import enrolment, polling
 from relay.agent.admin import new_token
 from relay.agent.agent import Agent
 from relay.agent.cluster_spec import recipe_at
 from relay.agent.default_folders import check_leaves_no_keys_behind, claimed_folder
 from relay.agent.etcd_in_use import choice_of
-from relay.agent.first_keys import make_first_keys, migrate
+from relay.agent.first_keys import make_first_keys
 from relay.agent.join_handler import removal_notice
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
-from relay.agent.old_specs import migrate_record
 from relay.agent.state_folder import Identity, StateFolder
 from relay.agent.witness import Witness
 from relay.control.changes.recipes import Recipe
@@ -37,6 +35,7 @@ from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.token import Token
 from relay.disk import is_in_a_fetched_model
 from relay.errors import UserError
+from relay.migrations.folder import migrate
 from relay.options import ApiOptions, ComputeOptions, NodeOptions
 from relay.processes import LOOPBACK, ProcessGroup
 from relay.terminal import Terminal
@@ -77,10 +76,8 @@ def serve(
                 f"{folder.path} is a worker's or a front's, from `relay join`; choose another --state-dir"
             )
         _check_site(identity, node.site, folder)
-        migrations.migrate(folder.path, terminal.say)
         _set_aside_damaged(folder, terminal)
-        migrate(folder, api.api_keys, terminal.say)
-        migrate_record(folder, is_serve=True)
+        migrate(folder.path, api.api_keys, terminal.say)
         served = Served(command, folder, files := ModelFiles(folder), terminal)
         if (wanted := served.expected.machines - own_workers) and not node.advertise:
             listeners.offer(own_host())
@@ -130,10 +127,8 @@ def join(
             hold_api_port(listeners, api.host, port)
         kind = "-".join(filter(None, [role, token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
-        migrations.migrate(folder.path, terminal.say)
         _set_aside_damaged(folder, terminal)
-        migrate(folder, api.api_keys, terminal.say)
-        migrate_record(folder, is_serve=False)
+        migrate(folder.path, api.api_keys, terminal.say)
         if not node.advertise:
             _await_network(folder, listeners, find_host, terminal)
         worker_port = 0 if role == "front" else _claim_ports(folder, listeners, node.node_port)

@@ -7,19 +7,18 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from relay.agent.checked_files import read_checked, with_checksum
 from relay.agent.overflow import Overflow
-from relay.control.joining.keyring import SHARD_DIGITS, Keyring, Shard
+from relay.control.joining.checked_files import read_checked, with_checksum
+from relay.control.joining.keyring import SHARD_GLOB, Keyring, Shard
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, site_of
-from relay.control.joining.upgrades import upgraded
 from relay.control.orders import OrdersFile
-from relay.disk import FETCHED, LOCK, state_home, write_whole
+from relay.disk import FETCHED, last_claimed_s, state_home, write_whole
 from relay.errors import UserError
+from relay.migrations.names import FORMER_FILES
 from relay.transport.tls import Credentials
 
 TOPOLOGY = "topology.json"  # It marks the folder of `relay up`, in which each machine has its own.
-SHARD_GLOB = "[0-9a-f]" * SHARD_DIGITS
 SPEC_GLOB = "[0-9a-f]" * 16
 
 
@@ -54,12 +53,10 @@ class StateFolder:
         self.registrar_authority = self.secrets / "registrars"  # Signs nothing that a worker holds.
         self.outside_etcd = Credentials(self.secrets / "etcd")
         self.etcd = path / "etcd"
-        self.served = path / "replica.json"  # The last spec of `relay serve`, up to Relay 0.5.
         self.serve_command = path / "serve-command.json"  # What `relay serve` was last given here.
         self.roster_file = path / "roster.json"
         self.keys_folder = path / "keys"  # A file for each shard.
         self.accounts = path / "accounts"  # Usage, and the records of requests.
-        self.old_api_keys = path / "api-keys"  # Where Relay 0.3 and 0.4 read their keys.
 
     @property
     def identity(self) -> Identity | None:
@@ -80,9 +77,9 @@ class StateFolder:
     def forget_cluster(self) -> None:
         """Whatever the machine has computed stays, and so do the API keys that it holds as a gateway."""
         ours = (
-            *("identity.json", "roster.json", "roster.sealed", "replica.json", "orders.json", "port-from-*"),
-            *("api-keys", "keys-taken-*.json", f"keys.sealed/{SHARD_GLOB}", "secrets/*/ca*.pem"),
-            *(f"specs/{SPEC_GLOB}.json", self.serve_command.name),
+            *("identity.json", "roster.json", "roster.sealed", "orders.json", "port-from-*"),
+            *(f"keys.sealed/{SHARD_GLOB}", "secrets/*/ca*.pem"),
+            *(f"specs/{SPEC_GLOB}.json", self.serve_command.name, *FORMER_FILES),
         )
         for file in (file for pattern in ours for file in self.path.glob(pattern)):
             file.unlink()
@@ -104,7 +101,7 @@ class StateFolder:
 
     def save_replica(self, replica: Replica) -> None:
         """Raises OSError. Only a gateway's must be on its disk."""
-        if self.replica_of(id := replica.spec.id) != replica:  # An earlier release's may differ only in form.
+        if self.replica_of(id := replica.spec.id) != replica:
             try:
                 write_whole(self.record_of(id), content := msgspec.json.encode(replica))
             except OSError:
@@ -136,10 +133,7 @@ class StateFolder:
     @property
     def roster(self) -> Roster:
         """One that is missing or damaged is merely the oldest of copies."""
-        return read_checked(self.roster_file, Roster, self._upgraded) or Roster()
-
-    def _upgraded(self, roster: Roster) -> Roster:
-        return upgraded(roster, identity.name) if (identity := self.identity) else roster
+        return read_checked(self.roster_file, Roster) or Roster()
 
     def save_roster(self, roster: Roster) -> None:
         write_whole(self.roster_file, msgspec.json.format(with_checksum(roster)))
@@ -194,4 +188,4 @@ def gateways_folder(state_dir: Path | None) -> StateFolder:
             "`relay serve` or of a `relay join --gateway`, with the same --state-dir; "
             "that of `relay up` is .relay/PORT"
         )
-    return max(found, key=lambda folder: (folder.path / LOCK).stat().st_mtime)
+    return max(found, key=lambda folder: last_claimed_s(folder.path))

@@ -21,10 +21,10 @@ import msgspec
 
 from relay.agent import gossip
 from relay.agent.handing_back import to_hand_back
-from relay.agent.state_folder import SHARD_GLOB, StateFolder
+from relay.agent.state_folder import StateFolder
 from relay.control.joining.catching_up import PATIENCE_ROUNDS
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.keyring import MAX_ROUND_TRIPS
+from relay.control.joining.keyring import MAX_ROUND_TRIPS, SHARD_GLOB
 from relay.control.joining.messages import NEWS_HELD_S, ROSTER, News, Sealed, Testimony
 from relay.control.joining.sealing import after_answer, digest_of_parts, to_show
 from relay.disk import write_whole
@@ -100,7 +100,7 @@ class Witness:
         return digest_of_parts({name: part.digest for name, part in self._held.items()})
 
     def _save(self) -> None:
-        """The roster is last, since that of Relay 0.4 holds the keys until the shards do."""
+        """The roster is last, since the one that it replaces may hold keys: see `Opened.roster_has_keys`."""
         with self._replacing, suppress(OSError):  # It is saved as soon as the disk has room again.
             for name in sorted(self._held, key=lambda name: name == ROSTER):
                 if (part := self._held[name]) is not self._saved.get(name):

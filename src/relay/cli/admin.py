@@ -65,7 +65,6 @@ class Cluster:
 
 def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) -> None:
     """Returns only once that is confirmed. Otherwise it raises UserError."""
-    from relay.agent.admin import record, removal_of
     from relay.agent.state_folder import gateways_folder
     from relay.control.joining.roster import Roster, machine_of
 
@@ -76,9 +75,7 @@ def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) ->
     urls = [f"https://{address}" for address in others]
     body = msgspec.json.encode({"node": node, "force": force})
     response = _send("POST", urls, "/remove", body, {}, folder.gateway.registrar_context())
-    if response.status_code == 404:  # Protocol 10 leaves it to the command.
-        record(folder, removal_of(node, folder.roster))
-    elif not response.is_success:
+    if not response.is_success:
         raise _refusal_in(response)
 
 

@@ -1,7 +1,7 @@
 """Two questions about builds, kept apart: can they talk, and do they give the same tokens?
 
 Each node states the range of protocols that it speaks, and two nodes talk if their ranges meet. A release
-speaks its own and the last release's, so a cluster is upgraded one machine at a time.
+that also speaks the last one's protocol can replace it one machine at a time. Any other is refused.
 
 A build ignores an unknown field of a report, and refuses one of any message that decides a token. So a
 newer build may send a new kind of message, or set such a field, only to a peer that speaks its protocol.
@@ -10,6 +10,7 @@ Builds of one *edition* give the same tokens, which `fingerprint` checks on each
 edition has its own part of etcd, and so its own planner and rings. They share the roster and the keys.
 """
 
+import re
 from collections.abc import Collection
 
 from msgspec import Struct
@@ -27,6 +28,12 @@ class Protocols(Struct, frozen=True, array_like=True):
     def __str__(self) -> str:
         return f"{self.oldest} to {self.newest}" if self.oldest < self.newest else str(self.newest)
 
+    @classmethod
+    def parse(cls, text: str) -> "Protocols":
+        """What `str` gave. Anything else is UNSTATED."""
+        found = re.fullmatch(r"([0-9]{1,6})(?: to ([0-9]{1,6}))?", text)
+        return cls(int(found[1]), int(found[2] or found[1])) if found else UNSTATED
+
     def differences(self, theirs: "Protocols") -> list[str]:
         """As `fingerprint.differences` words them. Empty if the two can talk."""
         can_talk = max(self.oldest, theirs.oldest) <= min(self.newest, theirs.newest)
@@ -38,6 +45,8 @@ class Protocols(Struct, frozen=True, array_like=True):
         return max(newest_first, key=lambda protocol: sum(protocol in each for each in others))
 
 
+UNSTATED = Protocols(0, 0)  # It meets no build's range.
+PROTOCOLS_HEADER = "Relay-Protocols"  # In which an agent's call, and a registrar's reply, state their ranges.
 # Raise the newest when a message, or what one means, changes. CONTRIBUTING.md has the steps.
 SPOKEN = Protocols(oldest=12, newest=12)
 # Raise it when any request would get other tokens: by its prompt, the arithmetic or a grammar.

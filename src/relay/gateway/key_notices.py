@@ -102,7 +102,7 @@ class KeyNotices:
 
     def _no_key(self) -> str | None:
         if file := self._keys.file:
-            refused = (key in self._keys.of_cluster.shard(key).refused for key in file.tenants)
+            refused = (key in self._keys.of_cluster.shard(key).revoked for key in file.tenants)
             if file.is_missing or not all(refused):
                 return None
             return f"{file.path} lists no key that is not revoked, so this gateway takes none. Add one to it."

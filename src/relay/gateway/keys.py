@@ -99,11 +99,11 @@ class ApiKeys:
         """That of the first which is a key, or else was one. Anything else may be a client's own secret."""
         digests = [digest_of(key) for key in keys if len(key) >= MIN_KEY_CHARS]
         in_use = [digest for digest in digests if self._look_up(digest, "")]
-        ended = [digest for digest in digests if digest in self.of_cluster.shard(digest).refused]
+        ended = [digest for digest in digests if digest in self.of_cluster.shard(digest).revoked]
         return next(map(id_of, in_use + ended), None)
 
     def is_revoked(self, key_id: str) -> bool:
-        return any(digest.startswith(key_id) for digest in self.of_cluster.shard(key_id).refused)
+        return any(digest.startswith(key_id) for digest in self.of_cluster.shard(key_id).revoked)
 
     def _look_up(self, digest: str, path: str) -> Issue | None:
         if digest == self._own:

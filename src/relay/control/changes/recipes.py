@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from relay.control.changes.config import OF_CLUSTER, OF_LAYOUT
 from relay.control.joining.catalog import Catalog
 from relay.control.joining.messages import Layout
+from relay.control.joining.replica import Replica
 from relay.control.joining.settings import Settings, noting
 from relay.options import ServingOptions
 
@@ -55,8 +56,14 @@ class Recipe(Struct, frozen=True, array_like=True):
         return Recipe(places, options, layout)
 
 
+def recipe_for(replica: Replica) -> Recipe:
+    spec = replica.spec
+    places = {option: replica.original(name) for option, name in spec.file_options.items()}
+    return Recipe.of(str(replica.original(spec.model)), replica.serving, spec.layout).with_flags(places)
+
+
 def recipe_of(spec: str, catalog: Catalog) -> Recipe | None:
-    """The latest, since files may move. Relay 0.5 noted none."""
+    """The latest, since files may move."""
     prefix, settings = _prefix(spec), catalog.settings
     notes = sorted(note for note in settings.notes if note.startswith(prefix))
     latest = max(notes, key=settings.stamp_of, default=None)

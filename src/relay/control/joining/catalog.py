@@ -103,8 +103,8 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
     def giving_way_to(self, cluster: "Catalog") -> "Catalog":
         """A change that closes our only pool, if the cluster has only later ones. Both are whole catalogs.
 
-        A disk of Relay 0.3 or 0.4 makes a pool of the last `relay serve` that it heard of. As the oldest,
-        that would get every machine that has no posting.
+        A disk from before there were pools makes one of the last `relay serve` that it heard of. As the
+        oldest, that would get every machine that has no posting.
         """
         is_stray = len(self.pools) == 1 and bool(cluster.current)
         pairs = product(self.pools.values(), cluster.pools.values())

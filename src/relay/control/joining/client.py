@@ -13,6 +13,7 @@ import httpx
 import msgspec
 
 from relay.control.joining.messages import News
+from relay.control.protocols import PROTOCOLS_HEADER, SPOKEN, Protocols
 from relay.errors import UserError
 from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials
@@ -21,6 +22,8 @@ TIMEOUT_S = 5.0
 IDLE_S = 60.0  # A connection is kept for this long, which is less than a registrar keeps it.
 HEAD_START_S = 0.25
 REFUSED = 403
+SAME_VERSION = "install the same version on every machine"
+OTHER_VERSION = "another version of Relay is running on {}; " + SAME_VERSION
 
 Reply = TypeVar("Reply")
 
@@ -31,6 +34,10 @@ class NoAnswerError(Exception):
 
 class NotFoundError(NoAnswerError):
     """The gateway has no such thing."""
+
+
+class OtherVersionError(NoAnswerError):
+    """The gateway speaks none of our protocols, so nothing that it says is taken."""
 
 
 class RefusedError(UserError):
@@ -105,6 +112,7 @@ class Registrars:
         limits = httpx.Limits(keepalive_expiry=IDLE_S)
         client = httpx.Client(verify=identity, timeout=self._timeout_s, trust_env=False, limits=limits)
         client.headers["Accept-Encoding"] = "identity"  # Or a file's `.gz` would be sent in its place.
+        client.headers[PROTOCOLS_HEADER] = str(SPOKEN)
         return client
 
 
@@ -131,6 +139,7 @@ class NewsSource:
 
     def __init__(self, credentials: Credentials, timeout_s: float) -> None:
         self._http = AsyncClient(verify=credentials.registrar_context(), trust_env=False)
+        self._http.headers[PROTOCOLS_HEADER] = str(SPOKEN)
         self._timeout_s, self._last_tag = timeout_s, ""
         self._failed_s: dict[str, float] = {}
 
@@ -165,6 +174,8 @@ def _calling(address: str) -> Iterator[None]:
 def _content_of(address: str, response: httpx.Response) -> bytes:
     if response.status_code == REFUSED:
         raise RefusedError(response.text)
+    if SPOKEN.differences(Protocols.parse(response.headers.get(PROTOCOLS_HEADER, ""))):
+        raise OtherVersionError(OTHER_VERSION.format(address))
     if not response.is_success:
         kind = NotFoundError if response.status_code == httpx.codes.NOT_FOUND else NoAnswerError
         raise kind(f"{address}: {response.text[:200]}")

@@ -35,9 +35,7 @@ class DutyTable:
             size, departed = self._sizes[id], tuple(self._departed[id])
             cores = tuple(filter(None, cores))
             spec = catalog.pools[id].spec
-            return PoolDuty(
-                id, spec, names, cores, machine in holders, size, departed, follows_other_tokens=True
-            )
+            return PoolDuty(id, spec, names, cores, machine in holders, size, departed)
 
         pools = tuple(map(duty, catalog.live if has_front else filter(None, [own])))
         next_spec = self._next_spec(own) if own and machine in self._pools else ""

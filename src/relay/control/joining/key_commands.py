@@ -98,7 +98,7 @@ def import_keys(keys: Keyring, listed: Sequence[ImportedKey], now_ms: int) -> tu
         digest, tenant, shard = each.sha256, each.tenant or id_of(each.sha256), keys.shard(each.sha256)
         check_tenant(tenant)
         known = issued.get(digest) or shard.known.get(digest)
-        if digest in shard.refused:
+        if digest in shard.revoked:
             revoked.append(each)
         elif known and known.tenant != tenant:
             moved.append(each)
@@ -145,7 +145,7 @@ def every_tenant(keys: Keyring) -> list[Tenant]:
 
 def every_key(keys: Keyring) -> list[KeyInfo]:
     return describe(
-        keys, (key for shard in keys.shards.values() for key in shard.known.keys() | shard.refused)
+        keys, (key for shard in keys.shards.values() for key in shard.known.keys() | shard.revoked)
     )
 
 
@@ -164,7 +164,7 @@ def some_of(names: Sequence[str]) -> str:
 
 def _describe(keys: Keyring, digest: str) -> KeyInfo:
     shard = keys.shard(digest)
-    issue, is_revoked = shard.known.get(digest), digest in shard.refused
+    issue, is_revoked = shard.known.get(digest), digest in shard.revoked
     if issue is None:
         return KeyInfo(id_of(digest), None, is_revoked)
     created = datetime.fromtimestamp(issue.at_ms // 1000, UTC) if issue.at_ms else None
@@ -178,7 +178,7 @@ def _with_id(keys: Keyring, key_id: str) -> list[str]:
             "to revoke by the key itself, pipe it into `relay keys revoke -`"
         )
     shard = keys.shard(key_id)
-    if not (found := [digest for digest in (*shard.known, *shard.refused) if digest.startswith(key_id)]):
+    if not (found := [digest for digest in (*shard.known, *shard.revoked) if digest.startswith(key_id)]):
         raise NoSuchKeyError(f"no key has the id {key_id}; see `relay keys list`")
     return found
 

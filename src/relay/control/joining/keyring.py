@@ -14,11 +14,10 @@ from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from typing import Annotated
 
-from msgspec import Meta, Struct
-from msgspec.structs import replace
+from msgspec import Meta, Struct, field
 
+from relay.control.joining.key_lists import KeyLists
 from relay.control.joining.merging import canonical
-from relay.control.joining.old_keys import OldKeys
 from relay.control.joining.tenants import Settings, Tenant, merge_settings
 
 OPERATOR = "operator"  # The tenant that may read /status and /metrics.
@@ -26,6 +25,7 @@ MAX_KEYS = 200_000  # In use at once. Revoked ones do not count, so there is alw
 MAX_TENANT_CHARS = 128
 ID_DIGITS = 16  # Of its digest. They name a key, and its tenant if it was given none.
 SHARD_DIGITS = 2
+SHARD_GLOB = "[0-9a-f]" * SHARD_DIGITS
 SHARDS_A_MESSAGE = 16  # About 0.7 MB at 100,000 keys, which holds an event loop for some tens of ms.
 MAX_ROUND_TRIPS = 2 * 16**SHARD_DIGITS // SHARDS_A_MESSAGE + 2  # For any two copies to become the same.
 HASH_BYTES = 12
@@ -36,25 +36,33 @@ Hashes = Mapping[str, bytes]  # By the shards' names.
 
 
 class Issue(Struct, frozen=True, order=True, array_like=True, gc=False, forbid_unknown_fields=True):
-    """If two gateways import one key while they are apart, the earlier holds."""
-
     at_ms: int
     tenant: str
     is_admin: bool = False
     note: str = ""
+    revision: int = 0  # Only for a key that a migration found. It rose whenever that key's tenant changed.
+
+    def merge(self, other: "Issue") -> "Issue":
+        """Of two commands' issues the earlier holds, and of two migrations' the later. A command's wins."""
+        if self.revision and other.revision:
+            return max(self, other, key=lambda each: (each.revision, each))
+        return min(self, other, key=lambda each: (each.revision, each))
 
 
 class Shard(Struct, frozen=True, dict=True, omit_defaults=True):
     issued: dict[str, Issue] = {}  # By digest.
     revoked: frozenset[str] = frozenset()
-    old: OldKeys = OldKeys()
+    lists: KeyLists = field(default=KeyLists(), name="old")
     tenants: dict[str, Settings] = {}  # By name.
 
     def merge(self, other: "Shard") -> "Shard":
         """Itself, if the other adds nothing."""
-        earlier = {key: min(new, self.issued.get(key, new)) for key, new in other.issued.items()}
-        old, tenants = self.old.merge(other.old), merge_settings(self.tenants, other.tenants)
-        merged = Shard(self.issued | earlier, self.revoked | other.revoked, old, tenants)
+        issued = self.issued | other.issued
+        for key in self.issued.keys() & other.issued.keys():
+            if self.issued[key] != other.issued[key]:
+                issued[key] = self.issued[key].merge(other.issued[key])
+        lists, tenants = self.lists.merge(other.lists), merge_settings(self.tenants, other.tenants)
+        merged = Shard(issued, self.revoked | other.revoked, lists, tenants)
         return self if merged == self else merged
 
     @cached_property
@@ -62,20 +70,15 @@ class Shard(Struct, frozen=True, dict=True, omit_defaults=True):
         return hashlib.sha256(canonical(self)).digest()[:HASH_BYTES]
 
     @cached_property
-    def refused(self) -> frozenset[str]:
-        """Whatever file lists them."""
-        return self.revoked | self.old.deleted
-
-    @cached_property
     def known(self) -> dict[str, Issue]:
-        inherited = {key: Issue(0, tenant or id_of(key)) for key, tenant in self.old.tenants.items()}
+        inherited = {key: Issue(0, tenant or id_of(key)) for key, tenant in self.lists.holding.keys}
         return inherited | self.issued if inherited else self.issued
 
     @cached_property
     def in_use(self) -> dict[str, Issue]:
-        if not self.refused:
+        if not self.revoked:
             return self.known
-        return {key: issue for key, issue in self.known.items() if key not in self.refused}
+        return {key: issue for key, issue in self.known.items() if key not in self.revoked}
 
 
 _NO_KEYS = Shard()
@@ -121,7 +124,7 @@ class Keyring(Struct, frozen=True, dict=True):
     def look_up(self, digest: str, own_file: Mapping[str, str] | None = None) -> Issue | None:
         """A gateway with a file of its own takes that file's keys in place of the cluster's."""
         shard = self.shard(digest)
-        if digest in shard.refused:
+        if digest in shard.revoked:
             return None
         if own_file is None:
             return shard.known.get(digest)
@@ -143,7 +146,7 @@ class Keyring(Struct, frozen=True, dict=True):
     def has_had_any(self) -> bool:
         """No merge makes this false again."""
         return any(
-            each.issued or each.revoked or each.old.records or any(text.keys for text in each.old.texts)
+            each.issued or each.revoked or any(found.keys for found in each.lists.found)
             for each in self.shards.values()
         )
 
@@ -164,22 +167,13 @@ class Keyring(Struct, frozen=True, dict=True):
         return all(name in merged.shards or ours.get(name) == hash for name, hash in merged.hashes.items())
 
     def closing(self, now_ms: int) -> "Keyring":
-        """What a gateway adds once it has synced with the others. See `OldKeys.closed_ms`."""
+        """What a gateway adds once it has synced with the others. See `KeyLists.closed_ms`."""
         closed = {
-            name: Shard(old=OldKeys(closed_ms=max(now_ms, shard.old.text.stamp)))
+            name: Shard(lists=KeyLists(closed_ms=max(now_ms, shard.lists.holding.stamp)))
             for name, shard in self.shards.items()
-            if shard.old.texts and not shard.old.closed_ms
+            if shard.lists.found and not shard.lists.closed_ms
         }
         return Keyring(closed)
-
-    def from_worker(self, theirs: "Keyring") -> "Keyring":
-        """A worker's keys, as they count here. The gateways may have gone back on an upgrade that it saw."""
-        reopened = {
-            name: replace(shard, old=replace(shard.old, closed_ms=0))
-            for name, shard in theirs.shards.items()
-            if 0 < shard.old.closed_ms < self.shard(name).old.text.stamp
-        }
-        return Keyring(theirs.shards | reopened)
 
 
 def new_key() -> str:

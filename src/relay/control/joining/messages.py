@@ -13,15 +13,13 @@ from relay.control.joining.catching_up import Standing
 from relay.control.joining.keyring import SHARD_DIGITS, Offer
 from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
-from relay.control.protocols import EDITION, Protocols
+from relay.control.protocols import EDITION, UNSTATED, Protocols
 from relay.disk import NAME_PATTERN
 from relay.options import SITE_PATTERN, LiveOptions, ServingOptions
 from relay.transport.tls import Role
 
 ACCESS_HELD_S = 1.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
 NEWS_HELD_S = 3.0  # Likewise a worker's machine, for `News`.
-
-UNSTATED = Protocols(0, 0)  # Before 0.5, no release stated a range.
 
 DECIDING_TOKENS = ("model", "chat_template", "quantize", "max_model_len", "override_generation_config")
 
@@ -72,7 +70,7 @@ class ClusterSpec(Struct, frozen=True):
     options: dict[str, Any]  # The fields of `ServingOptions`, but for files and defaults.
     file_options: dict[str, FileName]
     layout: Layout
-    id: SpecId = ""  # Relay 0.3 and 0.4 gave none.
+    id: SpecId = ""  # Empty until it is `identified`.
 
     @property
     def lasting_files(self) -> dict[str, File]:
@@ -124,7 +122,6 @@ class PoolDuty(Struct, frozen=True, omit_defaults=True):
     is_held: bool = False
     machines: int = 0
     departed: tuple[str, ...] = ()
-    follows_other_tokens: bool = False  # Unless it is told this, a front of protocol 10 checks no `resume`.
 
 
 class Duties(Struct, frozen=True):
@@ -172,16 +169,16 @@ class EtcdState(Struct, frozen=True):
 class Gossip(Struct, frozen=True):
     """What gateways tell each other."""
 
-    roster: Roster  # An empty one, if the other is known to have the same.
+    # An empty one, if the other is known to have the same. Under this name, a build that would take our word
+    # without checking our protocols cannot read it.
+    roster: Roster = field(name="known")
     etcd: EtcdState = EtcdState()
     specs: dict[SpecId, int] = {}  # The stamp of each whose files it has.
-    # Relay 0.4 knows nothing of `keys`. Under this name, it and we never count as synced with each other.
-    standing: Standing = field(default=Standing(), name="synced")
+    standing: Standing = Standing()
     roster_digest: bytes = b""  # Of the sender's whole roster.
     is_saved: bool = True  # That roster is on the sender's disk, and so are the keys that a command sent.
-    protocols: Protocols = UNSTATED
     keys: Offer = Offer()
-    edition: int = 0  # Relay 0.5 stated none.
+    edition: int = EDITION
 
 
 class Sealed(Struct, frozen=True):
@@ -212,7 +209,7 @@ class Access(Struct, frozen=True):
     problem: str | None  # Why it may answer nobody.
     demands_keys: bool = True
     longest_context: int = 0  # As in the roster.
-    stray_file: str | None = None  # A file that lies where older versions read their keys.
+    stray_file: str | None = None  # An `api-keys` in the state folder, which Relay does not read.
     keys: Offer = Offer()
     salt: bytes = b""  # The same on every gateway, and known to nobody else.
     arbiter: str = ""  # The registrar that holds tenants to their limits. Empty for its own.

@@ -109,11 +109,11 @@ class Roster(Struct, frozen=True, omit_defaults=True):
     @property
     def reachable_gateways(self) -> dict[str, Gateway]:
         """Those that can be called. One that is down has no address, once another has restarted at its."""
-        holders = self._holders.values()
+        holders = self.holders.values()
         return {name: each for name, each in self.current_gateways.items() if name in holders}
 
     @property
-    def _holders(self) -> dict[str, str]:
+    def holders(self) -> dict[str, str]:
         """Who last took each address."""
         oldest_first = sorted(self.gateways.items(), key=lambda entry: (entry[1], entry[0]))
         return {gateway.address: name for name, gateway in oldest_first}
@@ -124,11 +124,8 @@ class Roster(Struct, frozen=True, omit_defaults=True):
         """What the gateway that has this roster adds to it, to say where it is."""
         last = max((each.stamp for each in self.gateways.values()), default=0)
         record, successors = Gateway(next_stamp(last, now_s), address, peer_url, core, has_worker), {}
-        if not self.addresses_used:  # It is from Relay 0.3, in which any later holder was a successor.
-            heirs = {each: self._holders[gateway.address] for each, gateway in self.gateways.items()}
-            successors = {each: self.gateways[heir] for each, heir in heirs.items() if each != heir}
-        if name not in self.gateways and address in self._holders:
-            successors[self._holders[address]] = record
+        if name not in self.gateways and address in self.holders:
+            successors[self.holders[address]] = record
         used = frozenset({(name, address)})
         return Roster(gateways={name: record}, addresses_used=used, successors=successors)
 

@@ -1,6 +1,7 @@
 """The roster and the keys as workers keep them for the gateways: they can neither read nor forge them.
 
 A copy is in parts, each sealed alone: the roster, and each shard of the keys. Only parts that differ travel.
+Any release may have sealed a worker's copy, so `migrations.sealed` opens it.
 """
 
 import hashlib
@@ -13,16 +14,12 @@ from typing import NamedTuple
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from msgspec import Struct
 from msgspec.structs import replace
 
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.keyring import HASH_BYTES, SHARDS_A_MESSAGE, Keyring, Shard
+from relay.control.joining.keyring import HASH_BYTES, SHARDS_A_MESSAGE, Keyring
 from relay.control.joining.merging import canonical
 from relay.control.joining.messages import ROSTER, Sealed
-from relay.control.joining.migration import OldFile
 from relay.control.joining.roster import Roster
-from relay.control.joining.upgrades import catalog_for_0_5, has_gone_back_since
 
 NONCE_BYTES = 12
 # Any holder of a token can add machines, and must not make this too large to hand back.
@@ -33,11 +30,7 @@ MAX_MACHINES = 2000
 class Opened(NamedTuple):
     roster: Roster
     keys: Keyring
-    is_old: bool  # Its roster is of Relay 0.4, which kept the keys in it.
-
-
-class _Apart(Struct, frozen=True):
-    whole_catalog: Catalog | None = None
+    roster_has_keys: bool  # So the worker must keep that part until it has every shard.
 
 
 class SealedCopy:
@@ -51,12 +44,12 @@ class SealedCopy:
         self._parts: dict[str, Sealed] = dict(last._parts) if last else {}
         if not last or last.roster is not roster:
             kept = roster if len(roster.machines) <= MAX_MACHINES else replace(roster, machines={})
-            plain = _encode_roster(kept)
+            plain = canonical(kept)
             self._parts[ROSTER] = Sealed(self._keyed(plain), encrypt(ROSTER, plain, secret))
         self.digests[ROSTER] = self._parts[ROSTER].digest
         self.digest = digest_of_parts(self.digests)
 
-    def answer(self, shown: Mapping[str, Sealed], *, is_old: bool) -> dict[str, Sealed]:
+    def answer(self, shown: Mapping[str, Sealed], *, roster_has_keys: bool) -> dict[str, Sealed]:
         """The parts in which we differ from a worker. Those with content are to replace the worker's own.
 
         So a part has content only if the worker lacks it, or has shown its own, which has been merged.
@@ -64,7 +57,7 @@ class SealedCopy:
         differing = [name for name, ours in self.digests.items() if shown.get(name, Sealed()).digest != ours]
         merged = [name for name in differing if name not in shown or shown[name].content]
         given = [name for name in merged if name != ROSTER][:SHARDS_A_MESSAGE]
-        would_lose_keys = is_old and set(differing) > {*given, ROSTER}
+        would_lose_keys = roster_has_keys and set(differing) > {*given, ROSTER}
         if ROSTER in merged and not would_lose_keys:
             given.append(ROSTER)
         lacked = shown.keys() - self.digests.keys()
@@ -109,30 +102,6 @@ def digest_of_parts(digests: Mapping[str, bytes]) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode(digests, order="sorted")).digest()
 
 
-def unseal(parts: Mapping[str, Sealed], secret: bytes, ours: Roster | None = None) -> Opened:
-    """A part that is damaged or forged tells nothing. Nor do pools that going back undid, as `ours` shows."""
-    plain = {name: text for name, part in parts.items() if (text := decrypt(name, part.content, secret))}
-    roster = plain.pop(ROSTER, b"{}")
-    old = msgspec.json.decode(roster, type=OldFile).keys
-    shards = {name: msgspec.json.decode(text, type=Shard) for name, text in plain.items()}
-    keys = old.converted().merge(shards) if old else Keyring(shards)
-    return Opened(_decode_roster(roster, ours or Roster()), keys, old is not None)
-
-
-def _encode_roster(roster: Roster) -> bytes:
-    """The whole catalog has a name that Relay 0.5 does not read."""
-    common = canonical(replace(roster, catalog=catalog_for_0_5(roster)))
-    fields = msgspec.json.decode(common, type=dict[str, msgspec.Raw])
-    return msgspec.json.encode(fields | {"whole_catalog": msgspec.Raw(canonical(roster.catalog))})
-
-
-def _decode_roster(plain: bytes, ours: Roster) -> Roster:
-    roster, apart = msgspec.json.decode(plain, type=Roster), msgspec.json.decode(plain, type=_Apart)
-    if apart.whole_catalog is None or has_gone_back_since(roster, ours):
-        return roster
-    return replace(roster, catalog=apart.whole_catalog)
-
-
 def encrypt(name: str, plain: bytes, secret: bytes) -> bytes:
     nonce = secrets.token_bytes(NONCE_BYTES)
     return nonce + _cipher(secret).encrypt(nonce, zlib.compress(plain, 1), _label(name))
@@ -148,7 +117,7 @@ def decrypt(name: str, content: bytes, secret: bytes) -> bytes:
 
 
 def _label(name: str) -> bytes | None:
-    """So that no part passes for another. Relay 0.4 sealed only rosters, and with no label."""
+    """So that no part passes for another."""
     return None if name == ROSTER else name.encode()
 
 

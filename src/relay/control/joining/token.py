@@ -48,7 +48,7 @@ class Token(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     pin: bytes  # Of the authority that they prove themselves by.
     permission: Permission
     signature: bytes
-    names: tuple[str, ...] = ()  # Of the gateways at the first addresses. Relay 0.3 gave none.
+    names: tuple[str, ...] = ()  # Of the gateways at the first addresses. A token may name none.
 
     def __str__(self) -> str:
         packed = msgspec.msgpack.encode(self if self.names else msgspec.structs.astuple(self)[:-1])

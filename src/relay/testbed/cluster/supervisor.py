@@ -33,9 +33,10 @@ from relay.agent.serve_command import ServeCommand
 from relay.agent.state_folder import TOPOLOGY, StateFolder
 from relay.control.joining.messages import Layout
 from relay.control.joining.roster import Roster
-from relay.disk import adopt, claimed
+from relay.disk import adopt
 from relay.errors import UserError, first_of
 from relay.logs import LogFile
+from relay.migrations.folder import locked
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.options import ApiOptions, NodeOptions, ServingOptions, flags
 from relay.processes import (
@@ -298,7 +299,7 @@ def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
         )
         with ExitStack() as trial:
             startup.hold_api_port(Listeners(LOOPBACK, trial), options.host, port)
-        state_dir = stack.enter_context(claimed(options.state_dir or Path(".relay") / str(port)))
+        state_dir = stack.enter_context(locked(options.state_dir or Path(".relay") / str(port)))
         options = replace(options, port=port)
         supervisor = stack.enter_context(closing(Supervisor(options, profile, state_dir, terminal)))
         terminal.wait("Starting each machine's agent, and etcd")

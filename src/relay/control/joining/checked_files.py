@@ -1,11 +1,10 @@
 """Records in JSON that carry their own checksum.
 
 Gateways merge whatever they read and pass it on for good, so damage that still parses must not be read.
-A file with no checksum, from an earlier release or a repair by hand, is taken as it is.
+A file with no checksum, as after a repair by hand, is taken as it is.
 """
 
 import hashlib
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -25,18 +24,15 @@ def with_checksum(record: Struct) -> bytes:
     return msgspec.json.encode({CHECKSUM: _checksum_of(fields)} | fields)
 
 
-def read_checked(
-    path: Path, kind: type[Record], convert: Callable[[Record], Record] | None = None
-) -> Record | None:
-    """None if it is missing or damaged. `convert` is for one with no checksum."""
+def read_checked(path: Path, kind: type[Record]) -> Record | None:
+    """None if it is missing or damaged."""
     try:
         fields = msgspec.json.decode(content := path.read_bytes(), type=dict[str, Any])
-        if (is_checked := CHECKSUM in fields) and fields.pop(CHECKSUM) != _checksum_of(fields):
+        if CHECKSUM in fields and fields.pop(CHECKSUM) != _checksum_of(fields):
             return None
-        record = msgspec.json.decode(content, type=kind)
+        return msgspec.json.decode(content, type=kind)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return None
-    return convert(record) if convert and not is_checked else record
 
 
 def _checksum_of(fields: dict[str, Any]) -> str:
