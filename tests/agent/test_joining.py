@@ -161,7 +161,7 @@ def test_a_workers_certificate_writes_its_own_record_and_nothing_else(joined: Cl
         "v3/kv/put": {"key": other_key},
         "v3/auth/user/add": {"name": "root", "password": "x"},
         "v3/cluster/member/add": {"peerURLs": ["https://127.0.0.1:1"]},
-        "gossip": {"roster": {"removed": [joined.first.name]}},
+        "gossip": {"known": {"removed": [joined.first.name]}},
         "readmit": {"name": "me", "peer_url": "https://127.0.0.1:1"},
     }.items():
         assert ask(stolen, path, body).status_code == 403, path

@@ -1,0 +1,169 @@
+"""A state folder that Relay 0.6 has used opens whole, and no earlier or later release's is misread.
+
+That in `old_folders/0.6` was made by running that version:
+
+    relay serve PLACE/main --max-queue-s 200 --kv-disk-gb 5, and two of `relay join`
+    relay remove, of one of those, and relay token --revoke
+    relay keys import, for acme, bolt and leaked; relay tenants set acme --weight 3
+    relay model add PLACE/small --name small
+    relay config set max-queue-s=10, and then kv-disk-gb=0 --model main
+    five requests, relay keys revoke of leaked's key, and relay usage --strict --json > usage.json
+
+Both models were copies of the toy. The folder is here without its private keys, its etcd and those files.
+"""
+
+import fcntl
+import json
+import shutil
+from contextlib import closing
+from datetime import timedelta
+from pathlib import Path
+
+import httpx
+import pytest
+from msgspec.structs import replace
+
+from relay.agent.default_folders import claimed_folder
+from relay.agent.state_folder import Identity, StateFolder
+from relay.agent.witness import sealed_parts
+from relay.control.joining.checked_files import CHECKSUM
+from relay.control.joining.token import pin_of
+from relay.disk import FORMAT, MARK
+from relay.errors import UserError
+from relay.migrations.folder import migrate
+from relay.migrations.sealed import unseal
+from relay.model.checkpoint import TOY
+from relay.processes import Ports
+from relay.transport import certificates
+from relay.transport.certificates import Authority
+from tests.agent.machines import machines as machines
+from tests.agent.machines import status_for
+from tools.machines import Machines
+
+OLD = Path(__file__).with_name("old_folders") / "0.6"
+
+
+def key_of(tenant: str) -> str:
+    return f"sk-{tenant}-0123456789abcdef"
+
+
+def copied(place: Path) -> StateFolder:
+    folder = StateFolder(shutil.copytree(OLD / "first", place / "first"))
+    for file in folder.path.rglob("*.json"):
+        file.write_text(file.read_text().replace("PLACE", str(place)))
+    fields = json.loads(folder.roster_file.read_text())
+    del fields[CHECKSUM]  # It covered the models' places.
+    folder.roster_file.write_text(json.dumps(fields))
+    return folder
+
+
+def put_back_models(place: Path, folder: StateFolder) -> None:
+    for name in "main", "small":
+        shutil.copytree(TOY, place / name)
+    for replica in folder.replicas():
+        shutil.copytree(replica.original(replica.spec.model), replica.path(replica.spec.model))
+
+
+def put_back_secrets(first: StateFolder, worker: StateFolder, ports: Ports) -> None:
+    """With new private keys, and ports that are free."""
+    identity, roster = first.identity, first.roster
+    assert identity
+    nodes, pin = Authority.at(first.node_authority), pin_of(Authority.at(first.registrar_authority).pem)
+    first.save_identity(replace(identity, pin=pin))
+    (other,), machines = roster.workers - {identity.name}, dict(roster.machines)
+    for name, folder in (identity.name, first), (other, worker):
+        certificates.write_key(folder.worker.key, key := certificates.new_key())
+        machines[name] = certificates.key_digest(key.public_key())
+    nodes.issue(worker.worker, other, "worker", timedelta(days=1))
+    worker.save_identity(Identity(other, pin, is_gateway=False))
+    address, peer, core = (f"127.0.0.1:{ports.reserve()}" for _ in range(3))
+    record = replace(roster.gateways[identity.name], address=address, peer_url=f"https://{peer}", core=core)
+    first.save_roster(replace(roster, machines=machines, gateways={identity.name: record}))
+
+
+@pytest.mark.long
+def test_it_serves_with_its_keys_revocations_settings_models_and_usage(
+    machines: Machines, tmp_path: Path
+) -> None:
+    folder = copied(tmp_path)
+    before = folder.roster
+    put_back_models(tmp_path, folder)
+    with closing(Ports()) as ports:
+        put_back_secrets(folder, StateFolder(tmp_path / "worker"), ports)
+        first = machines.serve(str(tmp_path / "main"), "--max-queue-s=200", "--kv-disk-gb=5")
+        machines.wait_until(lambda: status_for(first, key_of("acme")) is not None)
+        machines.join("worker", first.token())
+
+        def status_of(path: str, **options: object) -> int:
+            headers = {"x-api-key": key_of("bolt")}
+            method, url = "POST" if options else "GET", first.url + path
+            return httpx.request(
+                method, url, headers=headers, timeout=60, trust_env=False, **options
+            ).status_code
+
+        def printed(*words: str) -> object:
+            done = first.operate(*words, "--json")
+            assert done.returncode == 0, done.stderr
+            return json.loads(done.stdout)
+
+        machines.wait_until(lambda: all(status_of(f"/health?model={x}") == 200 for x in ("main", "small")))
+
+        assert printed("usage", "--strict") == json.loads((OLD / "usage.json").read_text())
+        assert [status_for(first, key_of(each)) for each in ("acme", "bolt", "leaked")] == [200, 200, 401]
+        for model in "main", "small":
+            assert status_of("/v1/completions", json={"model": model, "prompt": "a", "max_tokens": 2}) == 200
+
+    after = folder.roster
+    assert after.catalog.pools == before.catalog.pools and after.machines.keys() == before.machines.keys()
+    assert (
+        (after.removed, after.revoked) == (before.removed, before.revoked) and after.removed and after.revoked
+    )
+    assert after.catalog.settings.options.max_queue_s == 10 and folder.keys.tenant("acme").weight == 3
+    assert first.has_said("--kv-disk-gb=0 holds")
+
+
+def test_its_workers_copy_has_every_model_setting_key_and_removal() -> None:
+    first, secret = StateFolder(OLD / "first"), bytes.fromhex((OLD / "worker" / "seal-secret").read_text())
+
+    roster, keys, _ = unseal(sealed_parts(StateFolder(OLD / "worker")), secret)
+
+    assert sorted(pool.names for pool in roster.catalog.current.values()) == [("main",), ("small",)]
+    assert roster.catalog.settings.options.max_queue_s == 10 and roster.removed and roster.revoked
+    assert keys == first.keys and keys.count_in_use() == 2
+
+
+def test_a_second_start_converts_nothing(tmp_path: Path) -> None:
+    folder = copied(tmp_path)
+
+    def start() -> dict[Path, bytes]:
+        with claimed_folder(folder.path, "serve"):
+            migrate(folder.path, None, print)
+        return {path: path.read_bytes() for path in folder.path.rglob("*") if path.is_file()}
+
+    assert start() == start()
+
+
+def test_it_is_left_alone_while_0_6_uses_it_and_afterwards_0_6_cannot_open_it(tmp_path: Path) -> None:
+    folder = copied(tmp_path)
+
+    with (folder.path / "lock").open("a") as lock:  # This is how every earlier release starts.
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with (
+            pytest.raises(UserError, match="an earlier Relay is using"),
+            claimed_folder(folder.path, "serve"),
+        ):
+            pass
+    with claimed_folder(folder.path, "serve"):
+        pass
+
+    with pytest.raises(IsADirectoryError):
+        (folder.path / "lock").open("a")
+
+
+def test_a_folder_of_a_later_format_is_refused(tmp_path: Path) -> None:
+    (tmp_path / MARK).write_text(f"{FORMAT + 1}\n")
+
+    with pytest.raises(UserError, match="a later version of Relay"), claimed_folder(tmp_path, "serve"):
+        pass
+
+    assert [each.name for each in tmp_path.iterdir()] == [MARK]
