@@ -45,6 +45,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Who owns the committed tokens](committed-prefix.md). The gateway does, and behind it the client. Nothing on a token's
   path is replicated.
 - [Live settings and upgrades](settings-and-upgrades.md). Four limits change in place, and the rest by a new pool. Each edition of the tokens has its own rings.
+- [One release at a time](one-release-at-a-time.md). Machines of an earlier release are refused, and its state is converted in one package.
 - [Fronts and cores](fronts.md). The process that holds a client's socket holds its tokens too, and carries on through any
   gateway's core.
 - [Several models at one front, and cells](cells.md). A conversation hashes to a cell, and only streams with little to lose give way to load.

@@ -422,7 +422,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H942](h942-given-up-change-keeps-the-only-ring.md) | A change that was given up kept the only ring's machines | mended | yes |
 | [H943](h943-old-files-deleted-too-soon.md) | A worker deleted the last model's files while the change could still be given up | mended | yes |
 | [H950](h950-change-ends-slowed-streams.md) | A change on the only ring ended the streams that a limit had slowed | mended | yes |
-| [H940](h940-upgrade-takes-an-added-model-down.md) | An upgrade by the manual took an added model down | **partly mended** | yes |
+| [H940](h940-upgrade-takes-an-added-model-down.md) | An upgrade by the manual took an added model down | mended | yes |
 | [H1032](h1032-a-drain-forgot-slowed-streams.md) | A drain forgot the streams that a limit had slowed | mended | yes |
 | [H1033](h1033-a-slowed-stream-stalled-unseen.md) | A stream that got a token every second ended `stalled` | mended | yes |
 | [H1035](h1035-a-spare-that-cannot-load-held-up-a-drain.md) | A spare that could not load held up a drain | mended | yes |
@@ -457,7 +457,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S305](s305-a-title-became-a-key.md) | A title, a header row or a name before a UUID became a key | mended | yes |
 | [S303](s303-scaled-out-gateway-opens-alone.md) | After scaling out, a gateway on an old disk opened alone and took a revoked key | mended |  |
 | [S306](s306-costs-with-no-bound.md) | A front, a schema or a large body could cost more than its bound | mended |  |
-| [S410](s410-old-copies-bring-keys-back.md) | A key that was deleted under 0.3 or 0.4 can come back from a copy of that time | **open** |  |
+| [S410](s410-old-copies-bring-keys-back.md) | A key that was deleted under 0.3 or 0.4 can come back from a copy of that time | a limit |  |
 | [S411](s411-out-of-reach-of-every-witness.md) | A gateway that reaches no machine which knows of a revocation or a removal goes on without it | a limit |  |
 | [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | a limit |  |
 | [S413](s413-short-keys-can-be-guessed.md) | A short imported key can be found from its digest | mended |  |

@@ -12,11 +12,11 @@ The page said to restore each gateway and run the same commands. Relay 0.5 canno
 
 ## Fix
 
-[The page](../../docs/upgrading.md#going-back-to-05) says to remove such a gateway first, and to join it again with an empty folder.
+The page then said to remove such a gateway first. Since 0.7 there is [no going back](../one-release-at-a-time.md), and an earlier release cannot open a later one's folder.
 
 ## Test
 
-None: only the page has changed.
+`tests/agent/test_used_folder.py`.
 
 ## Cost
 

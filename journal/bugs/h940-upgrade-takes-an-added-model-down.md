@@ -1,6 +1,6 @@
 # H940: An upgrade by the manual took an added model down
 
-State: partly mended
+State: mended
 
 ## How it showed
 
@@ -13,15 +13,17 @@ And only the first three gateways by name look after the pools. If the upgraded 
 
 ## Fix
 
-Gateways tell each other their editions, and each looks after the pools while one of another edition is up. [The steps](../../docs/upgrading.md#a-release-that-changes-tokens) now keep the first gateway out of the load balancer until it serves every model.
+Gateways tell each other their editions, and each looks after the pools while one of another edition is up. The steps then kept the first gateway out of the load balancer until it serves every model.
 
 A load balancer that goes only by `/health` still sends it requests too soon. Failing `/health` until each model has had a ring was built, and none of 1,690 requests failed. It was dropped, since P236 promises a 200 if any model is served.
 Not waiting for the old edition's worker would shorten the gap to a spare's restart, but not close it. That was not tried.
 
+0.7 ends it by [withdrawing that upgrade](../one-release-at-a-time.md): it runs beside no earlier release. `CONTRIBUTING.md` warns any release that would run beside another edition again.
+
 ## Test
 
-The last of `tests/agent/test_steward.py`. The gap is expected to fail in `tests/known_issues/test_outages.py`.
+`tests/agent/test_versions.py`, and the last of `tests/agent/test_steward.py`.
 
 ## Cost
 
-With several models, the operator has one more step, and a minute's wait. During an upgrade, every gateway of a cluster with several models reads etcd.
+An upgrade takes an outage, or a second cluster.

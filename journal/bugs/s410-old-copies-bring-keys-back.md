@@ -1,6 +1,6 @@
 # S410: A key that was deleted under 0.3 or 0.4 can come back from a copy of that time
 
-State: open
+State: a limit
 
 ## How it showed
 
@@ -12,21 +12,16 @@ From a review of this journal. On a real gateway, a key that was deleted at the 
 
 ## Fix
 
-None is possible while P115 keeps every key, as well as every deletion. In each case two histories leave the same bytes, and want opposite answers.
+Each deletion that 0.4 recorded becomes a revocation as its folder is opened, or a worker shows it, also where 0.5 or 0.6 stored it. No later copy outranks that.
 
-| what the gateway has | it must take the key, if | it must refuse it, if |
-|---|---|---|
-| A deletion from 0.4, and then a copy with the key at a later generation | The operator put the key back before the upgrade, and the first disk was an old one | An image that still ran 0.4 took it from a stale file afterwards |
-| 0.3's last text, and a file with a key that it lacks | The key is new | The key was deleted under 0.3 |
+0.4's records have no time. So a key that the operator put back before the upgrade looks just like one that a stray image of 0.4 took from a stale file afterwards. We used to take both, and now refuse both, which is the safe error.
 
-0.4's records have no time, and 0.3 kept only its last text. We tried making each deletion a revocation once the gateways have synced: that lost a key which was rightly in use in 3 of 2,500 random histories.
-
-No key that `relay keys revoke` has ended comes back in either way.
+The backup [can have no fix](../limits.md): 0.3 kept only its last text, so importing a key that it deleted is importing a new one. No key that `relay keys revoke` has ended comes back.
 
 ## Test
 
-`tests/known_issues/test_keys.py` is expected to fail.
+`tests/agent/test_old_keys.py`, and every migration in `tools/histories.py`.
 
 ## Cost
 
-None.
+A key that was put back gets a 401, if any disk still has it as deleted. So does one that was deleted from the cluster, and then listed only in one gateway's own file.

@@ -21,9 +21,7 @@ def may_count(reading: Reading) -> bool:
 
 def safe_until(reading: Reading, faults: list[dict]) -> float:
     """What its client was told before this time must have been counted. A `usage` tells the whole count afresh."""
-    earliest = reading.attempt[
-        "ended" if reading.end == "complete" else "sent"
-    ]
+    earliest = reading.attempt["ended" if reading.end == "complete" else "sent"]
     horizons = (each["at"] - each.get("forgets_s", CRASH_S) for each in faults if earliest <= each["at"] + STRIKE_S)
     return min(horizons, default=math.inf)
 

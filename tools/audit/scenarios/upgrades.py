@@ -125,5 +125,7 @@ async def upgrade(run: Run, commit: str) -> None:
             what = f"a gateway returns on a disk of {commit}"
             async with keys.trying(what, ["deleted", "revoked", "nobody"], melbourne, promises=["P7", "P80", "P115"]):
                 await power_cut(run, cluster, None, what, melbourne, meanwhile=restore)
+            if commit == "744b338":
+                keys.wanted["back"] = 401  # That disk has its deletion, which is now a revocation.
             await is_as_it_was("an old disk")
         run.saw("P84", "files that hold a key", keys.in_the_clear("*.earlier", "api-keys.0.4*"), [])
