@@ -221,8 +221,8 @@ class History:
             self._tenants[digest] = {"a", "b", id_of(digest)}
             self._confirm(Inherited(digest, past.live.get(digest), last.shard(digest)))
         self._deleted = set(past.deleted)
-        copies = (msgspec.convert(each, StoredKeys) for each in past.copies)
-        self._once_deleted = {key for each in copies for key in _deleted_in(each)}
+        stored = (msgspec.convert(each, StoredKeys) for each in past.copies)
+        self._once_deleted = {key for each in stored for key in _deleted_in(each)}
         self._note_holders()
         self._now += 1
 

@@ -1,6 +1,6 @@
 # S410: A key that was deleted under 0.3 or 0.4 can come back from a copy of that time
 
-State: a limit
+State: a limit. See [the limits](../limits.md#a-key-that-03-deleted-in-a-backup-of-its-file).
 
 ## How it showed
 
