@@ -17,6 +17,8 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from relay.control.joining.keyring import digest_of, id_of
+from relay.gateway.accounts.database import Database
+from relay.gateway.accounts.totals import Scope
 from tests.agent.machines import is_whole, list_each_other, power_off, status_for
 from tests.processes import has_ended
 from tools.machines import Machine, Machines
@@ -161,6 +163,13 @@ def test_a_resume_is_billed_by_itself_as_its_usage_says(billed):
     assert before["requests"] == 1 and before["output_tokens"] >= 100
     assert (resumed["prompt_tokens"], resumed["output_tokens"]) == (before["prompt_tokens"] + 60, 240)
     assert billed.usage("resumer") == before + resumed
+
+    def lines(gateway: Machine) -> list:
+        with closing(Database(gateway.folder.accounts)) as database:
+            found = database.subtotal(database.versions(), Scope()).lines
+        return [row for row in found if row.heading.tenant == "resumer"]
+
+    billed.machines.wait_until(lambda: not any(map(lines, billed.gateways)))  # Both have joined the sums.
 
 
 def test_more_choices_than_the_limit_are_refused_for_good(billed):

@@ -137,3 +137,19 @@ def test_a_disk_that_fills_on_the_way_loses_nothing(tmp_path, shown, opened, mon
         migrate_accounts(tmp_path / LATEST)
 
     assert usage(opened(LATEST), by_day=True) == shown[LATEST]
+
+
+def test_an_old_file_that_was_passed_over_is_not_taken_for_a_damaged_one(tmp_path):
+    shutil.unpack_archive(OLD / "0.5.tar.xz", tmp_path)
+    with pytest.raises(sqlite3.Error, match="start Relay again") as failure:
+        Database(tmp_path / "accounts")
+
+    assert not schema.is_damage(failure.value)
+
+
+def test_a_flipped_bit_in_its_format_does_not_have_a_file_migrated_twice(tmp_path, shown, opened):
+    migrate_accounts(tmp_path / LATEST)
+    with closing(sqlite3.connect(tmp_path / LATEST / FILE)) as sql:
+        sql.execute("PRAGMA user_version = 0")
+
+    assert usage(opened(LATEST), by_day=True) == shown[LATEST]

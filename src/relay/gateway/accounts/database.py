@@ -20,7 +20,7 @@ import msgspec
 from relay.gateway.accounts import schema, write_log
 from relay.gateway.accounts.pages import PAGE_ROWS, Page
 from relay.gateway.accounts.records import Part
-from relay.gateway.accounts.schema import MAX_RECORDS, DamageError, name_begins
+from relay.gateway.accounts.schema import MAX_RECORDS, name_begins
 from relay.gateway.accounts.totals import IMPORTED_ROW, LINE, SUM, Counts, Entry, Heading, Scope, Subtotal
 
 FILE = "accounts.sqlite"
@@ -47,10 +47,10 @@ class Database:
                 self._create_tables()
 
     def _create_tables(self) -> None:
-        if not schema.has_tables(self._sql):
+        if schema.needs_migration(self._sql):  # It is not damaged, and must not be set aside.
+            raise sqlite3.OperationalError("an earlier release wrote it; start Relay again to upgrade it")
+        if not schema.columns_in(self._sql):
             schema.create(self._sql)
-        elif schema.format_of(self._sql) < schema.FORMAT:
-            raise DamageError("it is in an earlier format, and has not been migrated")
 
     def _use_a_log(self) -> None:
         """The core and the agent may both be making a new file, and for this lock SQLite does not wait."""

@@ -61,8 +61,15 @@ def format_of(sql: sqlite3.Connection) -> int:
     return int(sql.execute("PRAGMA user_version").fetchone()[0])
 
 
-def has_tables(sql: sqlite3.Connection) -> bool:
-    return any(sql.execute("SELECT 1 FROM sqlite_master WHERE name = 'counts'"))
+def columns_in(sql: sqlite3.Connection) -> set[str]:
+    """Those of the table of usage. A new file has none."""
+    return {name for (name,) in sql.execute("SELECT name FROM pragma_table_info('counts')")}
+
+
+def needs_migration(sql: sqlite3.Connection) -> bool:
+    """By its columns, since the number of its format has no checksum."""
+    columns = columns_in(sql)
+    return bool(columns) and "imported" not in columns
 
 
 def create(sql: sqlite3.Connection) -> None:

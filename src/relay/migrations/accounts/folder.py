@@ -55,7 +55,7 @@ def _is_old(file: Path) -> bool:
     """One that cannot even be opened is left to the agent, which serves without it or restores it."""
     uri = f"{file.absolute().as_uri()}?mode=rw"
     with suppress(sqlite3.Error), closing(sqlite3.connect(uri, uri=True)) as sql:
-        return schema.format_of(sql) < schema.FORMAT and schema.has_tables(sql)
+        return schema.needs_migration(sql)
     return False
 
 
@@ -78,7 +78,7 @@ def _old_spare(folder: Path) -> Iterator[Page]:
 
 
 def _rewrite(sql: sqlite3.Connection) -> None:
-    has_seals = schema.format_of(sql) > 0
+    has_seals = "seal" in schema.columns_in(sql)
     schema.check(sql, _SEALED if has_seals else ())
     versions = dict(sql.execute("SELECT book, version FROM books"))
     plain_after = (
