@@ -87,6 +87,14 @@ def test_any_copies_of_any_ages_add_up_as_they_did_on_0_6(tmp_path, totals, open
         assert usage(merged, by_day=True) == expected, names
 
 
+def test_a_book_of_many_pages_is_converted_whole(tmp_path, shown, opened, monkeypatch):
+    monkeypatch.setattr("relay.migrations.accounts.folder.PAGE_ROWS", 3)
+    (tmp_path / LATEST / SPARE_FILE).unlink()
+    (database := opened(LATEST)).check()
+
+    assert usage(database, by_day=True) == shown[LATEST]
+
+
 def test_a_disk_that_turns_up_after_a_total_was_given_joins_it_and_new_usage(shown, opened):
     first, imported, scope = opened(EARLIER), ImportedUsage(), Scope(by_day=True)
     assert total([imported.subtotal(first, scope)], scope) == shown[EARLIER]

@@ -35,7 +35,7 @@ def migrate(folder: Path, keys_file: Path | None, tell: Callable[[str], None]) -
     """Raises UserError or OSError. `keys_file` is that of --api-keys, and `tell` prints a line."""
     migrate_keys(folder, keys_file, tell)  # Before anything saves the roster, which may hold them.
     migrate_roster(folder)
-    migrate_accounts(folder / "accounts")
+    migrate_accounts(folder / "accounts", tell)
 
 
 def _shut_out_earlier_releases(folder: Path) -> None:

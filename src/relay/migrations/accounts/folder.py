@@ -4,7 +4,7 @@ What must always hold: the old spare is replaced only once the file has all that
 """
 
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -15,7 +15,7 @@ import msgspec
 from relay.errors import UserError
 from relay.gateway.accounts import schema
 from relay.gateway.accounts.database import FILE, LOCK_TIMEOUT_S, Database, set_aside
-from relay.gateway.accounts.pages import Page
+from relay.gateway.accounts.pages import PAGE_ROWS, Page
 from relay.gateway.accounts.spare import SPARE_FILE, Spare, packed_pages
 from relay.gateway.accounts.totals import Counts, Heading
 from relay.migrations.accounts.books import OldEntry, OldPage, pages_of
@@ -25,8 +25,10 @@ _SEALED = "books", "counts", "plain"  # Relay 0.5 had no seals, and no third tab
 _decode_detail = msgspec.msgpack.Decoder(Detail).decode
 
 
-def migrate_accounts(folder: Path) -> None:
+def migrate_accounts(folder: Path, tell: Callable[[str], None] = print) -> None:
     """Raises UserError or OSError."""
+    if _is_old(folder / FILE):
+        tell("Converting the accounts of an earlier release. Large ones take a minute.")
     try:
         try:
             _migrate(folder)
@@ -42,7 +44,8 @@ def _migrate(folder: Path) -> None:
     if _is_old(folder / FILE):
         with closing(sqlite3.connect(folder / FILE, LOCK_TIMEOUT_S, isolation_level=None)) as sql, sql:
             sql.text_factory = partial(str, encoding="utf-8", errors="replace")
-            sql.execute("PRAGMA temp_store=MEMORY")
+            for setting in ("temp_store=MEMORY", "recursive_triggers=ON"):  # The seals need the second.
+                sql.execute(f"PRAGMA {setting}")
             sql.execute("BEGIN IMMEDIATE")
             _rewrite(sql)
     if any(_old_spare(folder)):  # In a backup, it may have more than the file.
@@ -93,10 +96,13 @@ def _rewrite(sql: sqlite3.Connection) -> None:
     sql.execute("CREATE INDEX old_by_book ON old_counts (book)")
     schema.create(sql)
     for book, version in versions.items():
-        entries = list(map(_entry_of, sql.execute("SELECT * FROM old_counts WHERE book = ?", [book])))
-        for page in pages_of(book, 0, version, plain_after.get(book, version), entries):
-            schema.put(sql, "counts", (schema.columns_of(page.book, entry) for entry in page.entries))
-            schema.put(sql, "books", [(page.book, page.version)])
+        rows, is_read = sql.execute("SELECT * FROM old_counts WHERE book = ?", [book]), False
+        while not is_read:
+            entries = list(map(_entry_of, rows.fetchmany(PAGE_ROWS)))
+            for page in pages_of(book, 0, version, plain_after.get(book, version), entries):
+                schema.put(sql, "counts", (schema.columns_of(page.book, entry) for entry in page.entries))
+                schema.put(sql, "books", [(page.book, page.version)])
+            is_read = len(entries) < PAGE_ROWS
     sql.execute("DROP TABLE old_counts")
 
 

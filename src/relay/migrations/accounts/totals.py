@@ -1,7 +1,7 @@
 """What the imported books add up to: the totals that Relay 0.6 would show from the same copies."""
 
-from collections.abc import Callable, Iterator
 from threading import Lock
+from typing import NamedTuple
 
 from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.totals import Counts, Heading, Scope, Subtotal, add_up, is_imported
@@ -37,30 +37,37 @@ def _imported_versions(database: Database) -> dict[str, int]:
     return {book: version for book, version in database.versions().items() if is_imported(book)}
 
 
+class _Summed(NamedTuple):
+    """A line that is in a sum already, as most are. It stays packed unless another may pair with it."""
+
+    serial: str
+    digest: str
+    body: bytes
+    packed: bytes
+
+
 def _of_lines(database: Database, versions: dict[str, int]) -> dict[Heading, Counts]:
-    def rows() -> Iterator[OldRow]:
-        for book, (written, row) in database.imported_rows():
-            if not is_superseded(book, written, versions):
-                yield old_row_in(row.imported)
-
-    lines = _lines_that_matter(rows)
-    stubs = (row for row in rows() if row.line.startswith(STUBS))
+    closings, stubs, lines, summed = list[OldRow](), list[OldRow](), list[OldRow](), list[_Summed]()
+    for book, (written, row) in database.imported_rows():
+        if is_superseded(book, written, versions):
+            continue
+        old = old_row_in(row.imported)
+        if old.line == OLD_LINES:
+            closings.append(old)
+        elif old.line.startswith(STUBS):
+            stubs.append(old)
+        elif old.is_summed and old.detail:
+            summed.append(_Summed(serial_of(old.line), old.digest, old.detail.body, row.imported))
+        else:
+            lines.append(old)
+    lines += _those_paired(summed, lines)
     answers = add_up(answers_in([*lines, *forgotten(lines, stubs)]))
-    return dict(with_closings(answers, lines, (row for row in rows() if row.line == OLD_LINES)))
+    return dict(with_closings(answers, lines, closings))
 
 
-def _lines_that_matter(rows: Callable[[], Iterator[OldRow]]) -> list[OldRow]:
-    """Most lines are in a sum already. They matter only if a resume or a retry may pair with them."""
-    lines = [row for row in rows() if _is_line(row) and not row.is_summed]
+def _those_paired(summed: list[_Summed], lines: list[OldRow]) -> list[OldRow]:
+    """Every choice of each request that one of the lines may resume, or that may be its retry."""
     digests, serials = {row.digest for row in lines}, {serial_of(row.line) for row in lines}
     failed = {row.detail.body for row in lines if row.detail and row.detail.ending == Ending.RETRIABLE}
-    for row in filter(_is_line, rows()):
-        if row.digest in digests or (row.detail and row.detail.body in failed):
-            serials.add(serial_of(row.line))
-    return lines + [
-        row for row in rows() if _is_line(row) and row.is_summed and serial_of(row.line) in serials
-    ]
-
-
-def _is_line(row: OldRow) -> bool:
-    return row.line != OLD_LINES and not row.line.startswith(STUBS)
+    serials |= {each.serial for each in summed if each.digest in digests or each.body in failed}
+    return [old_row_in(each.packed) for each in summed if each.serial in serials]
