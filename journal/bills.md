@@ -45,7 +45,7 @@ Existing totals must not move. Gateways migrate alone, with copies of different 
 | Each gateway stores its totals by day, and the greatest counts | Two that each lack something give less than their union. |
 | Each old answer becomes a line of today's | One disk has a request and another its resume. Each makes an answer of its half, and it counts twice. |
 | One gateway converts for all | It must wait for every disk. |
-| **Keep the old lines, and 0.6's arithmetic for them** | About 500 lines of matching stay, in `migrations/accounts/`. |
+| **Keep the old lines, and 0.6's arithmetic for them** | About 550 lines of matching stay, in `migrations/accounts/`. |
 
 Sums become today's rows. Every other old row is packed inside one, at its old version, so books are copied as usual and a later copy replaces an earlier. They never grow. A gateway matches them once after its start, and again only if more come.
 
