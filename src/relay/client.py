@@ -14,7 +14,7 @@ import json
 import random
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, Self
 
@@ -58,7 +58,7 @@ class Chunk:
     tool_calls: Sequence[Mapping[str, Any]] = ()
     logprobs: Mapping[str, Any] | None = None
     trace: Sequence[Mapping[str, Any]] = ()
-    usage: Mapping[str, Any] | None = None  # So far, if `stream_options` asks for it.
+    usage: Mapping[str, Any] | None = None  # So far and over every resume, if `stream_options` asks for it.
     id: str | None = None  # The answer's, through every resume.
     steered: Sequence[int] = ()  # Under a schema, the offsets in the output of the tokens that Relay chose.
 
@@ -118,11 +118,17 @@ class Client:
         received: list[int] = []
         give_up_s: float | None = None
         with_other_models: set[int] = set()
+        usage: Mapping[str, Any] = {}
         for tries in itertools.count(1):
-            gateway = self._preferred
+            gateway, earlier_usage = self._preferred, usage
             try:
                 tokenless: list[Chunk] = []  # Such as a prompt's scores, which a retry would send again.
                 for chunk in self._read(self._urls[gateway], path, body):
+                    if chunk.usage:
+                        total = _added(earlier_usage, chunk.usage)
+                        chunk = replace(chunk, usage=total)
+                        if chunk.token_ids:  # A request that breaks before its first token is not billed.
+                            usage = total
                     received += chunk.token_ids
                     names = {"id": chunk.id, "system_fingerprint": chunk.system_fingerprint}
                     body |= {"seed": chunk.seed, "resume": {"token_ids": received, **names}}
@@ -197,6 +203,15 @@ def _streamed(fields: Mapping[str, Any]) -> dict[str, Any]:
 
 def _asks_for_usage(body: Mapping[str, Any]) -> bool:
     return bool((body.get("stream_options") or {}).get("include_usage"))
+
+
+def _added(earlier: Mapping[str, Any], usage: Mapping[str, Any]) -> dict[str, Any]:
+    """Each request is billed by itself, so an answer's usage is the sum of its requests'."""
+    total = dict(earlier)
+    for name, count in usage.items():
+        is_nested = isinstance(count, Mapping)
+        total[name] = _added(earlier.get(name, {}), count) if is_nested else earlier.get(name, 0) + count
+    return total
 
 
 def _last_usage(events: Iterator[dict[str, Any]]) -> dict[str, Any]:

@@ -118,6 +118,28 @@ def test_a_stream_is_given_up_only_if_every_gateway_has_another_model(monkeypatc
     assert sorted(asked) == [1, 2, 3]
 
 
+def test_the_usage_of_a_resumed_answer_is_the_sum_of_what_its_requests_are_billed(monkeypatch):
+    def usage(prompt: int, cached: int, output: int) -> dict:
+        details = {"cached_tokens": cached}
+        return {"prompt_tokens": prompt, "completion_tokens": output, "prompt_tokens_details": details}
+
+    going_on = CHOICE | {"finish_reason": None}
+    tries = [
+        (going_on, usage(10, 0, 1)),
+        (going_on | {"token_ids": []}, usage(11, 0, 0)),
+        (CHOICE, usage(11, 8, 1)),
+    ]
+    replies = [event(ENDING | {"choices": [choice], "usage": told}) for choice, told in tries]
+    monkeypatch.setattr(
+        httpx.HTTPTransport, "handle_request", lambda *_: httpx.Response(200, content=replies.pop(0))
+    )
+
+    with Client([f"http://127.0.0.1:{port}" for port in (1, 2, 3)]) as client:
+        chunks = list(client.complete("a", stream_options={"include_usage": True}))
+
+    assert [chunk.usage for chunk in chunks] == [usage(10, 0, 1), usage(21, 8, 2)]
+
+
 def test_every_try_sends_the_request_as_it_was_when_the_caller_made_it(monkeypatch):
     bodies = []
 
