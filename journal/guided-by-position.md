@@ -40,6 +40,7 @@ It ends at the call's last bracket, and not that of its arguments: `{"a": 1}, "b
 
 - The end of the turn after a comma first counted as doubt. But the comma was often Relay's, and text that is valid so far can have left nothing out.
 - The proof first had to reach the next key's colon. But a model that is being driven through a key may never get there, which failed 2 of 90 answers. Three bytes of the key that is due now do.
+- A number first needed the same proof as a string, which failed the toy's valid `{"a": 9999}` for the `")` after it. No number holds a bracket, so one ends it at once.
 - Relay first chose a string's first token freely. The best one was often `",`, which put a comma into the string. It now writes only the opening quote.
 
 ## What no rule can tell

@@ -4,7 +4,7 @@ import json
 
 from relay.grammar.calls.formats import CallFormat
 from relay.grammar.states import DeadEnd
-from tests.gateway.calls import BARE, tool, written
+from tests.gateway.calls import BARE, NUMBER, tool, written
 from tests.gateway.conversations import HELLO, parse
 from tests.gateway.driving import driven
 from tests.gateway.scripted import ScriptedGateway
@@ -19,8 +19,8 @@ def call_of(form: CallFormat, arguments: dict) -> str:
 
 
 def delivered(gateway: ScriptedGateway, meant: str, schema: dict, choice: str, **more) -> list[dict] | str:
-    """The arguments of each call of `f`, whose one parameter `p` has this schema."""
-    tools = [tool("f", choice == "strict", properties={"p": schema}, required=["p"])]
+    """The arguments of each call of `f`, whose parameter `p` has this schema. `q` is an optional integer."""
+    tools = [tool("f", choice == "strict", properties={"p": schema, "q": NUMBER}, required=["p"])]
     fields = {"tools": tools, "tool_choice": _CHOICES.get(choice, "auto"), "truncate_prompt_tokens": 9}
     fields |= more
     request = parse(gateway.model, **fields)

@@ -45,7 +45,8 @@ SCRIPT = "\n<think>Hm.</think>\n\nTwo edits.\n" + "\n".join(
     for call in CALLS
 )
 UNTHINKING = {"seed": 7, "chat_template_kwargs": {"enable_thinking": False}}
-SLOWLY = {**UNTHINKING, "speculation": "off"}  # A trip a token, so that a fault lands inside the call.
+STEERED = UNTHINKING | {"steer": True}
+SLOWLY = {**STEERED, "speculation": "off"}  # A trip a token, so that a fault lands inside the call.
 
 
 def scripted(script: str = SCRIPT) -> dict:
@@ -224,9 +225,11 @@ def test_messages_continues_a_prefill_and_names_its_stop_sequence(claude):
 
 
 def test_a_schema_gives_the_references_object_in_every_dialect(gpt, claude):
-    ask = {"model": "alias", "extra_body": UNTHINKING}
+    ask = {"model": "alias", "extra_body": STEERED}
     schema = Pet.model_json_schema() | {"additionalProperties": False}
-    tokens = reference(100, "# user:\nhi<|endoftext|>\n# assistant:\n", grammar=Grammar(json_form(schema)))
+    tokens = reference(
+        100, "# user:\nhi<|endoftext|>\n# assistant:\n", grammar=Grammar(json_form(schema, steer=True))
+    )
     form = {"format": {"type": "json_schema", "schema": schema}}
 
     with (
@@ -276,7 +279,7 @@ def begun(forced) -> tuple[list[Iterator[str]], list[list[str]]]:
 
 
 def test_a_stage_killed_inside_a_call_changes_no_argument(coder, forced, http):
-    unbroken = ["".join(call(UNTHINKING)) for call in forced]
+    unbroken = ["".join(call(STEERED)) for call in forced]
     last_stage, recoveries = coder.stage(1), metric(http, "relay:recoveries_total")
     streams, received = begun(forced)
 
@@ -288,7 +291,7 @@ def test_a_stage_killed_inside_a_call_changes_no_argument(coder, forced, http):
 
 
 def test_each_dialect_ends_a_broken_stream_with_its_own_error_and_resumes_inside_the_call(coder, forced):
-    unbroken = ["".join(call(UNTHINKING)) for call in forced]
+    unbroken = ["".join(call(STEERED)) for call in forced]
     workers = [node.name for node in coder.nodes() if node.kind == "worker"]
     (streams, received), errors = begun(forced), []
     with ExitStack() as outage:
@@ -301,7 +304,7 @@ def test_each_dialect_ends_a_broken_stream_with_its_own_error_and_resumes_inside
             errors.append(broken.value.body.get("error", broken.value.body))
     coder.wait_until(coder.is_whole)
 
-    resumes = [UNTHINKING | {"resume": error["committed"]} for error in errors]
+    resumes = [STEERED | {"resume": error["committed"]} for error in errors]
     chat, *others = ("".join(call(resume)) for call, resume in zip(forced, resumes, strict=True))
     assert [error["code"] for error in errors] == ["stalled"] * 3
     assert all("=write" in TOKENIZER.decode(error["committed"]["token_ids"]) for error in errors)

@@ -50,21 +50,24 @@ def parsed(text: str) -> object:
 @pytest.mark.parametrize("form", CallFormat)
 def test_a_call_arrives_as_the_model_wrote_it_or_not_at_all(gateway_for, form):
     rng, ends = Random(form.name), Counter()
-    for _ in range(150):
+    for _ in range(200):
         schema, values = rng.choice(VALUES)
         is_bare = form in WITH_TAGS and (schema.get("type") == "string" or "enum" in schema)
         value = rng.choice(values)
         text = str(value) if is_bare else json.dumps(value)
+        if form not in WITH_TAGS:
+            text += rng.choice(["", ', "q": 7', ', "r": 7'])
         if rng.random() < 0.6:
             at = rng.randint(0, len(text))
             text = text[:at] + junk(rng) + text[at + rng.randint(0, 1) :]
-        meant = text if is_bare else parsed(text)
-        is_valid = meant is not FAILS and jsonschema_rs.is_valid(schema, meant, validate_formats=True)
+        meant = {"p": text} if is_bare else parsed(f'{{"p": {text}}}')
+        arguments = closed(p=schema, q=NUMBER) | {"required": ["p"]}
+        is_valid = jsonschema_rs.is_valid(arguments, meant, validate_formats=True)
         call = call_of(form, {"p": 777}).replace("777", text)
 
         found = delivered(gateway_for(form), call, schema, rng.choice(["required", "strict", "named"]))
 
-        assert found == ([{"p": meant}] if is_valid else FAILS), call
+        assert found == ([meant] if is_valid else FAILS), call
         ends[is_valid] += 1
     assert min(ends[True], ends[False]) > 20
 
@@ -150,6 +153,7 @@ def closed(**members: dict) -> dict:
         (closed(a=TEXT, home_city=FLAG), '{"a": "Ann"}', r'{"a": "Ann", "home_city": (true|false)}'),
         (closed(a=TEXT, attendees=FLAG), '{"a": "b", "attenb\n', r'{"a": "b", "attendees": (true|false)}'),
         (closed(a=NUMBER), '{"a": 12, "b": 3}', r'{"a": 12}'),
+        (closed(a=NUMBER), '{"a": 12}")', r'{"a": 12}'),
         (closed(a=TEXT), '{"a": "b",\n}', r'{"a": "b"}'),
         (closed(a=TEXT), '{"a": "b"} I hope that helps.\n"Yes"', r'{"a": "b"}'),
         (closed(a=NUMBER), '{"a": null}', r'{"a": [0-9]+}'),
@@ -161,6 +165,7 @@ def closed(**members: dict) -> dict:
         "missing key",
         "lost in a key",
         "extra key",
+        "quote after a number",
         "comma",
         "prose",
         "first token",

@@ -5,6 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
+from relay.grammar.guards import InAnswer
 from relay.grammar.states import SPOILED, DeadEnd, State, read, usual_ahead
 from relay.grammar.tokens import Tokens
 from tests.grammar.documents import driven, random_schema, start
@@ -110,6 +111,14 @@ def test_the_model_chooses_where_forced_text_ends_inside_a_word():
     state = read(start({"enum": ["cats", "cars"]}), b'"')
 
     assert TEXTS[TOKENS.best_usual(state, favouring(b"cats"), MARK)] == b"cats"
+
+
+@pytest.mark.parametrize(("before", "refused", "part"), [(b'["a', b'!",', b"!"), (b"[1", b"2,", b"2")])
+def test_a_value_is_not_left_open_for_lack_of_a_token_with_its_end(before, refused, part):
+    state, tokens = read(InAnswer(start({"maxItems": 1})), before), Tokens([refused, part], [], [])
+
+    with pytest.raises(DeadEnd):
+        tokens.best_usual(state, np.zeros(2, np.float32), refused=0)
 
 
 def test_a_barred_token_is_not_chosen():

@@ -49,8 +49,8 @@ _REASONS = {
     Reason.INVALID_OUTPUT: (
         500,
         "The model's answer or tool call left its schema, and Relay alters no value by default. "
-        'Do not use it. Try again, or send "steer": true to let Relay complete it, though that may cut '
-        "or invent values.",
+        'Do not use it. Try another seed, or send "steer": true to let Relay complete it, though that may '
+        "cut or invent values.",
     ),
     Reason.HARMFUL: (400, "A stage failed each time that it ran this request. Do not send it again."),
     Reason.STALLED: (503, "The stream lost its ring, and no other took it up in time. It can be resumed."),

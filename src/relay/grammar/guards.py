@@ -109,18 +109,18 @@ class InAnswer(_Guard):
         if usual and _is_left_to_model(state, byte):
             return None
         if isinstance(state, InNumber) and (closed := state.ended_by(byte)):
-            return _after_value(closed).step(byte, usual)
+            return _after_value(closed, Phase.AFTER_NUMBER).step(byte, usual)
         if (after := state.step(byte, usual)) is None:
             return None
         if after is state:
             return self
         has_closed_string = state.is_in_value and byte == ord('"') and not after.is_in_value
-        return _after_value(after) if has_closed_string else InAnswer(after)
+        return _after_value(after, Phase.AFTER_STRING) if has_closed_string else InAnswer(after)
 
     def finished(self, byte: int) -> State | None:
         state = self._state
         if isinstance(state, InNumber) and (closed := state.ended_by(byte)):
-            return _after_value(closed).finished(byte) or InAnswer(closed)
+            return _after_value(closed, Phase.AFTER_NUMBER).finished(byte) or InAnswer(closed)
         if rest := state.finished(byte):
             return InAnswer(rest)
         return SPOILED if state.is_in_value or begins_odd_number(state, byte) else None
@@ -139,9 +139,9 @@ def _is_left_to_model(state: State, byte: int) -> bool:
     return bool(items.closed() and items.slot()) and (byte == CLOSE_ARRAY or items.length > 0)
 
 
-def _after_value(state: State) -> State:
+def _after_value(state: State, phase: Phase) -> State:
     within = Within.NOTHING if state.may_end else Within.OBJECT if array_at(state) is None else Within.ARRAY
-    return _AfterValue(InAnswer(state), Lookahead(Phase.AFTER_VALUE, within))
+    return _AfterValue(InAnswer(state), Lookahead(phase, within))
 
 
 class _AfterValue(_Guard):

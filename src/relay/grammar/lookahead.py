@@ -1,8 +1,8 @@
 """Whether the text after a string or a number shows that the value did end there.
 
 The quote in `"echo "hi""` closes nothing, and nor does the comma in `1,000`. So a value counts as ended only
-once the model has gone on as in JSON, under any schema: to the next key's colon, past the next item, or past
-a closing bracket to the end of its line.
+once the model has gone on as in JSON, under any schema: to the next key's colon, past the next item, or to
+a closing bracket. A string could hold that bracket, so the rest of its line must then have no quote.
 """
 
 from enum import Enum, auto
@@ -17,7 +17,8 @@ _CONTROLS = bytes(range(0x20))
 
 
 class Phase(Enum):
-    AFTER_VALUE = auto()
+    AFTER_STRING = auto()
+    AFTER_NUMBER = auto()
     AFTER_COMMA = auto()
     IN_STRING = auto()  # The next key or item.
     IN_ESCAPE = auto()
@@ -44,9 +45,15 @@ _ANY_BYTE = bytes(range(256))
 
 # In each phase, the first row that has the byte and the container gives the next phase. With none, doubt.
 _NEXT = {
-    Phase.AFTER_VALUE: (
+    Phase.AFTER_NUMBER: (
         (b"\n", {Within.NOTHING}, Phase.ENDED),
-        (_SPACES, _ANYWHERE, Phase.AFTER_VALUE),
+        (_SPACES, _ANYWHERE, Phase.AFTER_NUMBER),
+        (b",", _ANYWHERE, Phase.AFTER_COMMA),
+        (b"]}", _ANYWHERE, Phase.ENDED),
+    ),
+    Phase.AFTER_STRING: (
+        (b"\n", {Within.NOTHING}, Phase.ENDED),
+        (_SPACES, _ANYWHERE, Phase.AFTER_STRING),
         (b",", _ANYWHERE, Phase.AFTER_COMMA),
         (b"]}", _ANYWHERE, Phase.AFTER_BRACKET),
     ),

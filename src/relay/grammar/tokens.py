@@ -127,9 +127,12 @@ class Tokens:
         kept, rest = finish or _Finish(b"", state.stopped())
         if rest is SPOILED:
             raise DeadEnd('the model left its schema where only "steer": true lets Relay choose a token')
-        state = literal(kept, rest)
-        candidates = [] if (place := self._search(state, scores)) is None else [int(self._order[place])]
-        if state.may_end:
+        usual = literal(kept, rest)
+        place = self._search(usual, scores)
+        if place is not None and len(self._sorted[place]) <= len(kept) and state.stopped() is SPOILED:
+            raise DeadEnd("no token ends the value where the model did")
+        candidates = [] if place is None else [int(self._order[place])]
+        if usual.may_end:
             candidates[:0] = self.ends
         if not candidates:
             raise DeadEnd("no text that the schema allows can follow")

@@ -124,12 +124,14 @@ class Requests:
         """A free list under a schema that few of its numbers fit."""
         request = rng.choice([each for each in self.free if each["text"].startswith("[")])
         schema = integers(rng.choice(MINIMUMS))
-        return varied(rng, request | {"schema": schema, "body": request["body"] | {"max_tokens": 70}})
+        fields = {"max_tokens": 70, "steer": rng.random() < 0.7}  # Only with `steer` is a number taken back.
+        return varied(rng, request | {"schema": schema, "body": request["body"] | fields})
 
     def lured(self, rng: random.Random) -> dict:
         """Whole answers and calls, with no opening, and with lures too weak to shut other tokens out."""
         body = {"messages": [{"role": "user", "content": str(rng.random())}], "user": rng.choice(TENANTS)}
         body |= {"seed": rng.getrandbits(31), "temperature": 1, "max_tokens": 90, "return_token_ids": True}
+        body["steer"] = rng.random() < 0.7
         body["logit_bias"] = self.bias({"e": 7, ",": 5, END: 6, **dict.fromkeys("1234", 5)})
         if rng.random() < 0.3:
             body |= TOOLS[CHAT] | ONE_CALL[CHAT] | {"stream": rng.random() < 0.7}
