@@ -8,6 +8,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from relay.agent import model_files
 from relay.agent.serve_command import ServeCommand
@@ -15,6 +16,7 @@ from relay.agent.serve_plan import Planner
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.messages import Layout
 from relay.control.joining.replica import Replica
+from relay.control.joining.roster import EtcdChoice
 from relay.migrations.folder import migrate
 from relay.model.checkpoint import TOY
 from relay.options import ServingOptions
@@ -69,3 +71,14 @@ def test_a_joiner_fetches_nothing(version: str, tmp_path: Path, monkeypatch: pyt
     [replica] = join(folder, folder.replicas()[0].spec).replicas.values()
 
     assert replica.is_intact() and gateway.sent == []
+
+
+def test_an_operators_etcd_that_only_the_spec_names_is_kept(version: str, tmp_path: Path) -> None:
+    folder = StateFolder(shutil.copytree(FOLDERS / version / "spec-of-second", tmp_path / "second"))
+    folder.save_roster(replace(folder.roster, etcd_choice=EtcdChoice()))
+    served = folder.path / "replica.json"
+    served.write_text(served.read_text().replace('"etcd":[]', '"etcd":["http://etcd.example:2379"]'))
+
+    migrate(folder.path, None, print)
+
+    assert folder.roster.etcd_choice.urls == ("http://etcd.example:2379",)
