@@ -23,7 +23,7 @@ Two models that differ only in those fields give the same file, so it is refused
 
 ## Test
 
-`tests/model/test_guesses.py`.
+`tests/model/test_guesses.py`, and `tests/agent/test_supplied_fields.py`. The first start after an upgrade from 0.6 was tried by hand. It went on with its kept copy, which every node then refused, so it now stops and names the file to write.
 
 ## Cost
 

@@ -131,7 +131,7 @@ def test_many_keys_reach_a_newcomer_and_a_worker_and_come_back_from_that(machine
 
     files = [*first.folder.keys_folder.iterdir(), *worker.folder.sealed_keys.iterdir()]
     before = {file: file.stat().st_ino for file in files}
-    assert revoke_key(second, "key-0").returncode == 0
+    assert revoke_key(second, "key-of-the-tenant-0").returncode == 0
     machines.wait_until(lambda: sum(file.stat().st_ino != before[file] for file in files) == 2)
 
     for gateway in first, second:
@@ -140,9 +140,11 @@ def test_many_keys_reach_a_newcomer_and_a_worker_and_come_back_from_that(machine
         for file in gateway.folder.keys_folder.iterdir():
             file.unlink()
         machines.reboot(gateway)
-    machines.wait_until(lambda: status_for(first, "key-1") == status_for(second, "key-1") == 200)
+    machines.wait_until(
+        lambda: status_for(first, "key-of-the-tenant-1") == status_for(second, "key-of-the-tenant-1") == 200
+    )
     machines.wait_until(lambda: first.folder.keys.count_in_use() == 4999)
-    assert status_for(first, "key-0") == status_for(second, "key-0") == 401
+    assert status_for(first, "key-of-the-tenant-0") == status_for(second, "key-of-the-tenant-0") == 401
 
 
 def test_a_gateway_whose_agent_hangs_still_learns_of_keys_and_revocations(machines: Machines) -> None:

@@ -23,6 +23,7 @@ from relay.control.joining.settings import MOST
 from relay.errors import UserError
 from relay.migrations.flags import migrate_flags
 from relay.model.errors import CheckpointError
+from relay.model.missing_fields import SUFFIX, MissingFieldsError
 from relay.options import ServingOptions
 from relay.terminal import Terminal
 
@@ -145,6 +146,8 @@ class Planner:
         """A reboot serves whatever it still can, but a new command that is wrong stops the start."""
         recipe = recipe_at(self._folder, base.spec, roster.catalog) if base else None
         is_reboot = self._is_repeated or (recipe and not changed_flags(self._command.recipe, recipe))
+        if isinstance(error, MissingFieldsError) and not (base and self._has_kept_fields(base)):
+            raise UserError(str(error)) from None
         if is_reboot and base and self._has_files(base, roster):
             return AS_IT_WAS.format(error)
         if is_reboot and any(self._has_files(x, roster) for x in _that_may_serve(roster.catalog)):
@@ -209,6 +212,11 @@ class Planner:
         is_by_flags = pool.is_from_serve and not precedence.has_commands(pool.lineage, roster.catalog)
         may_go = is_alone and is_by_flags and _has_machines(successor, roster, self._folder)
         return not may_go and _has_machines(pool, roster, self._folder) and self._has_files(pool, roster)
+
+    def _has_kept_fields(self, pool: Pool) -> bool:
+        """If not, its early GGUF file would fail on every node."""
+        held = self._folder.replica_of(pool.spec)
+        return bool(held and any(name.endswith(SUFFIX) for name in held.spec.files))
 
     def _has_files(self, pool: Pool, roster: Roster) -> bool:
         return len(roster.current_gateways) > 1 or bool(at_hand(self._folder, pool.spec, roster.catalog))

@@ -13,6 +13,16 @@ from relay.user_files import read_json
 SUFFIX = ".fields.json"
 
 
+class MissingFieldsError(CheckpointError):
+    def __init__(self, missing: dict[str, str], supplement: Path) -> None:
+        self.missing = missing
+        super().__init__(
+            "the GGUF file was converted without some fields that decide its answers. "
+            f"Write {json.dumps(missing)} in {supplement}, with the numbers that the model's config.json "
+            "has under those names. Then give that GGUF file to `relay serve` or `relay model` again"
+        )
+
+
 def with_supplied(fields: Fields, supplement: Path) -> Fields:
     """The supplement only adds numbers to the model's shape. It need not exist."""
     supplied, prefix = read_json(supplement), f"{fields.get('general.architecture')}."
@@ -33,11 +43,7 @@ def with_supplied(fields: Fields, supplement: Path) -> Fields:
 def refuse_missing(fields: Fields, supplement: Path) -> None:
     missing = {name: source for name, source in _needed(fields).items() if not fields.get(name)}
     if missing:
-        raise CheckpointError(
-            "the GGUF file was converted without some fields that decide its answers. "
-            f"Write {json.dumps(missing)} in {supplement}, "
-            "with the numbers that the model's config.json has under those names"
-        )
+        raise MissingFieldsError(missing, supplement)
 
 
 def _needed(fields: Fields) -> dict[str, str]:

@@ -27,6 +27,8 @@ from relay.control.joining.manifest import File, Piece, Progress
 from relay.control.joining.messages import ClusterSpec
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
+from relay.model.gguf_file import supplement_of
+from relay.model.missing_fields import MissingFieldsError
 from relay.model.stored import Extent
 from relay.options import ServingOptions, listed
 from relay.transport.tls import Credentials
@@ -96,7 +98,10 @@ class Replica(Struct, frozen=True):
         for name, file in self._needed:
             if not file.is_at(self.path(name), but_for_weights=True):
                 raise CheckpointError(f"{self.original(name)} has changed or gone")
-        return open_checkpoint(self.path(self.spec.model), self.spec.digests)
+        try:
+            return open_checkpoint(self.path(self.spec.model), self.spec.digests)
+        except MissingFieldsError as error:  # They belong beside the operator's file, and not our copy.
+            raise MissingFieldsError(error.missing, supplement_of(self.original(self.spec.model))) from None
 
     def is_intact(self) -> bool:
         """But for any drafter. It may read every file."""
