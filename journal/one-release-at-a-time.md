@@ -18,6 +18,8 @@ Raising the protocol was not enough. An old machine has a good certificate, and 
 | The header alone | An old gateway ignores it, takes our word, and starts to serve. So gossip's one required field has a new name, and it cannot decode ours. |
 | Always refuse with 403 | That ends the caller's agent. One gateway that was upgraded too soon would have ended every old machine. So it answers 503 until it is level, which means that every gateway has been upgraded. |
 
+Our first version forgot that a core hands usage to other gateways with a client of its own, which sent no header. The terminals of a real cluster showed it.
+
 Earlier releases check no format, but each opens the file `lock` before it reads anything. That is now a folder, so they stop. Their message is poor, and the manual explains it.
 
 ## What could not be converted at the start

@@ -61,6 +61,7 @@ def test_no_stock_client_notices_an_upgrade_of_one_machine_at_a_time(machines, t
     machines.wait_until(front.is_serving)
     assert fingerprint_at(front) == fingerprint
     assert len(first.folder.roster.catalog.pools) == 1
+    assert not any(each.has_said("another version") for each in gateways)
 
 
 def test_a_build_that_gives_other_tokens_forms_its_own_ring_beside_the_old(machines, tmp_path):

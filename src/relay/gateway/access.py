@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from relay.control.joining.keyring import Keyring, Offer
 from relay.control.joining.messages import ACCESS_HELD_S, Access
+from relay.control.protocols import PROTOCOLS_HEADER, SPOKEN
 from relay.gateway.accounts.limiter import Call, Ruling
 from relay.gateway.accounts.pages import Books
 from relay.transport.http_client import AsyncClient
@@ -34,6 +35,7 @@ class AgentsWord:
         self.http = AsyncClient(
             base_url=f"https://{registrar}",
             verify=credentials.registrar_context(),
+            headers={PROTOCOLS_HEADER: str(SPOKEN)},
             timeout=TIMEOUT_S,
             trust_env=False,
         )
