@@ -118,21 +118,17 @@ class Client:
         received: list[int] = []
         give_up_s: float | None = None
         with_other_models: set[int] = set()
-        usage: Mapping[str, Any] = {}
+        usage: Mapping[str, Any] | None = None
         for tries in itertools.count(1):
-            gateway, earlier_usage = self._preferred, usage
+            gateway = self._preferred
             try:
                 tokenless: list[Chunk] = []  # Such as a prompt's scores, which a retry would send again.
-                for chunk in self._read(self._urls[gateway], path, body):
-                    if chunk.usage:
-                        total = _added(earlier_usage, chunk.usage)
-                        chunk = replace(chunk, usage=total)
-                        if chunk.token_ids:  # A request that breaks before its first token is not billed.
-                            usage = total
+                for chunk in _on_top_of(usage or {}, self._read(self._urls[gateway], path, body)):
                     received += chunk.token_ids
                     names = {"id": chunk.id, "system_fingerprint": chunk.system_fingerprint}
                     body |= {"seed": chunk.seed, "resume": {"token_ids": received, **names}}
                     give_up_s = None if chunk.token_ids else give_up_s
+                    usage = chunk.usage if chunk.token_ids else usage  # With no token, nothing is billed.
                     if chunk.token_ids or chunk.finish_reason:
                         yield from (*tokenless, chunk)
                         tokenless.clear()
@@ -205,8 +201,13 @@ def _asks_for_usage(body: Mapping[str, Any]) -> bool:
     return bool((body.get("stream_options") or {}).get("include_usage"))
 
 
-def _added(earlier: Mapping[str, Any], usage: Mapping[str, Any]) -> dict[str, Any]:
+def _on_top_of(earlier: Mapping[str, Any], chunks: Iterator[Chunk]) -> Iterator[Chunk]:
     """Each request is billed by itself, so an answer's usage is the sum of its requests'."""
+    for chunk in chunks:
+        yield replace(chunk, usage=_added(earlier, chunk.usage)) if chunk.usage else chunk
+
+
+def _added(earlier: Mapping[str, Any], usage: Mapping[str, Any]) -> dict[str, Any]:
     total = dict(earlier)
     for name, count in usage.items():
         is_nested = isinstance(count, Mapping)
