@@ -394,7 +394,8 @@ class Judge:
                 )
                 self.form(name, request, held)
         if is_whole:
-            counts = reading.output_tokens, true.output_tokens + true.resumed_tokens - reading.resumed_tokens
+            due = true.output_tokens  # None if the stream did not ask for its usage.
+            counts = reading.output_tokens, None if due is None else due + true.resumed_tokens - reading.resumed_tokens
             self.check("P13", counts[0] == counts[1], f"{name} counted {counts[0]} tokens, not {counts[1]}")
             is_seeded = all(seed is not None and (seed - body["seed"]) % 2**64 == 0 for seed in reading.seeds)
             self.check("P15", is_seeded, f"{name} carried the seeds {reading.seeds}")
