@@ -61,7 +61,7 @@ Under `--max-streams 3`, 3 of 24 requests at once began. This was one run, on fo
 
 ## Who holds unsaved usage
 
-A front keeps each report until a core says that a disk has it. A core keeps its book's last half minute in memory, and all that is unwritten, and sends that to three other gateways itself. Its own disk is just one more copy.
+A front keeps each report until a core says that a disk has it. A core keeps its book's last half minute in memory, and all that is unwritten, and sends that to [two other gateways](usage-on-three-gateways.md) itself. Its own disk is just one more copy.
 `relay usage` exits with 0 while a gateway is merely down, since totals are promised then, and scripts read them. `--strict` is for bills. `relay remove --force` exists so that a gateway which was taken over cannot refuse its removal.
 
 ## The disk

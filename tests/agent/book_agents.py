@@ -30,7 +30,7 @@ class Agents:
         self.roster, self.linked = Roster(gateways={name: Gateway(1, name, "") for name in names}), set(names)
         self._gossipers = {name: SimpleNamespace(name=name) for name in names}
         self.of = {
-            name: Accountant(folder / name, each, OtherGateways(each, self, self))
+            name: Accountant(folder / name, each, OtherGateways(each, self))
             for name, each in self._gossipers.items()
         }
         self.calls = Counter[str]()  # By the gateway that was called.
@@ -62,6 +62,9 @@ class Agents:
         except ApiError as error:
             raise NoAnswerError(str(error)) from None
         return msgspec.json.decode(msgspec.json.encode(answer), type=reply)
+
+    async def ask_at_length(self, *call):
+        return await asyncio.to_thread(self.ask, *call)
 
     async def _answer(self, name: str, path: str, request):
         agent = self.of[name]

@@ -212,7 +212,7 @@ def test_a_copy_that_is_partly_dropped_can_be_filled_again(tmp_path):
 
 
 def test_copies_wait_while_a_reader_keeps_the_log_long_and_then_it_is_cut(tmp_path, monkeypatch):
-    monkeypatch.setattr(write_log, "MAX_BYTES", most_bytes := 2**20)
+    monkeypatch.setattr(write_log, "FULL_BYTES", most_bytes := 2**20)
     rows = [(1, Row(DAY, Counts(1), f"{LINE}{n}", is_open=True)) for n in range(1000)]
 
     async def main() -> None:

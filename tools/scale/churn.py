@@ -32,6 +32,7 @@ from tools.scale.run import await_forming
 
 TENANTS, ROWS_A_VERSION = 10_000, 20
 HELD_BEFORE_S, LOOK_EVERY_S = 20, 10
+MOST_LOG_MB = 64
 READ_TIMEOUT_S = 3.0
 READ_OF_ETCD = b'{"key":"cmVsYXkvcGxhbm5lcg=="}'
 THROTTLE_EVERY_S, MOST_CREDIT_S = 0.01, 0.02
@@ -49,7 +50,7 @@ class ChurnFigures(NamedTuple):
     @property
     def has_passed(self) -> bool:
         faults = self.failed_reads + self.lapsed + self.wrong_totals + self.misplaced_books
-        return not faults and self.most_log_mb <= write_log.MAX_BYTES >> 20
+        return not faults and self.most_log_mb <= MOST_LOG_MB
 
 
 class Churn:
@@ -73,7 +74,7 @@ class Churn:
                     self._write_book(gateway, requests // len(gateways))
                 first_totals = threads.map(self._is_exact, gateways)
                 self._watch(f"The books have {self._requests.total():,} requests", seconds)
-            totals = [*first_totals, *map(self._is_exact, gateways)]
+            totals = [*first_totals, *threads.map(self._is_exact, gateways)]
         return ChurnFigures(
             len(self._reads),
             self._reads.count(False),

@@ -10,11 +10,13 @@ import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from relay.gateway.accounts import write_log
 from relay.gateway.accounts.database import FILE, Database, set_aside
+from relay.gateway.accounts.pacing import in_background, paced
 from relay.gateway.accounts.pages import COPY_EVERY_S
 from relay.gateway.accounts.schema import DamageError, is_damage
 from relay.gateway.accounts.spare import SPARE_FILE, Spare
@@ -58,7 +60,7 @@ class AccountsFolder:
             await self.tend()
         repairs = self._repairs
         try:
-            result = await asyncio.to_thread(self._with_database, work)
+            result = await in_background(partial(self._with_database, work))
         except (sqlite3.Error, OSError) as error:
             if not is_damage(error) and repairs == self._repairs:
                 raise self._failure(error) from None
@@ -84,7 +86,7 @@ class AccountsFolder:
     async def tend(self) -> None:
         """Brings the spare up to date, after a check if one is due. Raises ApiError if that fails."""
         if self._tending is None or self._tending.done():
-            self._tending = asyncio.create_task(asyncio.to_thread(self._tend))
+            self._tending = asyncio.create_task(in_background(self._tend))
         try:
             await asyncio.shield(self._tending)  # Its thread goes on, so no second may start.
         except (sqlite3.Error, OSError) as error:
@@ -107,7 +109,7 @@ class AccountsFolder:
     def _check(self, database: Database) -> None:
         began_s = time.monotonic()
         has_lost_rows = self._spare.is_ahead_of(database)  # Even if the spare has gone too.
-        deque(self._spare.pages(), maxlen=0)
+        deque(paced(entry for page in self._spare.pages() for entry in page.entries), maxlen=0)
         if has_lost_rows or self._spare.is_ahead_of(database):
             raise DamageError("it has lost its latest rows")
         database.check()

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import gc
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -127,6 +128,7 @@ class Agent:
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             if self.services:
                 chores = await self.services.begin(stack, self._persist)
+                gc.freeze()  # Or each full collection would walk every module while etcd's heartbeats wait.
                 self.services.accountant.pause = self._pause.ask
                 self._follower.own_core = self.machine.listeners.from_here(self.services.ports.core)
                 if self._served:

@@ -9,6 +9,7 @@ it. So a holder never drops one, and a stand-in keeps its copy until the lost ga
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from functools import partial
@@ -25,6 +26,7 @@ from relay.gateway.errors import ApiError
 ROUND_S = 2 * COPY_EVERY_S  # By the next round, a courier that works has delivered what we have now.
 LOST_S = 10.0  # Another stands in for a gateway that has been silent, or has taken no page, for so long.
 PAGES_A_ROUND = 5  # For each gateway, so that a large copy is spread out, and holds up no other.
+PAGE_S = 15.0  # For a gateway to save one. A busy one is slow, and is not lost.
 MAX_PAGES = 10_000  # In a hand-over.
 UNWRITTEN_S = 5 * COPY_EVERY_S  # A core that cannot write says so more often than this.
 
@@ -37,7 +39,10 @@ class BookCopies:
     def __init__(self, folder: AccountsFolder, gossiper: Gossiper, others: OtherGateways) -> None:
         self._folder, self._gossiper, self._others = folder, gossiper, others
         self._last_round: Versions = {}
-        self._failing_since_s: dict[str, float] = {}  # By gateway.
+        self._failed: set[str] = set()  # The gateways that could not be given their books in that round.
+        self._failing_since_s: dict[str, float] = {}
+        self._stood_in_for: list[str] = []
+        self._giving = defaultdict[str, asyncio.Lock](asyncio.Lock)  # Or the same page would go many times.
         self._unwritten, self._unwritten_s = dict[str, int](), 0.0  # As our core last said, and until when.
 
     @property
@@ -77,20 +82,25 @@ class BookCopies:
         ours, roster = await self._folder.use(Database.versions), self._gossiper.roster
         settled = {book: min(version, self._last_round.get(book, 0)) for book, version in ours.items()}
         self._last_round = ours
-        lost = [name for name, since_s in self._failing_since_s.items() if now_s >= since_s + LOST_S]
+        self._stood_in_for = lost = self._lost(now_s)
         due: dict[str, dict[str, int]] = {}
         for owner, books in by_owner(settled).items():
             for name in {*holders_of(owner, roster), *holders_of(owner, roster, lost)}:
                 due.setdefault(name, {}).update(books)
-        held, failing = dict[str, Versions](), set(self._gossiper.silent)
+        held, self._failed = dict[str, Versions](), set()
         for name in sorted(due.keys() & self._others.answering.keys()):
             try:
                 held[name] = await self._give(name, due[name], PAGES_A_ROUND)
             except NoAnswerError:
-                failing.add(name)
-        self._failing_since_s = {name: self._failing_since_s.get(name, now_s) for name in failing}
+                self._failed.add(name)
         unchanged = {book: version for book, version in ours.items() if settled[book] == version}
         await self._folder.drop(self._surplus(unchanged, held))
+
+    def _lost(self, now_s: float) -> list[str]:
+        """One failure is not enough, however long the round took: copying would then add to an overload."""
+        failing = {*self._gossiper.silent, *self._failed}
+        self._failing_since_s = {name: self._failing_since_s.get(name, now_s) for name in failing}
+        return [name for name, since_s in self._failing_since_s.items() if now_s >= since_s + LOST_S]
 
     def _surplus(self, ours: Versions, held: Mapping[str, Versions]) -> dict[str, int]:
         """`held` has what other gateways have just said."""
@@ -104,15 +114,22 @@ class BookCopies:
         return surplus
 
     async def hand_over(self, name: str) -> str | None:
-        """Has any gateway do `copy_now` with all that it has. Raises NoAnswerError."""
+        """Has any gateway give all its books to others. Says why, if it could not. Raises NoAnswerError."""
         if name == self._gossiper.name:
-            return await self.copy_now(await self._folder.use(Database.versions))
+            return await self._copy_somewhere(await self._folder.use(Database.versions))
         return await self._others.ask_patiently(name, "hand-over", str, {}) or None
 
-    async def copy_now(self, wanted: Versions) -> str | None:
+    async def copy_to_holders(self, wanted: Versions) -> None:
+        """To those that answer. No other stands in for one that fails."""
+        due = self._next_to_give(wanted, {}, self._stood_in_for)
+        await call_each(
+            due.keys() & self._others.answering.keys(), lambda name: self._give_all(name, due[name])
+        )
+
+    async def _copy_somewhere(self, wanted: Versions) -> str | None:
         """Gives these books to their holders, or to stand-ins. Says why, if some book is then only here."""
         held, failures = dict[str, Versions](), dict[str, str]()
-        while due := self._next_to_give(wanted, held, failures):
+        while due := self._next_to_give(wanted, held, [*self._gossiper.silent, *failures]):
             given, failed = await call_each(due, lambda name: self._give_all(name, due[name]))
             held, failures = held | given, failures | failed
         for book, version in wanted.items():
@@ -121,9 +138,8 @@ class BookCopies:
         return None
 
     def _next_to_give(
-        self, wanted: Versions, held: Mapping[str, Versions], failed: Collection[str]
+        self, wanted: Versions, held: Mapping[str, Versions], absent: Collection[str]
     ) -> dict[str, dict[str, int]]:
-        absent = [*self._gossiper.silent, *failed]
         due: dict[str, dict[str, int]] = {}
         for owner, books in by_owner(wanted).items():
             for name in holders_of(owner, self._gossiper.roster, absent):
@@ -139,11 +155,15 @@ class BookCopies:
 
     async def _give(self, name: str, wanted: Versions, most_pages: int) -> Versions:
         """Returns what that gateway then has. Raises NoAnswerError."""
-        theirs = (await self.books_at(name)).versions
-        for _ in range(most_pages):
-            lacking = {book: theirs.get(book, 0) for book in wanted if theirs.get(book, 0) < wanted[book]}
-            pages = await self._folder.use(partial(Database.pages_after, versions=lacking)) if lacking else []
-            if not pages:
-                break
-            theirs = (await self._others.ask(name, "books", Books, Books({}, pages))).versions
+        async with self._giving[name]:
+            theirs = (await self.books_at(name)).versions
+            for _ in range(most_pages):
+                lacking = {book: theirs.get(book, 0) for book in wanted if theirs.get(book, 0) < wanted[book]}
+                pages = (
+                    await self._folder.use(partial(Database.pages_after, versions=lacking)) if lacking else []
+                )
+                if not pages:
+                    break
+                reply = await self._others.ask_patiently(name, "books", Books, Books({}, pages), PAGE_S)
+                theirs = reply.versions
         return theirs

@@ -22,7 +22,7 @@ from relay.agent.gossip import Gossiper
 from relay.agent.lost_specs import LostSpecs
 from relay.agent.machine import GatewayPorts, HttpApi, Machine
 from relay.agent.model_files import ModelFiles
-from relay.agent.other_gateways import PATIENT_S, OtherGateways
+from relay.agent.other_gateways import OtherGateways
 from relay.agent.pool_status import PoolStatus
 from relay.agent.readiness import Readiness
 from relay.agent.registrar import Registrar
@@ -68,8 +68,7 @@ class GatewayServices:
         self.gossiper = Gossiper(
             self._folder, self._name, catching_up, self._registrars, model_files, self._on_roster
         )
-        self._patient_registrars = Registrars(self._folder.gateway, PATIENT_S)
-        self._others = OtherGateways(self.gossiper, self._registrars, self._patient_registrars)
+        self._others = OtherGateways(self.gossiper, self._registrars)
         self.accountant = Accountant(self._folder.accounts, self.gossiper, self._others)
         self.ports = GatewayPorts(0, 0, 0)  # Known once it has begun.
         self._salt = hmac.digest(Authority.load(self._folder.node_authority).secret, b"salt", "sha256")
@@ -140,7 +139,6 @@ class GatewayServices:
         """Start the registrar. Returns what must then run for as long as `stack` is open."""
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._registrars))
-        stack.enter_context(closing(self._patient_registrars))
         self._announce()
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys, editions=frozenset({EDITION})))

@@ -1,14 +1,16 @@
 """Calls, by name, to the agents of the other gateways that answer."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+import time
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager
 from typing import TypeVar
 
 from relay.agent.gossip import EVERY_S, Gossiper
 from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
 
 CALLS_AT_ONCE = 8
-PATIENT_S = 600.0  # For a call that adds up or copies a great deal.
+SILENT_S, LONGEST_CALL_S = 3.0, 600.0  # Either ends a patient call.
 
 Result = TypeVar("Result")
 
@@ -16,9 +18,8 @@ Result = TypeVar("Result")
 class OtherGateways:
     """Each call raises NoAnswerError."""
 
-    def __init__(self, gossiper: Gossiper, registrars: Registrars, patient: Registrars) -> None:
-        """The second waits for `PATIENT_S`."""
-        self._gossiper, self._registrars, self._patient = gossiper, registrars, patient
+    def __init__(self, gossiper: Gossiper, registrars: Registrars) -> None:
+        self._gossiper, self._registrars = gossiper, registrars
 
     @property
     def answering(self) -> dict[str, str]:
@@ -26,29 +27,41 @@ class OtherGateways:
         return {gossip.standing.name: address for address, gossip in self._gossiper.answering.items()}
 
     async def ask(self, name: str, path: str, reply: type[Result], request: object) -> Result:
-        return await self._ask(self._registrars, name, path, reply, request)
+        with _refusal_as_no_answer():
+            return await asyncio.to_thread(self._registrars.ask, self._address_of(name), path, reply, request)
 
-    async def ask_patiently(self, name: str, path: str, reply: type[Result], request: object) -> Result:
-        """For as long as that gateway goes on answering other calls."""
-        call = asyncio.create_task(self._ask(self._patient, name, path, reply, request))
+    async def ask_patiently(
+        self, name: str, path: str, reply: type[Result], request: object, most_s: float = LONGEST_CALL_S
+    ) -> Result:
+        """For a call that adds up or copies a great deal. It lasts until that gateway falls silent."""
+        call = asyncio.create_task(
+            self._registrars.ask_at_length(self._address_of(name), path, reply, request)
+        )
+        heard_s = began_s = time.monotonic()
         try:
-            while not call.done() and name in self.answering:
-                await asyncio.wait([call], timeout=EVERY_S)
-            if not call.done():
-                raise NoAnswerError(f"{name} does not answer")
-            return call.result()
+            while not (await asyncio.wait([call], timeout=EVERY_S))[0]:
+                now_s = time.monotonic()
+                if name in self.answering:
+                    heard_s = now_s
+                if now_s > heard_s + SILENT_S or now_s > began_s + most_s:
+                    raise NoAnswerError(f"{name} does not answer")
+            with _refusal_as_no_answer():
+                return call.result()
         finally:
             call.cancel()
 
-    async def _ask(
-        self, registrars: Registrars, name: str, path: str, reply: type[Result], request: object
-    ) -> Result:
+    def _address_of(self, name: str) -> str:
         if not (gateway := self._gossiper.roster.reachable_gateways.get(name)):
             raise NoAnswerError(f"{name} has no address")
-        try:
-            return await asyncio.to_thread(registrars.ask, gateway.address, path, reply, request)
-        except RefusedError as error:
-            raise NoAnswerError(str(error)) from None
+        return gateway.address
+
+
+@contextmanager
+def _refusal_as_no_answer() -> Iterator[None]:
+    try:
+        yield
+    except RefusedError as error:
+        raise NoAnswerError(str(error)) from None
 
 
 async def call_each(

@@ -17,6 +17,7 @@ from relay.agent.gossip import Gossiper
 from relay.agent.other_gateways import OtherGateways, call_each
 from relay.gateway.accounts.database import Database, damage_notice, those_set_aside
 from relay.gateway.accounts.holders import covers, holders_of, newest, owner_of
+from relay.gateway.accounts.pacing import in_background
 from relay.gateway.accounts.pages import Books
 from relay.gateway.accounts.totals import IMPORTED_BOOK, Gap, Scope, Subtotal, UsageReport, is_imported, total
 from relay.gateway.errors import ApiError
@@ -51,7 +52,7 @@ class UsageTotals:
         damaged = await asyncio.to_thread(those_set_aside, self._folder.path)
         gaps += [Gap(self._gossiper.name, damage_notice(each)) for each in damaged]
         names = tuple(sorted({each.gateway for each in gaps}))
-        found = await asyncio.to_thread(total, subtotals, scope)
+        found = await in_background(partial(total, subtotals, scope))
         return UsageReport([replace(each, may_lack=names) for each in found], gaps)
 
     async def subtotals(self, query: SubtotalQuery) -> list[Subtotal]:
@@ -59,7 +60,7 @@ class UsageTotals:
         found = await self._folder.use(partial(self._read, query=query))
         with suppress(TimeoutError):
             async with asyncio.timeout(COPYING_S):
-                await self._copies.copy_now(newest([each.versions for each in found]))
+                await self._copies.copy_to_holders(newest([each.versions for each in found]))
         return found
 
     def _read(self, database: Database, query: SubtotalQuery) -> list[Subtotal]:

@@ -1,5 +1,6 @@
 """Calls to gateways' registrars. Most block, so an event loop makes them from a thread."""
 
+import asyncio
 import ssl
 import threading
 import time
@@ -59,6 +60,18 @@ class Registrars:
         content = self.send(address, path, None if request is None else msgspec.json.encode(request))
         return _decoded(address, content, reply)
 
+    async def ask_at_length(self, address: str, path: str, reply: type[Reply], request: object) -> Reply:
+        """It waits for the reply until it is cancelled, which a call in a thread cannot be."""
+        timeout, headers = (
+            httpx.Timeout(self._timeout_s, read=None, write=None),
+            {PROTOCOLS_HEADER: str(SPOKEN)},
+        )
+        with _calling(address):
+            context = await asyncio.to_thread(self._context)
+            async with AsyncClient(verify=context, timeout=timeout, headers=headers, trust_env=False) as http:
+                response = await http.post(f"https://{address}/{path}", content=msgspec.json.encode(request))
+        return _decoded(address, _content_of(address, response), reply)
+
     def ask_any(
         self, addresses: Iterable[str], path: str, reply: type[Reply], request: object = None
     ) -> Reply:
@@ -105,12 +118,14 @@ class Registrars:
             with self._lock:
                 self._calls -= Counter([certificate])
 
+    def _context(self) -> ssl.SSLContext:
+        if isinstance(self._identity, Credentials):
+            return Credentials(self._identity.directory).registrar_context()  # Nobody keeps this one fresh.
+        return self._identity
+
     def _new_client(self) -> httpx.Client:
-        identity = self._identity
-        if isinstance(identity, Credentials):
-            identity = Credentials(identity.directory).registrar_context()  # Nobody keeps this one fresh.
         limits = httpx.Limits(keepalive_expiry=IDLE_S)
-        client = httpx.Client(verify=identity, timeout=self._timeout_s, trust_env=False, limits=limits)
+        client = httpx.Client(verify=self._context(), timeout=self._timeout_s, trust_env=False, limits=limits)
         client.headers["Accept-Encoding"] = "identity"  # Or a file's `.gz` would be sent in its place.
         client.headers[PROTOCOLS_HEADER] = str(SPOKEN)
         return client

@@ -21,7 +21,17 @@ from relay.gateway.accounts import schema, write_log
 from relay.gateway.accounts.pages import PAGE_ROWS, Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.schema import MAX_RECORDS, name_begins
-from relay.gateway.accounts.totals import IMPORTED_ROW, LINE, SUM, Counts, Entry, Heading, Scope, Subtotal
+from relay.gateway.accounts.totals import (
+    IMPORTED_ROW,
+    LINE,
+    SUM,
+    Counts,
+    Entry,
+    Heading,
+    Scope,
+    Subtotal,
+    packed,
+)
 
 FILE = "accounts.sqlite"
 LOCK_TIMEOUT_S, LOCK_POLL_S = 10.0, 0.01
@@ -159,7 +169,8 @@ class Database:
             in_scope = f"{name_begins(SUM)} AND {of_those} AND day BETWEEN ? AND ?"
             rows = schema.read(self._sql, "counts", in_scope, names, scope.since, scope.until)
             sums = scope.add_up((Heading(*row[2:5]), Counts(*row[5:9])) for row in rows)
-            lines = [row for _, row in self._rows(f"{name_begins(LINE)} AND {of_those}", names)]
+            in_order = f"{name_begins(LINE)} AND {of_those} ORDER BY name"
+            lines = packed(row for _, row in self._rows(in_order, names))
         return Subtotal(versions, list(sums.items()), lines)
 
     def imported_rows(self) -> Iterator[tuple[str, Entry]]:

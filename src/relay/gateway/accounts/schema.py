@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from relay.gateway.accounts.pacing import paced
 from relay.gateway.accounts.totals import Counts, Entry, Heading, Row
 
 FORMAT = 4
@@ -85,7 +86,7 @@ def name_begins(kind: str) -> str:
 
 def put(sql: sqlite3.Connection, table: str, rows: Iterable[Sequence[object]]) -> None:
     """Seals them. Each replaces any with the same key."""
-    sealed = ((*row, _seal(row)) for row in rows)
+    sealed = ((*row, _seal(row)) for row in paced(rows))
     while some := list(islice(sealed, ROWS_A_STATEMENT)):
         values = ",".join([f"({','.join('?' * len(some[0]))})"] * len(some))
         sql.execute(f"REPLACE INTO {table} VALUES {values}", list(chain.from_iterable(some)))
@@ -93,7 +94,7 @@ def put(sql: sqlite3.Connection, table: str, rows: Iterable[Sequence[object]]) -
 
 def read(sql: sqlite3.Connection, table: str, condition: str, *values: object) -> Iterator[tuple[Any, ...]]:
     """Checks their seals."""
-    for row in sql.execute(f"SELECT * FROM {table} WHERE {condition}", values):
+    for row in paced(sql.execute(f"SELECT * FROM {table} WHERE {condition}", values)):
         if _seal(content := row[:-1]) != row[-1]:
             raise DamageError(f"a row of {table} fails its checksum")
         yield content

@@ -7,16 +7,22 @@ lines stay, and the latest of them counts. No clock decides whether anything cou
 What must always hold: any set of books, each of any age, adds up to no more than clients were sent.
 """
 
-from collections.abc import Iterable, Iterator
+import heapq
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
+from itertools import chain, groupby, islice
+from operator import attrgetter
 from typing import NamedTuple
 
+import msgspec
 from msgspec import Struct
 
+from relay.gateway.accounts.pacing import paced
 from relay.gateway.protocol.bills import Line
 
 SUM, IMPORTED_ROW, LINE = "#", "*", "/"  # How the name of each kind of row begins.
 IMPORTED_BOOK = "imported/"  # Likewise, for a book that a migration made. Only that can add such books up.
+LINES_A_BATCH = 200
 
 
 class Counts(NamedTuple):
@@ -108,33 +114,45 @@ class Subtotal(Struct, frozen=True):
 
     versions: dict[str, int]
     sums: list[tuple[Heading, Counts]]
-    lines: list[Row]  # Of any day, since another core's clock may have put the same request under another.
+    # From `packed`. Of any day, since another core's clock may have put the same request under another.
+    lines: list[bytes]
 
 
-def total(subtotals: Iterable[Subtotal], scope: Scope) -> list[Usage]:
+def packed(lines: Iterable[Row]) -> list[bytes]:
+    """They must come in the order of their names. There may be too many to hold as objects."""
+    batches, rest = list[bytes](), iter(lines)
+    while batch := list(islice(rest, LINES_A_BATCH)):
+        batches.append(msgspec.msgpack.encode(batch))
+    return batches
+
+
+def _unpacked(batches: list[bytes]) -> Iterator[Row]:
+    for batch in batches:
+        yield from msgspec.msgpack.decode(batch, type=list[Row])
+
+
+def total(subtotals: Sequence[Subtotal], scope: Scope) -> list[Usage]:
     """No book may be in two of them."""
-    sums, lines = list[tuple[Heading, Counts]](), list[Row]()
-    for each in subtotals:
-        sums += each.sums
-        lines += each.lines
-    in_order = sorted(add_up([*sums, *scope.add_up(_once_each(lines)).items()]).items())
+    lines = heapq.merge(*(_unpacked(each.lines) for each in subtotals), key=attrgetter("name"))
+    of_lines = scope.add_up(_once_each(paced(lines)))
+    in_order = sorted(add_up(chain(of_lines.items(), *(each.sums for each in subtotals))).items())
     return [
-        Usage(tenant, model, *counts, day or None) for (day, tenant, model), counts in in_order if any(counts)
+        Usage(tenant, model, *counts, day or None)
+        for (day, tenant, model), counts in paced(in_order)
+        if any(counts)
     ]
 
 
 def _once_each(lines: Iterable[Row]) -> Iterator[tuple[Heading, Counts]]:
-    """Each request's latest counts, under the first day that any core gave it."""
-    by_request: dict[str, list[Row]] = {}
-    for row in lines:
-        by_request.setdefault(row.name, []).append(row)
-    for rows in by_request.values():
+    """Each request's latest counts, under the first day that any core gave it. They come in order of name."""
+    for _, group in groupby(lines, attrgetter("name")):
+        rows = list(group)
         yield min(row.heading for row in rows), max(rows, key=lambda row: row.recency).counts
 
 
 def add_up(entries: Iterable[tuple[Heading, Counts]]) -> dict[Heading, Counts]:
     totals: dict[Heading, Counts] = {}
-    for heading, counts in entries:
+    for heading, counts in paced(entries):
         totals[heading] = totals[heading].plus(counts) if heading in totals else counts
     return totals
 

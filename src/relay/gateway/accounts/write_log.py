@@ -2,8 +2,8 @@
 
 SQLite starts its log again only at a moment when nobody reads it, and by itself never makes the file smaller.
 
-What must always hold: no other gateway's page is written to a log that has passed `MAX_BYTES`. So beyond that
-it grows only by what this gateway's own core writes until the readers of the moment have finished.
+What must always hold: no other gateway's page is written to a log that has passed `FULL_BYTES`. Beyond that
+it grows only by the pages under way, and by this gateway's own core until its readers have finished.
 """
 
 import sqlite3
@@ -11,7 +11,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 KEPT_BYTES = 16 * 2**20  # The file is cut to this as the log starts again.
-MAX_BYTES = 64 * 2**20
+FULL_BYTES = 32 * 2**20
 READERS_WAIT_S = 0.2  # Writers wait for as long.
 
 
@@ -26,8 +26,8 @@ def size_of(file: Path) -> int:
 
 
 def make_room(file: Path) -> None:
-    if size_of(file) > MAX_BYTES and not empty(file):
-        raise OSError(f"its log has passed {MAX_BYTES >> 20} MB, and is being read")
+    if size_of(file) > FULL_BYTES and not empty(file):
+        raise OSError(f"its log has passed {FULL_BYTES >> 20} MB, and is being read")
 
 
 def empty(file: Path) -> bool:
