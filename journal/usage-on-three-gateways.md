@@ -14,12 +14,20 @@ One copy of 50,400 open rows, while a reader was open, grew SQLite's log from 20
 
 On five cores of a Xeon Ice Lake, 2.8 GHz, while other work filled the rest of the host. Reads of etcd are those of the two minutes after the books are written.
 
-FIGURES
+| build, one run each | reads that failed, of 84 | totals | SQLite's log, MB | books at the end |
+|---|---|---|---|---|
+| `1dd3a480`: everybody copies everything | 78 | | 275 to 680 | |
+| Three holders, and totals added up at them | 44 | Six of seven named the others as silent | | |
+| And 100 rows for each pass of the loop | 6 | All answered, in 78 to 108 s | | Parts of nearly all, everywhere |
+| The same with no page copied, by a mistake in a header | 12 | All answered, in 62 to 83 s | | On one gateway |
+| And rests, a frozen heap, and patience with pages | **0** | Exact, in 70 to 122 s | 67 | Each on three |
+
+That last run had no lapse, and still failed: the log was emptied only once it had passed the 64 MB that the command allows. It is now emptied at 32 MB. The last row's three changes were not measured apart.
 
 The first row is from the script that this command replaced, whose requests had all joined their books' sums. Here each keeps a line, as if it had moved between cores, so adding up is as expensive as it can be.
 
 **Wrong guess: that less copying would be enough.** An idle agent uses over half of its 0.3. Any thread that goes through rows holds the GIL for 5 ms each time that the loop makes a system call.
-So such threads now take 100 rows for each pass of the loop (`pacing.py`). That needs no rate to be chosen: a busy loop has long passes. Lines cross the wire packed and in order, so a total never holds them all as objects.
+So such threads now take 100 rows for each pass of the loop, and rest for twice as long as a turn was kept waiting (`pacing.py`). That needs no rate to be chosen. The agent also freezes its start-up heap, as the other processes do. Lines cross the wire packed and in order, so a total never holds them all as objects.
 
 **Wrong guess: that a page which misses its two seconds has failed.** A stand-in was then given the whole book, and missed its two seconds too. Soon each gateway had parts of nearly every book.
 Now a page has 15 s, only one goes to a gateway at a time, and a gateway is lost only if it still fails ten seconds after its first failure.
