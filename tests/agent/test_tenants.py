@@ -2,6 +2,7 @@
 
 import json
 import resource
+import secrets
 import shutil
 import signal
 import sqlite3
@@ -311,13 +312,24 @@ def test_a_gateway_that_is_switched_off_once_it_has_drained_takes_no_usage_with_
     assert found == expected
 
 
-def test_damage_to_a_page_that_no_core_reads_is_repaired_from_the_other_gateways(billed):
-    http, machine, machines = billed.client("torn"), billed.gateways[2], billed.machines
-    # Each leaves a row of its own.
-    resumed = LONG | {"max_tokens": 1, "allowed_token_ids": [5], "resume": {"token_ids": [5]}}
-    replies = (http.post(f"{machine.url}/v1/completions", json=resumed | {"seed": n}) for n in range(600))
-    expected = sum((told(reply.json()["usage"]) for reply in replies), Counter())
-    assert billed.usage("torn") == expected
+def test_damage_to_a_page_that_no_core_reads_is_repaired_from_the_other_gateways(billed, tmp_path):
+    machine, machines = billed.gateways[2], billed.machines
+    keys = {f"torn-{number}": secrets.token_hex(16) for number in range(600)}  # Each leaves a row of its own.
+    (tmp_path / "keys").write_text("".join(f"{key} {tenant}\n" for tenant, key in keys.items()))
+    assert machine.operate("keys", "import", str(tmp_path / "keys")).returncode == 0
+    http, expected = billed.client("torn"), {}
+    for tenant, key in keys.items():
+        body, headers = LONG | {"max_tokens": 1}, {"x-api-key": key}
+        expected[tenant] = told(
+            http.post(f"{machine.url}/v1/completions", json=body, headers=headers).json()["usage"]
+        )
+
+    def torn(gateway: int) -> dict[str, Counter]:
+        rows = billed.admin.get(f"{billed.gateways[gateway].url}/admin/usage").raise_for_status().json()
+        ours = (row for row in rows if row["tenant"].startswith("torn"))
+        return {row["tenant"]: Counter({name: row[name] for name in COUNTS}) for row in ours}
+
+    assert torn(0) == expected
     power_off(machines, machine)
     with closing(sqlite3.connect(file := machine.folder.accounts / "accounts.sqlite")) as sql:
         (is_busy, *_) = sql.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
@@ -331,9 +343,9 @@ def test_damage_to_a_page_that_no_core_reads_is_repaired_from_the_other_gateways
     machines.wait_until(billed.is_whole)
 
     machines.wait_until(lambda: machine.operate("usage").returncode == 0, 30)
-    expected += told(Stream(http, machine, max_tokens=2).until().usage)
+    expected["torn"] = told(Stream(http, machine, max_tokens=2).until().usage)
     machines.wait_until(billed.is_whole)
-    assert [billed.usage("torn", gateway) for gateway in range(3)] == [expected] * 3
+    assert [torn(gateway) for gateway in range(3)] == [expected] * 3
     machines.wait_until(lambda: "Damaged accounts" in billed.admin.get(f"{machine.url}/status").text, 30)
 
 
