@@ -12,6 +12,7 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
+from relay.control.joining.client import OTHER_VERSION, is_other_version
 from relay.control.joining.keyring import Keyring, Offer
 from relay.control.joining.messages import ACCESS_HELD_S, Access
 from relay.control.protocols import PROTOCOLS_HEADER, SPOKEN
@@ -114,6 +115,8 @@ class AgentsWord:
             reply = await self.http.post(
                 f"https://{address}/books", content=msgspec.json.encode(books), timeout=BOOKS_TIMEOUT_S
             )
+            if is_other_version(reply):
+                raise OSError(OTHER_VERSION.format(address))
             return msgspec.json.decode(reply.raise_for_status().content, type=Books)
         except (httpx.HTTPError, msgspec.DecodeError) as error:
             raise OSError(error) from None

@@ -186,10 +186,14 @@ def _calling(address: str) -> Iterator[None]:
         raise NoAnswerError(f"{address}: {str(error) or type(error).__name__}") from None
 
 
+def is_other_version(response: httpx.Response) -> bool:
+    return bool(SPOKEN.differences(Protocols.parse(response.headers.get(PROTOCOLS_HEADER, ""))))
+
+
 def _content_of(address: str, response: httpx.Response) -> bytes:
     if response.status_code == REFUSED:
         raise RefusedError(response.text)
-    if SPOKEN.differences(Protocols.parse(response.headers.get(PROTOCOLS_HEADER, ""))):
+    if is_other_version(response):
         raise OtherVersionError(OTHER_VERSION.format(address))
     if not response.is_success:
         kind = NotFoundError if response.status_code == httpx.codes.NOT_FOUND else NoAnswerError
