@@ -58,6 +58,7 @@ _NEXT = {
         (b"]}", _ANYWHERE, Phase.AFTER_BRACKET),
     ),
     Phase.AFTER_COMMA: (
+        (END_OF_TURN, {Within.UNKNOWN}, Phase.ENDED),
         (_SPACES, _ANYWHERE, Phase.AFTER_COMMA),
         (b'"', _ANYWHERE, Phase.IN_STRING),
         (b"}", _OBJECTS, Phase.AFTER_BRACKET),
