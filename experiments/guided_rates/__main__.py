@@ -1,7 +1,7 @@
 """How often does a small model succeed under a schema that it has not seen, and in a forced call?
 
     relay serve HuggingFaceTB/SmolLM2-360M-Instruct &
-    python -m experiments.guided_rates development    # or held-out, or calls
+    python -m experiments.guided_rates development    # or spent, held-out or calls
 
 A request succeeds if the SDK's `parse` returns an object. That says nothing of whether its values are right.
 """
@@ -19,7 +19,7 @@ from typing import Any
 import openai
 import pydantic
 
-from experiments.guided_rates import tasks
+from experiments.guided_rates import held_out, tasks
 
 MAX_TOKENS = 400
 Request = dict[str, Any]
@@ -37,8 +37,8 @@ def requests_of(name: str) -> list[Request]:
     temperatures = [{}, {"temperature": 0}, {"temperature": 0.3}]
     if name == "development":
         return [each | temperature for each in answers(tasks.DEVELOPMENT) for temperature in temperatures]
-    chosen = answers(tasks.HELD_OUT) if name == "held-out" else forced_calls()
-    return [each | temperatures[index % 3] for index, each in enumerate(chosen)]
+    chosen = {"spent": answers(tasks.SPENT), "held-out": answers(held_out.TASKS), "calls": forced_calls()}
+    return [each | temperatures[index % 3] for index, each in enumerate(chosen[name])]
 
 
 def forced_calls() -> Iterator[Request]:
@@ -70,7 +70,7 @@ def ask(client: openai.OpenAI, settings: Request, request: Request, seed: int) -
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("requests", choices=["development", "held-out", "calls"])
+    parser.add_argument("requests", choices=["development", "spent", "held-out", "calls"])
     parser.add_argument("--url", default="http://127.0.0.1:8000")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--steer", action="store_true")
