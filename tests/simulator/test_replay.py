@@ -62,7 +62,12 @@ CALLS = {
     for form in CallFormat
     for kind in ("forced", "optional")
 }
-REPLAYED = {name: lark and Grammar(lark=lark) for name, lark in GRAMMARS.items()} | CALLS
+# Without `steer`, the toy fails most of these at their first value.
+UNSTEERED = {
+    f"{form} unsteered": Grammar(forms.encode(forms.Form(calls=forms.Calls("forced", TOOLS), format=form)))
+    for form in CallFormat
+}
+REPLAYED = {name: lark and Grammar(lark=lark) for name, lark in GRAMMARS.items()} | CALLS | UNSTEERED
 OPTIONS = {
     "greedy": {"temperature": 0},
     "truncated": {"temperature": 1.5, "top_k": 20, "top_p": 0.9, "min_p": 0.01},
@@ -87,7 +92,8 @@ def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     jobs = (Job("a", PROMPT, TOKENS, each) for each in samplings)
     unbroken = {job: unsplit_to_dead_end(TOY, job) for job in jobs}
     cut_short = [len(tokens) for tokens in unbroken.values() if len(tokens) < TOKENS]
-    assert len(cut_short) <= 2 and all(length > TOKENS / 2 for length in cut_short)
+    if grammar not in UNSTEERED.values():
+        assert len(cut_short) <= 2 and all(length > TOKENS / 2 for length in cut_short)
     for job, tokens in unbroken.items():
         for cut in range(min(len(tokens) + 1, TOKENS)):
             sim.submit_job(job).tokens += tokens[:cut]

@@ -41,6 +41,8 @@ def assert_exact_from(sim: Simulation, cuts: tuple[int, ...]) -> None:
     assert [(each.tokens, each.steered) for each in sim.streams] == [
         (tokens, [at for at in steered if at >= cut]) for _, tokens, steered in cases() for cut in cuts
     ]
+    are_invalid = [len(tokens) < job.max_tokens for job, tokens, _ in cases() for _ in cuts]
+    assert [each.is_invalid for each in sim.streams] == are_invalid and any(are_invalid)
 
 
 def submit_from(sim: Simulation, cuts: tuple[int, ...]) -> None:
