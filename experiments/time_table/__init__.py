@@ -1,0 +1,1 @@
+"""Where the time goes when a ring on one machine is under load."""
