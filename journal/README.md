@@ -78,6 +78,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   flight.
 - [Where the last tenth could come from](step-timing.md). Five scheduling ideas gained at most 3% each. The ring is
   bound by compute and by the drafter's hit rate.
+- [Where the time goes](where-the-time-goes.md). At 300 streams of a trained model, stages spend 84% of their time on
+  products, and take 2.5 times the hardware's limit.
 - [Where the real milliseconds went](real-time.md). On a slower processor the first stage was bound by its own work,
   and not by the modelled cost. Page faults, late wake-ups and idle threads were the causes.
 - [Why first tokens waited](saturated-stage.md). On a real model a slow later stage was fed in slivers. Drafts had

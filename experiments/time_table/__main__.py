@@ -1,9 +1,12 @@
-"""Starts a ring in the four cities, puts a load on it, and prints the figures of journal/where-the-time-goes.md.
+"""Starts a ring in the four cities, loads it, and prints the figures of journal/where-the-time-goes.md.
 
     python -m experiments.time_table FOLDER_OF_A_MODEL "COMMAND --url" --threads 7 -- OPTIONS OF relay up
 
 The command is given a URL, and keeps `--streams` streamed requests in flight. Shares and rates are of the
-last `--window-s` before its last request's last token. Only dense models with plain attention are counted rightly.
+`--window-s` before the last token. The limit is right only for a dense model with plain attention.
+
+`w:` marks waiting: for a batch on the `wire`, for a stage before that is `busy` or `idle`, and at the first
+stage with rows that the budget has `held`, or `norows`. A `call` is of all a stage's layers, or of one.
 """
 
 import asyncio
@@ -124,7 +127,8 @@ def print_stages(stages: list[list[Span]], window: Window) -> None:
             f"stage {number}, {len(of(spans, 'loading')[-1]['range'])} layers, %:",
             *(f"{kind} {100 * share:.1f}" for kind, share in found.items() if share >= 0.0005),
             f"| loop {100 * loop:.1f}, {cpu:.1f} cores, {disk / 1e6:.0f} MB/s,",
-            f"step {np.mean([step['rows'] for step in steps]):.0f} rows {1e3 * np.mean([*map(length_s, steps)]):.0f} ms",
+            f"call {np.mean([step['rows'] for step in steps]):.0f} rows",
+            f"{1e3 * np.mean([*map(length_s, steps)]):.0f} ms",
         )
 
 
@@ -162,14 +166,16 @@ def print_requests(requests: list[Request], streams: int, window: Window) -> Non
     gaps_s = [b - a for each in started for a, b in pairwise(each.tokens_s) if a >= window[0]]
     print(
         f"50/99%: first token {spread([each.tokens_s[0] - each.sent_s for each in started], (50, 99))},",
-        f"gap {spread(gaps_s, (50, 99))}; {len(requests)} requests, {len(requests) - len(started)} unstarted;",
+        f"gap {spread(gaps_s, (50, 99))}; {len(requests)} requests,",
+        f"{len(requests) - len(started)} unstarted;",
         f"prompt {spread([each.prompt_tokens for each in started], (50, 99))}",
     )
     print("slowest first tokens, wait/sent/prompt/requests ahead:", end="")
     for each in started[-4:]:
         ahead = sum(other.sent_s < each.sent_s < other.reached_s(1) for other in requests)
         print(
-            f" {each.tokens_s[0] - each.sent_s:.1f}/{each.sent_s - began_s:.0f}/{each.prompt_tokens}/{ahead}",
+            f" {each.reached_s(1) - each.sent_s:.1f}/{each.sent_s - began_s:.0f}"
+            f"/{each.prompt_tokens}/{ahead}",
             end="",
         )
     print()
