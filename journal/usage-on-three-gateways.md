@@ -23,6 +23,7 @@ On five cores of a Xeon Ice Lake, 2.8 GHz, while other work filled the rest of t
 | And rests, a frozen heap, and patience with pages | **0** | Exact, in 70 to 122 s | 67 | Each on three |
 
 That last run had no lapse, and still failed: the log was emptied only once it had passed the 64 MB that the command allows. It is now emptied at 32 MB. The last row's three changes were not measured apart.
+One run since then had no failed read either, and was stopped before its verdict. **So no whole run has passed yet.** Even with no agent held back, seven such totals at once took about 40 s.
 
 The first row is from the script that this command replaced, whose requests had all joined their books' sums. Here each keeps a line, as if it had moved between cores, so adding up is as expensive as it can be.
 
