@@ -72,3 +72,18 @@ Someone who did not write them read these changes.
 | The expected failures of T901, H546 and T306 | The first and last failed for the wrong reason. H546's seed now passes, and another is marked. | As strict |
 | Two tests of a helper's processor time | Their deadline by the clock is out of reach (D971). | As strict |
 | A slip after an object's last member | It lost its case of a comment, which now fails the request ([W1080](../bugs/w1080-other-slips-change-values.md)). | **Looser,** so that no member is dropped in silence |
+
+## The accounts of 0.7
+
+Someone who did not write them read these changes, up to `a421dcc6`. Of `test_billing.py`'s deleted tests, only the names were read.
+
+| test | change | verdict |
+|---|---|---|
+| Resumes and retries that count once, in `test_billing.py` and `test_tenants.py`; the audit's bills | Each request is billed by itself. The audit now holds an error to exactly its prefix. | The promise changed. As strict |
+| A gateway that loses power or its disk, in `test_tenants.py` | The cut stream has bounds, from what was billed before to what its client had, since no resume completes it. The rest is exact. | Follows from that promise |
+| Carried streams that pass any limit | The limit is 700, since one of 1 now refuses the request. | Accepted |
+| A core has a stream's line before its client has a token | Deleted. Only the matching of resumes needed it. | Accepted |
+| Closing days, going back, and running beside 0.5 | Deleted with their code. Old books are compared with 0.6's totals in `tests/migrations`. | Accepted |
+| Another's book is passed on later | Replaced by tests of couriers and holders. | Accepted |
+| `test_large_books.py` | Its two bounds on memory are gone, though old lines are still matched after an upgrade. | **Looser,** in memory only |
+| A gateway that cannot be asked to stop | It now answers and does not stop, since no gateway lacks that call. | As strict |

@@ -25,4 +25,4 @@ The first fix went on after those 20 s in any case, and took 5 s of silence for 
 ## Cost
 
 Such a removal takes a second or two longer, and 20 s at worst. If it then fails, the front serves again within 25 s.
-A core drops a silent link after 10 s. A machine that has been wholly frozen or cut off for longer cannot be told from one that is gone, and is removed.
+A core drops a silent link after 10 s. For a machine that has been wholly frozen or cut off for longer, see [L1460](l1460-long-hung-front-was-removed.md).

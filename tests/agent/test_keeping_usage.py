@@ -121,6 +121,35 @@ def test_a_front_that_hangs_is_removed_only_once_it_has_stopped(machines, hung):
     machines.wait_until(lambda: other.operate("remove", front.name).returncode == 0)
 
 
+def test_a_front_that_hangs_in_a_request_is_not_taken_for_gone_once_its_links_are_dropped(machines):
+    (gateway,) = gateways_of(machines, 1)
+    front = machines.join("front", gateway.token("--front"), "--front", "--front-processes=1")
+    machines.wait_until(front.is_serving)
+    agent = psutil.Process(front.process.pid)
+    frozen = [agent, *agent.children(recursive=True)]
+
+    def is_linked() -> bool:
+        with connect(gateway.url) as http:
+            return any(node["name"].startswith(front.name) for node in http.get("/status").json()["nodes"])
+
+    with ThreadPoolExecutor() as threads:
+        cut = threads.submit(tokens_from, front, 8000)
+        machines.wait_until(lambda: has_a_token(front))
+        for each in frozen:
+            each.suspend()
+        try:
+            machines.wait_until(lambda: not is_linked())
+            refused = gateway.operate("remove", front.name)
+        finally:
+            for each in frozen:
+                each.resume()
+        assert refused.returncode == 1 and "--force" in refused.stderr
+        machines.wait_until(is_linked)
+        assert (done := gateway.operate("remove", front.name)).returncode == 0, done.stderr
+
+    machines.wait_until(lambda: billed(gateway) == cut.result() > 0)
+
+
 @pytest.mark.parametrize("count", [3, 2])  # Of two, etcd loses its quorum with either's agent.
 def test_a_gateway_that_serves_while_its_agent_hangs_is_removed_only_once_it_has_stopped(machines, count):
     first, *_, hung = gateways_of(machines, count)

@@ -23,7 +23,7 @@ class FrontSeen(StrEnum):
     """What one gateway knows of that machine."""
 
     STOPPED = "stopped"  # Its agent has said so.
-    LINKED = "linked"  # Its front has a link to this gateway's core.
+    LINKED = "linked"  # Its front has a link to this gateway's core, or hung in a request on one.
     CALLING = "calling"  # Its agent has lately called. It may have been killed since.
     ABSENT = "absent"
 
@@ -51,7 +51,7 @@ class FrontStopper:
                         return
                     await asyncio.sleep(ASK_EVERY_S)
         problem = f"{machine} did not stop when asked, so its latest usage would be lost"
-        raise ApiError(503, "not_confirmed", f"{problem}; stop it first")
+        raise ApiError(503, "not_confirmed", f"{problem}; wake it first, if you can")
 
     async def _ask_everywhere(self, machine: str) -> set[FrontSeen]:
         ours, body = await self.ask(machine), {"node": machine}

@@ -37,10 +37,10 @@ class PoolStatus:
         return [web.get("/status", answer)]
 
     async def linked_fronts(self) -> list[str]:
-        """Those that have a link to this gateway's core. None, if that cannot be asked."""
+        """Those that have a link to this gateway's core, or hung with one. None, if that cannot be asked."""
         with suppress(NotYetError, msgspec.DecodeError):
             status = msgspec.json.decode(await self._ask_own_front(""), type=Status)
-            return [node.name for node in status.nodes if node.role == "front"]
+            return [node.name for node in status.nodes if node.role == "front"] + status.hung_fronts
         return []
 
     async def _ask_its_gateways(self, pool: str) -> bytes:

@@ -132,6 +132,7 @@ class Fronts:
         self._links: dict[Connection, _Link] = {}
         self._granted: dict[Hashable, tuple[_Link, int]] = {}  # Each open stream's link and ticket.
         self._waits_told_s = 0.0
+        self.hung: set[str] = set()  # Those that fell silent with requests open, and have not been back.
 
     @property
     def present(self) -> dict[str, Hello]:
@@ -172,9 +173,14 @@ class Fronts:
             hellos = [link.hello for link in self._links.values() if not link.differs]
             self._rings.fronts_naming = {hello.is_named for hello in hellos}
             self._rings.is_used_by_fronts = not all(hello.is_drained for hello in hellos)
+            self.hung = {name for name in self.hung if name not in self._host.removed()}
             standing, now_s = self._desk.standing(), self._host.now_s()
             for connection, link in list(self._links.items()):
-                if link.silence.tick(now_s) > self._timing.forget_s or link.name in self._host.removed():
+                if link.silence.tick(now_s) > self._timing.forget_s:
+                    if link.open:
+                        self.hung.add(link.name)
+                    connection.abort()
+                elif link.name in self._host.removed():
                     connection.abort()
                 else:
                     link.channel.send(replace(standing, hears_us=link.silence.seconds < self._timing.lag_s))
@@ -202,6 +208,7 @@ class Fronts:
         differs = bool(
             SPOKEN.differences(hello.protocols) or differences(hello.fingerprint, [standing.fingerprint])
         )
+        self.hung.discard(name)
         self._links[connection] = _Link(name, hello, channel, HeartbeatTimer(self._host.now_s()), differs)
 
     def on_frame(self, connection: Connection, frame: bytes) -> None:

@@ -74,6 +74,7 @@ class Status(Struct, frozen=True):
     notices: list[str] = []  # What its operator should put right about its API keys.
     pools: list[PoolSummary] = []  # Those that it describes.
     all_pools: list[str] = []  # The ids of the cluster's.
+    hung_fronts: list[str] = []  # They fell silent with requests open, so they may hold usage.
 
     def about_drafters(self) -> list[str]:
         """Those that the rings do use, which depends on their first stages' memory."""
@@ -112,6 +113,7 @@ def merged(parts: Sequence[Status]) -> Status:
         rings=[ring for part in parts for ring in part.rings],
         links=[link for part in parts for link in part.links],
         pools=pools,
+        hung_fronts=sorted({name for part in parts for name in part.hung_fronts}),
     )
 
 
