@@ -21,4 +21,6 @@ They were whole replies, streams, `n` of 3, lists, stop strings, hang-ups and re
 
 One whole reply with three choices was flagged, by a checker that read only the first choice's prefix. A later checker added up all, and flagged none of five such replies.
 
+After the last fixes, five gateways under load again had a core killed, two disks emptied and one gateway removed. Of 350 requests 5 were short, each within 3 s of the lost disks, and none was over.
+
 Not tried: three holders lost at once, keys, closed days of 0.6, folders of 0.5, a clock that is wrong for minutes, and the bound on SQLite's log.
