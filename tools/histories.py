@@ -343,7 +343,7 @@ class History:
     def _hear_worker(self, gateway: Machine, name: str, shown: dict[str, Sealed]) -> dict[str, Sealed]:
         has_content = any(part.content for part in shown.values()) and self._rules.are_workers_witnesses
         roster, keys, has_keys = unseal(shown if has_content else {}, SECRET)
-        self._learn(gateway, gateway.roster, keys.shards)
+        self._learn(gateway, gateway.roster, gateway.keys.from_worker(keys).shards)
         is_all, before = _seal(gateway).covers(shown), gateway.roster
         self._learn(gateway, roster.merge(Roster(machines={name: ""})))
         gateway.rule.on_hearsay(before, gateway.roster)

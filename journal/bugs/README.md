@@ -475,6 +475,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S1053](s1053-a-prefix-passed-for-part-of-a-key.md) | `relay keys revoke -` exited 0 for a key that grep or diff had given a prefix | mended | yes |
 | [S1060](s1060-context-prefix-passed-for-a-key.md) | `relay keys revoke -` exited 0 for a key on one of grep's lines of context | mended | yes |
 | [S1217](s1217-etcds-password-was-printed.md) | The password of an etcd that wants a login was printed, and that etcd was called silent | mended |  |
+| [S1480](s1480-a-worker-undid-edits-of-the-keys.md) | A worker that saw an abandoned upgrade undid later edits of 0.3's keys | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |

@@ -227,6 +227,13 @@ def test_the_last_text_of_0_3_counts_though_its_disk_turns_up_after_the_upgrade(
     assert tenants(ours.merge(text_of(3, "kept").shards)) == {"kept"}
 
 
+def test_a_worker_that_saw_an_abandoned_upgrade_does_not_undo_later_edits_under_0_3() -> None:
+    workers, ours = closed(text_of(2, "leaked"), 5), text_of(6, "kept")
+
+    for gateway in ours, closed(ours, 7):
+        assert tenants(gateway.merge(gateway.from_worker(workers).shards)) == {"kept"}
+
+
 def test_up_keeps_the_keys_that_an_older_version_made_for_it(tmp_path: Path) -> None:
     (file := tmp_path / "api-keys").write_text(f"{key_of('default')} default\n")
     folder, said = StateFolder(tmp_path / "first"), list[str]()

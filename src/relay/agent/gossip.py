@@ -200,7 +200,7 @@ class Gossiper:
 
     async def hear_keys(self, keys: Keyring) -> None:
         """From a worker."""
-        if await self.key_store.merge(keys.shards):
+        if await self.key_store.merge(self.keys.from_worker(keys).shards):
             self._catching_up.on_more_to_come()
 
     async def hear_say(self, roster: Roster, worker: str | None = None, *, is_all: bool = True) -> None:

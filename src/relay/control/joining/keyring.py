@@ -15,6 +15,7 @@ from functools import cached_property
 from typing import Annotated
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from relay.control.joining.key_lists import KeyLists
 from relay.control.joining.merging import canonical
@@ -174,6 +175,19 @@ class Keyring(Struct, frozen=True, dict=True):
             if shard.lists.found and not shard.lists.closed_ms
         }
         return Keyring(closed)
+
+    def from_worker(self, theirs: "Keyring") -> "Keyring":
+        """A worker's keys, as they count here.
+
+        It may have seen the lists closed by an upgrade that the gateways then took back. If ours was edited
+        after that, its closing would undo the edit.
+        """
+        reopened = {
+            name: replace(shard, lists=KeyLists(shard.lists.found))
+            for name, shard in theirs.shards.items()
+            if 0 < shard.lists.closed_ms < self.shard(name).lists.holding.stamp
+        }
+        return Keyring(theirs.shards | reopened)
 
 
 def new_key() -> str:
