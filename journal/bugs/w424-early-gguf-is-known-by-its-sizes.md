@@ -23,7 +23,7 @@ Two models that differ only in those fields give the same file, so it is refused
 
 ## Test
 
-`tests/model/test_guesses.py`, and `tests/agent/test_supplied_fields.py`. The first start after an upgrade from 0.6 was tried by hand. It went on with its kept copy, which every node then refused, so it now stops and names the file to write.
+`tests/model/test_guesses.py`, and `tests/agent/test_supplied_fields.py`. `tests/agent/test_served.py` has the first start after an upgrade. That went on with its kept copy, which every node then refused. It now names the file to write, and stops unless there is another model to serve.
 
 ## Cost
 

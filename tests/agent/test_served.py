@@ -12,8 +12,8 @@ from relay.control.joining.catalog import Phase
 from relay.errors import UserError
 from tests.agent.operations import NAME, Site, add_unused_shard, write_template
 from tests.agent.operations import site as site
-from tests.model.checkpoints import random_model
-from tests.model.gguf_writer import PLAIN_TOKENIZER, write_gguf
+from tests.model.checkpoints import CONVERTED, random_model
+from tests.model.gguf_writer import PLAIN_TOKENIZER, copy_gguf, write_gguf
 
 pytestmark = pytest.mark.untimed
 on_one_gateway = pytest.mark.parametrize("site", [1], indirect=True)
@@ -251,6 +251,26 @@ def test_a_model_that_is_lost_does_not_stop_another(site: Site) -> None:
     (site.model("a") / "model.safetensors").unlink()
 
     assert site.start() and "relay model remove" in site.said
+
+
+@on_one_gateway
+@pytest.mark.parametrize("has_another", [False, True])
+def test_an_early_gguf_file_that_0_6_served_stops_the_start_only_if_there_is_no_other_model(
+    site: Site, has_another: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    changes = {"tokenizer.ggml.pre": "kimi-k2", "deepseek2.rope.scaling.yarn_beta_fast": None}
+    early = copy_gguf(CONVERTED / "deepseek_v3.gguf", site.path / "early.gguf", PLAIN_TOKENIZER | changes)
+    with monkeypatch.context() as under_0_6:
+        under_0_6.setattr("relay.model.gguf_file.refuse_missing", lambda *_: None)
+        site.serve(model=early)
+        if has_another:
+            add_small(site)
+
+    if has_another:
+        assert site.start() and "Only the other models" in site.said and "early.fields.json" in site.said
+    else:
+        with pytest.raises(UserError, match=r"early\.fields\.json"):
+            site.start()
 
 
 @pytest.mark.parametrize("site", [3], indirect=True)

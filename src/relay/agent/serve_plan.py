@@ -33,7 +33,7 @@ OVERRULED = (
 )
 HOLDS = "--{}={} holds, as `relay config set` last chose."
 AS_IT_WAS = "The cluster goes on with the model as it was, since {}"
-ONLY_OTHERS = "Only the other models are served, since {}. Put it back, or run `relay model remove`."
+ONLY_OTHERS = "Only the other models are served, since {}."
 OTHER_WEIGHTS = AS_IT_WAS.format(
     "the weights in {} have changed, and may be damaged. To serve them, run `relay model replace`."
 )
@@ -147,11 +147,14 @@ class Planner:
         recipe = recipe_at(self._folder, base.spec, roster.catalog) if base else None
         is_reboot = self._is_repeated or (recipe and not changed_flags(self._command.recipe, recipe))
         if isinstance(error, MissingFieldsError) and not (base and self._has_kept_fields(base)):
+            others = [pool for pool in _that_may_serve(roster.catalog) if pool != base]
+            if is_reboot and any(self._has_files(pool, roster) for pool in others):
+                return ONLY_OTHERS.format(error)
             raise UserError(str(error)) from None
         if is_reboot and base and self._has_files(base, roster):
             return AS_IT_WAS.format(error)
         if is_reboot and any(self._has_files(x, roster) for x in _that_may_serve(roster.catalog)):
-            return ONLY_OTHERS.format(error)
+            return ONLY_OTHERS.format(error) + " Put it back, or run `relay model remove`."
         raise UserError(str(error)) from None
 
     def _differs(self, name: str, theirs: dict[str, Any]) -> bool:
