@@ -19,7 +19,7 @@ import torch
 from safetensors.torch import load_file, save_file
 
 from experiments.large_models.compare import is_healthy
-from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
+from relay.system.processes import LOOPBACK, Ports, ProcessGroup, wait_until
 from tests.model.checkpoints import (
     CONVERTED,
     CONVERTED_LENGTHS,

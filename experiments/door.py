@@ -20,7 +20,7 @@ import psutil
 import typer
 import uvloop
 
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 from relay.transport.door import Door
 from relay.transport.tcp import allow_many_connections, listen_on
 from relay.transport.tls import Credentials

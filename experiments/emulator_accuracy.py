@@ -18,7 +18,7 @@ from multiprocessing.synchronize import Event
 import psutil
 import uvloop
 
-from relay.processes import LOOPBACK, Ports
+from relay.system.processes import LOOPBACK, Ports
 from relay.testbed.emulator.clock import precise_loop
 from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.emulator.proxy import Proxy

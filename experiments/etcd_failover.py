@@ -22,7 +22,7 @@ from relay.control.plan import Member, Peer
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation
-from relay.processes import LOOPBACK, Ports
+from relay.system.processes import LOOPBACK, Ports
 from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import CITIES, load_profile

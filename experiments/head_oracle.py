@@ -17,7 +17,7 @@ from pathlib import Path
 import httpx
 
 from experiments.large_models.compare import is_healthy
-from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
+from relay.system.processes import LOOPBACK, Ports, ProcessGroup, wait_until
 from tests.speculation.heads import CONVERTED, KINDS, OWN_HEADS, VOCABULARY, write_pair
 
 PROMPT, NEW_TOKENS, DEPTH = [5, 17, 40, 9, 33, 21, 60, 12], 24, 4

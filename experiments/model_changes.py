@@ -11,7 +11,7 @@ from pathlib import Path
 
 from relay.model.checkpoint import TOY
 from relay.options import listed
-from relay.processes import temporary_folder
+from relay.system.processes import temporary_folder
 from tests.agent.changing import SIBLING, STEPS, TOKENS, VICTIMS, Changing, harmed_by_change
 from tests.gateway.stock_clients import stock_load
 from tools.machines import Machines

@@ -11,7 +11,7 @@ import httpx
 
 from relay.control.etcd.server import ENVIRONMENT, State, member_command
 from relay.errors import UserError
-from relay.processes import LOOPBACK, Ports, Process, ProcessGroup, wait_until
+from relay.system.processes import LOOPBACK, Ports, Process, ProcessGroup, wait_until
 from relay.transport.tls import Credentials
 
 MEMBERS = 3

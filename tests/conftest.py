@@ -7,7 +7,7 @@ import pytest
 from hypothesis import HealthCheck, settings
 from hypothesis.internal.conjecture import providers
 
-from relay.processes import NODE_ENVIRONMENT
+from relay.system.processes import NODE_ENVIRONMENT
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.transport.tls import Credentials

@@ -2,7 +2,7 @@
 
 import psutil
 
-from relay.processes import wait_until
+from relay.system.processes import wait_until
 
 LIMIT_S = 100
 

@@ -20,7 +20,16 @@ from relay.agent.state_folder import StateFolder
 from relay.errors import UserError
 from relay.gateway.monitoring.status import Node
 from relay.options import flags
-from relay.processes import LOOPBACK, PORT_BLOCKS, RELAY, Ports, Process, ProcessGroup, last_line, wait_until
+from relay.system.processes import (
+    LOOPBACK,
+    PORT_BLOCKS,
+    RELAY,
+    Ports,
+    Process,
+    ProcessGroup,
+    last_line,
+    wait_until,
+)
 from relay.testbed.cluster import probes
 
 WAIT_TIMEOUT_S = 600.0  # A first start compiles the kernels, perhaps on two busy cores.

@@ -16,7 +16,7 @@ import psutil
 
 from experiments.conversations.real import NEW_TOKENS, Code
 from relay.model.checkpoint import TOY
-from relay.processes import temporary_folder
+from relay.system.processes import temporary_folder
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from tools.random_model import write_random_checkpoint

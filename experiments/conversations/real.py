@@ -28,7 +28,7 @@ from relay.backend.cores import cores
 from relay.backend.interface import Draw, Sampling
 from relay.backend.reference import _next_token, whole_model
 from relay.model.checkpoint import TOY, open_checkpoint
-from relay.processes import temporary_folder
+from relay.system.processes import temporary_folder
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 

@@ -18,7 +18,7 @@ from itertools import pairwise
 
 import psutil
 
-from relay.processes import temporary_folder
+from relay.system.processes import temporary_folder
 from relay.testbed.profile import load_profile
 from relay.testbed.wan.network import Wan, running_wan
 from tests.agent.machines import voters

@@ -13,7 +13,7 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 
-from relay.processes import LOOPBACK, Ports, ProcessGroup, temporary_folder
+from relay.system.processes import LOOPBACK, Ports, ProcessGroup, temporary_folder
 from relay.testbed.cluster.probes import is_healthy
 from tests.gateway.stock_clients import harmed, stock_load
 from tools.machines import Machines

@@ -13,7 +13,7 @@ import argparse
 import os
 from contextlib import ExitStack
 
-from relay.processes import temporary_folder
+from relay.system.processes import temporary_folder
 from tools.scale.cluster import HollowCluster, Layout
 from tools.scale.command import FIRST_PORT
 from tools.scale.options import SITES, Pace, Traffic

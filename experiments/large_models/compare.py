@@ -21,7 +21,7 @@ import httpx
 import psutil
 
 from experiments.large_models.speed import CASES, Result, count_exact, measure, record
-from relay.processes import LOOPBACK, RELAY, Ports, ProcessGroup, last_line, wait_until
+from relay.system.processes import LOOPBACK, RELAY, Ports, ProcessGroup, last_line, wait_until
 
 START_TIMEOUT_S = 900
 # One pool of slots that any stream may use, and no copies of old prompts kept beside it.

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import httpx
 
-from relay.processes import LOOPBACK, Ports, ProcessGroup, temporary_folder, wait_until
+from relay.system.processes import LOOPBACK, Ports, ProcessGroup, temporary_folder, wait_until
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import FaultClient

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from relay.options import flags
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.synthetic import find_workload
 

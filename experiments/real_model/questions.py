@@ -13,7 +13,7 @@ import sys
 from pathlib import Path
 
 from relay.model.checkpoint import open_checkpoint
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 
 QUESTIONS, MAX_TOKENS = 24, 300
 CHAT = "<|im_start|>user\n{}<|im_end|>\n<|im_start|>assistant\n"

@@ -34,7 +34,7 @@ from relay.backend.layers import set_threads
 from relay.backend.reference import whole_model
 from relay.model.checkpoint import open_checkpoint
 from relay.options import flags
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 
 PROFILE = "harbourline,layer_step_ms=0,layer_row_us=0"
 LONE_STREAMS, WARMING_TOKENS, PORTS_A_CLUSTER = 3, 14, 200

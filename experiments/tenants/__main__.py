@@ -23,7 +23,7 @@ import psutil
 
 from experiments.tenants.virtual import OTHERS, heavy_among
 from relay.control.joining.keyring import digest_of
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.synthetic import find_workload

@@ -7,7 +7,7 @@ import time
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 
 
 @dataclass

@@ -13,7 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 from statistics import fmean
 
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 from relay.testbed.profile import load_profile
 
 SPAN_S = 28  # The end of each trace, which leaves out the start of the load.

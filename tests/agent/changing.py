@@ -11,7 +11,7 @@ import psutil
 
 from relay.control.joining.catalog import Catalog
 from relay.model.checkpoint import TOY
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 from tests.agent.machines import is_whole, power_off
 from tests.gateway.stock_clients import MESSAGES, Call, unsplit_text
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines

@@ -17,7 +17,7 @@ from relay.agent.etcd_connection import pool_prefix, prefix_of, with_edition
 from relay.cli import build_app
 from relay.control.joining.keyring import digest_of, id_of
 from relay.control.protocols import PROTOCOLS_HEADER, SPOKEN
-from relay.processes import wait_until
+from relay.system.processes import wait_until
 from relay.transport.tls import Credentials
 from tests.processes import has_ended
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines

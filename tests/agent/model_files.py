@@ -12,7 +12,7 @@ from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ServingOptions
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 
 
 class Gateway:

@@ -39,7 +39,7 @@ from relay.control.joining.roster import Gateway, Roster
 from relay.control.plan import Member, Peer, Plan, StageSpec, View
 from relay.options import ServingOptions
 from relay.ring.messages import Cost
-from relay.terminal import Notes
+from relay.system.terminal import Notes
 from tools.random_model import write_random_checkpoint
 
 WORKERS = {

@@ -16,8 +16,8 @@ from relay.control.joining.catalog import Catalog, Phase, Pool
 from relay.control.joining.messages import Layout
 from relay.control.joining.roster import Roster
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
-from relay.processes import LOOPBACK, PORT_BLOCKS, Ports
-from relay.terminal import Notes
+from relay.system.processes import LOOPBACK, PORT_BLOCKS, Ports
+from relay.system.terminal import Notes
 from tools.random_model import write_random_checkpoint
 
 

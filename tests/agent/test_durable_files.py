@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from relay.disk import write_whole
+from relay.system.disk import write_whole
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from relay.control.joining.catalog import Catalog
 from relay.control.joining.roster import Roster
 from relay.model.checkpoint import TOY
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 from tests.gateway.readings import TIMEOUT_S, connect, metric
 from tests.gateway.stock_clients import KINDS, MESSAGES, harmed, stock_load, unsplit_text
 from tools.machines import Machine, Machines

@@ -10,7 +10,7 @@ import sys
 import pytest
 import uvloop
 
-from relay.logs import report
+from relay.system.logs import report
 
 
 async def give_up_a_handshake(after_turns: int) -> None:

@@ -20,7 +20,7 @@ from relay.control import keys
 from relay.control.etcd.bodies import put
 from relay.control.joining.token import parse_token
 from relay.model.checkpoint import TOY, open_checkpoint
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 from relay.testbed.cluster import probes
 from relay.transport import certificates
 from relay.transport.tcp import split_address

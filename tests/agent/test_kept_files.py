@@ -11,7 +11,7 @@ from relay.agent.steward import Steward
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.errors import UserError
 from relay.model.checkpoint import CheckpointError
-from relay.terminal import Notes
+from relay.system.terminal import Notes
 from tests.agent.operations import Site, full_disks, write_template
 from tests.agent.operations import site as site
 

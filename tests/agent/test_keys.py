@@ -11,7 +11,7 @@ import httpx
 import pytest
 
 from relay.control.joining.keyring import digest_of, id_of
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 from tests.agent.machines import import_keys, power_off, revoke_key, status_for, voters
 from tests.agent.machines import machines as machines
 from tools.machines import Machine, Machines

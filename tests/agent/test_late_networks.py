@@ -14,8 +14,8 @@ from relay.agent.state_folder import StateFolder
 from relay.control.joining.messages import Layout
 from relay.control.joining.roster import Roster
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
-from relay.processes import Ports
-from relay.terminal import Terminal
+from relay.system.processes import Ports
+from relay.system.terminal import Terminal
 from tools.machines import PORT_BLOCKS
 from tools.random_model import write_random_checkpoint
 

@@ -16,8 +16,8 @@ from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
 from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty, SpecSource
 from relay.errors import UserError
-from relay.processes import wait_until
-from relay.terminal import Terminal
+from relay.system.processes import wait_until
+from relay.system.terminal import Terminal
 from tests.agent.fickle_gateway import FickleGateway
 from tests.agent.fickle_gateway import gateway as gateway
 from tests.agent.machines import power_off

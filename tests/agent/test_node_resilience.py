@@ -147,7 +147,7 @@ def test_a_log_rotates_as_it_grows_and_may_be_moved_or_fill_its_disk(pair: Clust
 
 
 def test_a_node_whose_output_cannot_be_written_goes_on() -> None:
-    script = "import structlog, relay.logs as l, relay.terminal as t; l.configure('n')"
+    script = "import structlog, relay.system.logs as l, relay.system.terminal as t; l.configure('n')"
     script += "; structlog.get_logger().info('a'); t.Terminal().say('b')"
     with Path("/dev/full").open("w") as full:
         assert subprocess.call([sys.executable, "-c", script], stdout=full, stderr=full) == 0
@@ -155,29 +155,30 @@ def test_a_node_whose_output_cannot_be_written_goes_on() -> None:
 
 def test_an_agent_whose_output_nobody_reads_goes_on() -> None:
     script = (
-        "import relay.terminal as t; terminal = t.Terminal(); [terminal.say('x' * 1000) for _ in range(999)]"
+        "import relay.system.terminal as t; terminal = t.Terminal(); [terminal.say('x' * 1000) for _ "
+        "in range(999)]"
     )
     with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as process:
         assert process.wait(WAIT_S) == 0
 
 
 def test_so_it_does_when_a_library_logs() -> None:
-    script = "import logging, relay.logs as l; l.log_impatiently()"
+    script = "import logging, relay.system.logs as l; l.log_impatiently()"
     script += "; [logging.error('x' * 1000) for _ in range(999)]"
     with subprocess.Popen([sys.executable, "-c", script], stderr=subprocess.PIPE) as process:
         assert process.wait(WAIT_S) == 0
 
 
 def test_an_agent_needs_no_standard_error() -> None:
-    script = "import relay.logs as l; l.log_impatiently()"
+    script = "import relay.system.logs as l; l.log_impatiently()"
 
     assert subprocess.call(["sh", "-c", 'exec "$@" 2>&-', "sh", sys.executable, "-c", script]) == 0
 
 
 def test_a_command_that_is_started_as_a_daemon_needs_no_standard_stream() -> None:
     script = (
-        "import typer, relay.cli, relay.terminal; app = typer.Typer();"
-        "app.command('say')(lambda: relay.terminal.Terminal().say('hello')); relay.cli.main(app)"
+        "import typer, relay.cli, relay.system.terminal; app = typer.Typer();"
+        "app.command('say')(lambda: relay.system.terminal.Terminal().say('hello')); relay.cli.main(app)"
     )
 
     assert subprocess.call(["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", sys.executable, "-c", script]) == 0

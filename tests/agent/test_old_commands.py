@@ -17,7 +17,7 @@ from relay.agent.state_folder import StateFolder
 from relay.control.joining.messages import Layout
 from relay.model.checkpoint import TOY
 from relay.options import ServingOptions
-from relay.terminal import Notes
+from relay.system.terminal import Notes
 from tests.agent.operations import full_disks
 
 OLD = Path(__file__).with_name("old_folders") / "0.5" / "spec-of-first"

@@ -20,7 +20,7 @@ from relay.control.joining.roster import EtcdChoice
 from relay.migrations.folder import migrate
 from relay.model.checkpoint import TOY
 from relay.options import ServingOptions
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 from tests.agent.model_files import Gateway, join
 
 FOLDERS = Path(__file__).with_name("old_folders")

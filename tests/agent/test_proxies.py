@@ -17,7 +17,7 @@ import httpx
 import pytest
 
 from experiments.fronts.proxies import command_for
-from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
+from relay.system.processes import LOOPBACK, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster.probes import is_healthy
 from tests.gateway.readings import Reading, connect, metric, reference, request
 from tools.machines import Machine, Machines

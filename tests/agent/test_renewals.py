@@ -12,7 +12,7 @@ from cryptography import x509
 from relay.agent import enrolment
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import News
-from relay.disk import write_whole
+from relay.system.disk import write_whole
 from relay.transport.certificates import Authority
 from relay.transport.tls import Credentials
 from tests.agent.machines import ask, power_off

@@ -16,7 +16,7 @@ import typer
 from relay.agent.state_folder import StateFolder
 from relay.cli import build_app
 from relay.model.checkpoint import TOY
-from relay.processes import LOOPBACK, PORT_BLOCKS, RELAY, Ports, ProcessGroup, wait_until
+from relay.system.processes import LOOPBACK, PORT_BLOCKS, RELAY, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster import probes
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options

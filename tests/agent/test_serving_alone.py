@@ -18,7 +18,7 @@ import pytest
 from experiments.own_etcd import running_etcd
 from relay.control import keys
 from relay.model.checkpoint import TOY
-from relay.processes import LOOPBACK, RELAY
+from relay.system.processes import LOOPBACK, RELAY
 from relay.transport.tls import Credentials, trusting
 from tests.agent.machines import is_in, revoke_key
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request

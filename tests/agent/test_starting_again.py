@@ -12,10 +12,10 @@ from relay.agent.default_folders import claimed_folder
 from relay.agent.first_keys import make_first_keys
 from relay.agent.state_folder import Identity, StateFolder
 from relay.control.joining.roster import Roster
-from relay.disk import state_home
 from relay.gateway.own_key import SECRET_VARIABLE, own_key
 from relay.options import ApiOptions
-from relay.processes import LOOPBACK, Ports, last_line
+from relay.system.disk import state_home
+from relay.system.processes import LOOPBACK, Ports, last_line
 from relay.transport.tcp import listen_on, split_address
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
 

@@ -8,9 +8,9 @@ import pytest
 
 from relay.agent.default_folders import claimed_folder
 from relay.backend import weight_cache
-from relay.disk import claimed
 from relay.errors import UserError
 from relay.model.disk_cache import cache_folder
+from relay.system.disk import claimed
 from tools.machines import Machines
 
 pytestmark = pytest.mark.long

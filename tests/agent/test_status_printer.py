@@ -1,7 +1,7 @@
 """What a machine's terminal says that it is waiting for."""
 
 from relay.agent.status_printer import REGISTERING, STARTING, StatusPrinter
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 
 
 class LastWait(Terminal):

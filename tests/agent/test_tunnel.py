@@ -12,7 +12,7 @@ import uvloop
 
 from relay.agent.etcd_tunnel import REDIAL_S, inner_url, tunnel
 from relay.control.joining.roster import Gateway, Roster
-from relay.processes import LOOPBACK, Ports
+from relay.system.processes import LOOPBACK, Ports
 from relay.transport.tls import Credentials
 
 TASKS = 4  # The test's, the connection's, and one for each direction.

@@ -28,12 +28,12 @@ from relay.agent.state_folder import Identity, StateFolder
 from relay.agent.witness import sealed_parts
 from relay.control.joining.checked_files import CHECKSUM
 from relay.control.joining.token import pin_of
-from relay.disk import FORMAT, MARK
 from relay.errors import UserError
 from relay.migrations.folder import migrate
 from relay.migrations.sealed import unseal
 from relay.model.checkpoint import TOY
-from relay.processes import Ports
+from relay.system.disk import FORMAT, MARK
+from relay.system.processes import Ports
 from relay.transport import certificates
 from relay.transport.certificates import Authority
 from tests.agent.machines import machines as machines

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from relay.errors import UserError
 from relay.model.checkpoint import TOY, open_checkpoint
-from relay.processes import RELAY
 from relay.speculation.drafters.distilled.file import FILE_NAME, DrafterFile, read_drafter
+from relay.system.processes import RELAY
 from tests.agent.machines import relay
 from tools.random_model import write_random_checkpoint
 

@@ -19,8 +19,8 @@ from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.errors import UserError
 from relay.placement.monitor import Observation
-from relay.processes import LOOPBACK, Ports
 from relay.ring.messages import Cost
+from relay.system.processes import LOOPBACK, Ports
 from relay.transport.tls import Credentials
 from tools.certificates import issue
 

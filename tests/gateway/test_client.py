@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from relay.client import Client, RelayError
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 from tests.gateway.readings import PROMPT, TOKENIZER
 
 HELLO = [{"role": "user", "content": "hi"}]

@@ -6,8 +6,8 @@ import subprocess
 
 import pytest
 
-from relay.processes import LOOPBACK, RELAY
-from relay.terminal import LONG_REMINDER_S, reminder_due_s
+from relay.system.processes import LOOPBACK, RELAY
+from relay.system.terminal import LONG_REMINDER_S, reminder_due_s
 from relay.transport.http_client import client_for
 
 PROMPT = "def main():"

@@ -10,7 +10,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from relay.client import Client, RelayError
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from tests.gateway.readings import (

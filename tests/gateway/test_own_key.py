@@ -12,7 +12,7 @@ from relay.errors import UserError
 from relay.gateway.keys import ApiKeys
 from relay.gateway.own_key import CHALLENGE_HEADER, PROOF_HEADER, own_key, proof_of
 from relay.options import ApiOptions
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 
 
 @pytest.mark.parametrize(

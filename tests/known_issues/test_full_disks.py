@@ -8,8 +8,8 @@ import pytest
 
 from relay.agent.state_folder import Identity, StateFolder
 from relay.errors import UserError
-from relay.processes import wait_until
-from relay.terminal import Notes
+from relay.system.processes import wait_until
+from relay.system.terminal import Notes
 from tests.agent.fickle_gateway import FickleGateway
 from tests.agent.fickle_gateway import gateway as gateway
 from tests.agent.model_files import folder as folder

@@ -21,7 +21,7 @@ from relay.model.draft_model import usable_draft_model
 from relay.model.relatives import Published, relative_beside
 from relay.options import NO_DRAFT_MODEL, ServingOptions
 from relay.speculation.drafters.distilled.file import default_path
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 from tests.model.hub_server import REPOSITORY, Hub
 from tests.speculation.heads import write_pair
 from tools.random_model import write_random_checkpoint

@@ -8,7 +8,7 @@ import psutil
 from relay.grammar.constraint import Clocks, Constraint, Constraints, Place
 from relay.grammar.lark.pool import HelperDied
 from relay.grammar.spec import Grammar
-from relay.processes import wait_until
+from relay.system.processes import wait_until
 from tests.support.toy import TOKENIZER, TOY
 
 LIMIT_S = 100

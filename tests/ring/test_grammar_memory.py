@@ -15,8 +15,8 @@ from relay.grammar.lark.grammars import GrammarError
 from relay.grammar.lark.memory import HELPERS, MAX_HELPER_BYTES, helpers_within, least_grammar_bytes
 from relay.grammar.lark.pool import GrammarPool, MustWait
 from relay.placement.timing import Timing
-from relay.processes import wait_until
 from relay.ring.messages import Cost
+from relay.system.processes import wait_until
 from relay.worker.assignment import Assignments
 from tests.ring.grammars import LIMIT_S, parents
 from tests.support.toy import TOY

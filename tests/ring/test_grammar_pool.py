@@ -17,7 +17,7 @@ from relay.grammar.lark.grammars import GrammarError, grammars_of, regex_grammar
 from relay.grammar.lark.memory import HELPERS, least_grammar_bytes
 from relay.grammar.lark.pool import GrammarPool
 from relay.grammar.spec import Grammar
-from relay.processes import wait_until
+from relay.system.processes import wait_until
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.schemas import draw_schema

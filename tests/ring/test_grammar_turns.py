@@ -10,7 +10,7 @@ from relay.grammar.lark.grammars import grammars_of
 from relay.grammar.lark.memory import FULL, least_grammar_bytes
 from relay.grammar.lark.pool import GrammarPool
 from relay.grammar.lark.turns import TURN_WAIT_S, HelperTurns
-from relay.processes import wait_until
+from relay.system.processes import wait_until
 from tests.ring.grammars import LIMIT_S, Stream, in_lark, parents, reached
 from tests.support.toy import TOKENIZER, TOY, lark_json
 

@@ -23,12 +23,12 @@ from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import open_draft_model
 from relay.options import ServingOptions
-from relay.processes import NODE_ENVIRONMENT
 from relay.ring.checks import SPARE_SLOTS
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters.draft_model import TrainedDrafter
 from relay.speculation.drafters.path_cache import PathCache
+from relay.system.processes import NODE_ENVIRONMENT
 from relay.testbed.profile import Profile
 from relay.worker.loading import Loaded, load
 from tests.speculation.heads import _write_eagle3

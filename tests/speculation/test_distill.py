@@ -19,7 +19,6 @@ from relay.cli import build_app
 from relay.cli import distill as command
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
-from relay.processes import RELAY, ProcessGroup, wait_until
 from relay.speculation.drafters.distilled.drafter import DistilledDrafter
 from relay.speculation.drafters.distilled.file import WEIGHT_LIMIT, default_path, read_drafter
 from relay.speculation.drafters.distilled.training.agreement import (
@@ -31,6 +30,7 @@ from relay.speculation.drafters.distilled.training.corpus import REQUEST, Prompt
 from relay.speculation.drafters.distilled.training.muon import Muon
 from relay.speculation.drafters.distilled.training.recipe import choose_shape
 from relay.speculation.drafters.distilled.training.samples import studied_and_held_out
+from relay.system.processes import RELAY, ProcessGroup, wait_until
 from tools.random_model import write_random_checkpoint
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100

@@ -14,10 +14,10 @@ from relay.backend.interface import Rows, Sampling
 from relay.backend.reference import decode, whole_model
 from relay.errors import UserError
 from relay.model.checkpoint import TOY, open_checkpoint
-from relay.processes import RELAY
 from relay.speculation.drafters.distilled.file import FILE_NAME
 from relay.speculation.drafters.distilled.training.cluster import ClusterTeacher
 from relay.speculation.drafters.distilled.training.samples import ROWS, States
+from relay.system.processes import RELAY
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from tools.random_model import write_random_checkpoint

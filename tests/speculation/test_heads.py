@@ -23,7 +23,7 @@ from relay.ring.messages import Job
 from relay.speculation import interface
 from relay.speculation.drafters.draft_model import TrainedDrafter
 from relay.speculation.windows import MAX_LEAD_IN_ROWS
-from relay.terminal import open_terminal
+from relay.system.terminal import open_terminal
 from relay.worker.loading import load
 from tests.speculation.heads import CONVERTED, KINDS, OWN_HEADS, write_pair
 from tools.random_model import write_random_checkpoint

@@ -19,9 +19,9 @@ from relay.control.plan import Member, Peer, Plan, StageSpec, View
 from relay.control.protocols import SPOKEN, Protocols
 from relay.model.checkpoint import open_checkpoint
 from relay.options import flags
-from relay.processes import RELAY
 from relay.ring.messages import Admission, Batch, Cancel, Commits, RingStatus, Submit, Verdicts
 from relay.store.copies import Pages
+from relay.system.processes import RELAY
 from relay.testbed.cluster.local import WAIT_TIMEOUT_S, LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways

@@ -19,7 +19,7 @@ from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.client import Client
 from relay.model.checkpoint import open_checkpoint
-from relay.processes import LOOPBACK, PORT_BLOCKS, RELAY, Ports, ProcessGroup, wait_until
+from relay.system.processes import LOOPBACK, PORT_BLOCKS, RELAY, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster import demo, probes
 from relay.testbed.cluster.local import START_TIMEOUT_S, LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options

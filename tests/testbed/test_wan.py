@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.processes import wait_until
+from relay.system.processes import wait_until
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic

@@ -9,7 +9,7 @@ from random import Random
 
 import pytest
 
-from relay.processes import LOOPBACK, Ports
+from relay.system.processes import LOOPBACK, Ports
 from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import Profile

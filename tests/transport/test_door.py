@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 from relay.transport.door import AGENTS_PORT, API_PORT, Door, Policy
 from relay.transport.strangers import HandshakeQueue
 from relay.transport.tcp import listen_on

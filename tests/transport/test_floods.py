@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, closing
 
 import pytest
 
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 from relay.transport.connection import listen
 from relay.transport.datagrams.formats import SHARD, SHARD_HEADER, Block, Offer, encode_record
 from relay.transport.datagrams.lanes import FrameQueue, Priority

@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Literal, NamedTuple
 
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 
 PAUSE_S = 0.05  # Between one connection's end and its successor.
 HANG_UP_S = 0.5

@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 from relay.transport.datagrams.formats import SHARD, SHARD_HEADER, Offer
 from relay.transport.datagrams.sealing import Sealer
 from relay.transport.frames import header

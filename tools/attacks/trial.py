@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from relay.gateway.own_key import OwnKey
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways

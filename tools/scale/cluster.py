@@ -15,7 +15,7 @@ import psutil
 from relay.control.joining.cells import CELL_RINGS
 from relay.errors import UserError
 from relay.options import LiveOptions, arguments, flags
-from relay.processes import NODE_ENVIRONMENT, Process, ProcessGroup, last_line
+from relay.system.processes import NODE_ENVIRONMENT, Process, ProcessGroup, last_line
 from relay.testbed.cluster import probes
 from tools.machines import Machine, Machines
 from tools.scale.machines import SEEDS, TO_LOSE

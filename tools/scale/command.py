@@ -16,7 +16,7 @@ from typer import Argument, Option
 from relay.cli.groups import with_groups
 from relay.errors import UserError
 from relay.options import NodeOptions, check_site, listed
-from relay.processes import temporary_folder, wait_until
+from relay.system.processes import temporary_folder, wait_until
 from tools.scale.options import SITES, Loss, Pace, Traffic
 
 FIRST_PORT = 16000

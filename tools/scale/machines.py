@@ -21,7 +21,6 @@ from unittest.mock import patch
 import msgspec
 import structlog
 
-from relay import disk, logs
 from relay.agent import agent, child, following, startup
 from relay.agent.agent import Agent
 from relay.control.fingerprint import worker_fingerprint
@@ -34,10 +33,11 @@ from relay.control.planner.footprint import footprint_of
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions
 from relay.placement.timing import HEARTBEAT_S, Timing
-from relay.processes import ProcessGroup
 from relay.ring.interface import Effect
 from relay.ring.messages import Cost
-from relay.terminal import Terminal
+from relay.system import disk, logs
+from relay.system.processes import ProcessGroup
+from relay.system.terminal import Terminal
 from relay.transport import tls
 from relay.transport.tcp import allow_many_connections
 from relay.transport.tls import Credentials

@@ -6,10 +6,10 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from relay.disk import write_whole
 from relay.errors import UserError
 from relay.options import arguments, flags
-from relay.processes import POLL_S, Process, last_line
+from relay.system.disk import write_whole
+from relay.system.processes import POLL_S, Process, last_line
 from tools.scale.cluster import HollowCluster, Lost
 from tools.scale.options import Loss, Pace, Traffic
 from tools.scale.outcomes import AFTER_LOSS_S, Outcome, bystanders, read_outcomes, summary

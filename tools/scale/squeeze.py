@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import psutil
 
 from relay.errors import UserError
-from relay.processes import ProcessGroup
+from relay.system.processes import ProcessGroup
 from tools.scale.cluster import HollowCluster
 from tools.scale.options import Pace, Traffic
 from tools.scale.outcomes import summary

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
-from relay.processes import NODE_ENVIRONMENT
+from relay.system.processes import NODE_ENVIRONMENT
 from relay.worker.warm import warm
 from tools.random_model import LayerKinds
 from tools.simulator.changes.run import ChangeRun, Tally

@@ -26,11 +26,11 @@ from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.control.orders import CANNOT_OPEN
 from relay.errors import UserError, first_of
-from relay.logs import USAGE_LOST, log_impatiently, report
-from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
-from relay.terminal import Terminal
+from relay.system.logs import USAGE_LOST, log_impatiently, report
+from relay.system.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
+from relay.system.terminal import Terminal
+from relay.system.unsaved import nodes_input
 from relay.transport.tcp import is_loopback
-from relay.unsaved import nodes_input
 
 if TYPE_CHECKING:
     from relay.agent.gateway_services import GatewayServices

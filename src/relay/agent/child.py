@@ -17,9 +17,9 @@ from typing import Any
 import psutil
 
 from relay.control.orders import STAY
-from relay.logs import PULSE, WATCHED, LogFile
 from relay.placement.timing import HeartbeatTimer
-from relay.processes import Process, ProcessGroup, describe_exit
+from relay.system.logs import PULSE, WATCHED, LogFile
+from relay.system.processes import Process, ProcessGroup, describe_exit
 from relay.transport.backoff import Backoff
 
 POLL_S = 0.1

@@ -16,13 +16,13 @@ from relay.control.joining.manifest import File, Range, describe_file
 from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import next_stamp
-from relay.disk import NAME_PATTERN
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.stored import Extent
 from relay.options import ServingOptions
 from relay.speculation.drafters.distilled.file import default_path
-from relay.terminal import Terminal
+from relay.system.disk import NAME_PATTERN
+from relay.system.terminal import Terminal
 
 Ranges = Mapping[Path, list[Range]]
 

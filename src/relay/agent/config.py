@@ -22,8 +22,8 @@ from relay.control.changes.config import (
 from relay.control.joining.catalog import Catalog
 from relay.control.joining.roster import Roster
 from relay.control.joining.settings import MOST, choice_of
-from relay.disk import LOOK_EVERY_S
 from relay.errors import UserError
+from relay.system.disk import LOOK_EVERY_S
 
 TAKING_UP_S = (
     following.EVERY_S + 3 * LOOK_EVERY_S

@@ -7,9 +7,9 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from relay.agent.state_folder import StateFolder
-from relay.disk import LOCK, FolderInUseError, state_home
 from relay.errors import UserError
 from relay.migrations.folder import locked
+from relay.system.disk import LOCK, FolderInUseError, state_home
 
 
 @contextmanager

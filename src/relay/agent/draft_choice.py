@@ -13,7 +13,7 @@ from relay.model.draft_model import open_draft_model
 from relay.model.relatives import published_sibling, relative_beside
 from relay.options import NO_DRAFT_MODEL, ServingOptions
 from relay.speculation.drafters.distilled.file import default_path
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 
 PATIENCE_S = 10.0  # For a sibling that is still being fetched when the model is ready.
 

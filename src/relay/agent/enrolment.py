@@ -19,9 +19,9 @@ from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, Roster
 from relay.control.joining.token import Token, pin_of
 from relay.control.protocols import SPOKEN
-from relay.disk import inside, write_whole
 from relay.errors import UserError
-from relay.terminal import Terminal
+from relay.system.disk import inside, write_whole
+from relay.system.terminal import Terminal
 from relay.transport import certificates
 from relay.transport.certificates import Authority
 from relay.transport.tls import Credentials, CredentialsError, Role, trusting

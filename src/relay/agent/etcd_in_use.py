@@ -20,7 +20,7 @@ from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.roster import EtcdChoice
-from relay.disk import write_whole
+from relay.system.disk import write_whole
 from relay.transport.tls import Credentials
 
 MEMBER_PATH = "/member"  # Of a registrar, for the calls that other gateways pass on.

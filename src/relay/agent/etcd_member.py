@@ -22,7 +22,7 @@ from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import EtcdRejoin, EtcdState
 from relay.control.joining.roster import Roster
 from relay.control.stopwatch import Stopwatch
-from relay.disk import remove_digests
+from relay.system.disk import remove_digests
 
 TICK_S = 0.25
 ROOM_BYTES = 150 * 10**6  # A member sets aside two files of 64 MB for its log.

@@ -15,7 +15,7 @@ from contextlib import asynccontextmanager, closing, suppress
 from ipaddress import IPv6Network
 
 from relay.agent.gossip import Gossiper
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 from relay.transport import tcp
 from relay.transport.accepting import Acceptor
 from relay.transport.door import HANDSHAKE_S, Door

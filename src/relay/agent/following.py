@@ -18,7 +18,7 @@ from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty
 from relay.control.joining.replica import Replica
 from relay.control.orders import Orders, PoolOrder
 from relay.errors import UserError
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 
 EVERY_S, LINKS_EVERY_S = 0.25, 1.0
 RETRY_S = 5.0  # After something could not be done.

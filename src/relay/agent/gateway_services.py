@@ -36,8 +36,8 @@ from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Gateway, Roster, next_stamp
 from relay.control.protocols import EDITION
 from relay.migrations.keys import stray_file_in
-from relay.processes import LOOPBACK, Ports, ProcessGroup
-from relay.terminal import Terminal
+from relay.system.processes import LOOPBACK, Ports, ProcessGroup
+from relay.system.terminal import Terminal
 from relay.transport.certificates import Authority
 from relay.transport.tcp import split_address
 

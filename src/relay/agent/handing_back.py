@@ -13,10 +13,10 @@ from relay.agent.state_folder import StateFolder
 from relay.control.changes.recipes import Recipe
 from relay.control.joining.messages import ClusterSpec, HandedBack
 from relay.control.joining.replica import Replica
-from relay.disk import is_in_a_fetched_model, write_whole
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
 from relay.speculation.drafters.distilled.file import default_path
+from relay.system.disk import is_in_a_fetched_model, write_whole
 
 
 def to_hand_back(replica: Replica) -> HandedBack:

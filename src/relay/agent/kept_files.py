@@ -16,8 +16,8 @@ from relay.agent.state_folder import StateFolder
 from relay.control.joining.manifest import File
 from relay.control.joining.messages import ClusterSpec
 from relay.control.joining.replica import Replica
-from relay.disk import FETCHED, inside, is_in_a_fetched_model, write_whole
 from relay.errors import UserError
+from relay.system.disk import FETCHED, inside, is_in_a_fetched_model, write_whole
 
 
 def root_of(folder: StateFolder, spec: ClusterSpec) -> Path:

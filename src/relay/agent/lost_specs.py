@@ -25,7 +25,7 @@ from relay.control.joining.replica import Replica
 from relay.control.stopwatch import Stopwatch
 from relay.errors import UserError
 from relay.model.checkpoint import CheckpointError, open_checkpoint
-from relay.terminal import Notes
+from relay.system.terminal import Notes
 
 EVERY_S = 0.5
 # A search may read every model at hand. So the next waits this many times as long as it took, within limits.

@@ -10,7 +10,7 @@ from relay.backend.cores import cores
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import FRONT_SUFFIX, GATEWAY_SUFFIX
 from relay.options import MAX_DEFAULT_FRONTS, ApiOptions, ComputeOptions, arguments, flags
-from relay.processes import RELAY
+from relay.system.processes import RELAY
 from relay.transport.tcp import join_address
 from relay.transport.tls import Credentials
 

@@ -23,10 +23,10 @@ from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.manifest import File
 from relay.control.joining.messages import ClusterSpec
 from relay.control.joining.replica import CannotWriteError, Fetcher, NoSoundCopyError, Replica
-from relay.disk import FETCHED, inside, remove_digests
 from relay.errors import UserError
 from relay.options import ServingOptions
-from relay.terminal import Terminal
+from relay.system.disk import FETCHED, inside, remove_digests
+from relay.system.terminal import Terminal
 
 ASK_AGAIN_S = 2.0
 

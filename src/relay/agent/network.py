@@ -10,7 +10,7 @@ from contextlib import ExitStack, suppress
 import psutil
 
 from relay.errors import UserError
-from relay.processes import LOOPBACK, POLL_S
+from relay.system.processes import LOOPBACK, POLL_S
 from relay.transport.tcp import is_loopback, join_address, listen_on
 
 MAX_PORTS_TRIED = 500

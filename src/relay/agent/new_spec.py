@@ -14,11 +14,11 @@ from relay.control.changes.config import dashed
 from relay.control.changes.precedence import ONLY_FLAGS
 from relay.control.changes.recipes import Recipe
 from relay.control.joining.replica import Replica
-from relay.disk import is_in_a_fetched_model
 from relay.errors import UserError
 from relay.model.errors import CheckpointError
 from relay.options import ServingOptions
-from relay.terminal import Notes, Terminal
+from relay.system.disk import is_in_a_fetched_model
+from relay.system.terminal import Notes, Terminal
 
 _SHAPE_ANSWERS = ("chat_template", "quantize", "max_model_len", "override_generation_config")
 

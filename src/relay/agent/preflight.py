@@ -18,7 +18,7 @@ from relay.model.token_bytes import token_bytes_of
 from relay.options import ApiOptions, ServingOptions
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters.distilled.file import read_drafter
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 
 if TYPE_CHECKING:
     from relay.model.hub import HubId

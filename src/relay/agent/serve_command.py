@@ -17,7 +17,7 @@ from relay.control.joining.messages import Layout
 from relay.control.joining.replica import Replica
 from relay.model.checkpoint import Checkpoint
 from relay.options import ServingOptions
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 
 Words = tuple[str, dict[str, str], int, int | None, tuple[str, ...]]  # MODEL, options, and the layout.
 

@@ -25,7 +25,7 @@ from relay.migrations.flags import migrate_flags
 from relay.model.errors import CheckpointError
 from relay.model.missing_fields import SUFFIX, MissingFieldsError
 from relay.options import ServingOptions
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 
 OVERRULED = (
     "The cluster goes on with what `relay model` last chose, and not with {}, which it has had before. "

@@ -17,9 +17,9 @@ from relay.agent.serve_plan import Plan, Planner
 from relay.agent.state_folder import StateFolder, no_room
 from relay.agent.steward import Steward
 from relay.control.joining.roster import Roster
-from relay.disk import LOOK_EVERY_S, write_whole
 from relay.errors import UserError
-from relay.terminal import Terminal
+from relay.system.disk import LOOK_EVERY_S, write_whole
+from relay.system.terminal import Terminal
 
 DECIDING_S = 120.0  # After this long, the API opens with the last model.
 PLAN_AGAIN_S = 1.0

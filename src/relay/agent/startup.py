@@ -33,12 +33,12 @@ from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.token import Token
-from relay.disk import is_in_a_fetched_model
 from relay.errors import UserError
 from relay.migrations.folder import migrate
 from relay.options import ApiOptions, ComputeOptions, NodeOptions
-from relay.processes import LOOPBACK, ProcessGroup
-from relay.terminal import Terminal
+from relay.system.disk import is_in_a_fetched_model
+from relay.system.processes import LOOPBACK, ProcessGroup
+from relay.system.terminal import Terminal
 from relay.transport.certificates import time_left
 from relay.transport.tcp import is_loopback, join_address, listen_on, split_address
 from relay.transport.tls import Credentials, Role

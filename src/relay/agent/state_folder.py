@@ -13,9 +13,9 @@ from relay.control.joining.keyring import SHARD_GLOB, Keyring, Shard
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, site_of
 from relay.control.orders import OrdersFile
-from relay.disk import FETCHED, last_claimed_s, state_home, write_whole
 from relay.errors import UserError
 from relay.migrations.names import FORMER_FILES
+from relay.system.disk import FETCHED, last_claimed_s, state_home, write_whole
 from relay.transport.tls import Credentials
 
 TOPOLOGY = "topology.json"  # It marks the folder of `relay up`, in which each machine has its own.

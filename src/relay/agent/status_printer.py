@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from relay.agent.child import Event
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
 
 STARTING = "Starting the worker; the first time, this compiles its kernels"
 REGISTERING = "Registering the worker with the cluster"

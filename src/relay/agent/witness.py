@@ -27,7 +27,7 @@ from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.keyring import MAX_ROUND_TRIPS, SHARD_GLOB
 from relay.control.joining.messages import NEWS_HELD_S, ROSTER, News, Sealed, Testimony
 from relay.control.joining.sealing import after_answer, digest_of_parts, to_show
-from relay.disk import write_whole
+from relay.system.disk import write_whole
 
 EVERY_S = 0.5
 TIMEOUT_S = 2.0

@@ -24,8 +24,8 @@ import numpy as np
 
 from relay.backend.formats import Bytes
 from relay.backend.memory import HUGE_PAGE_BYTES, reserve, use_huge_pages
-from relay.durable import replacing
 from relay.model.disk_cache import cache_folder
+from relay.system.durable import replacing
 
 KEPT_FROM_BYTES = 2**19  # Smaller tensors are packed in a millisecond or two.
 SPARE_DISK_BYTES = 2 * 2**30

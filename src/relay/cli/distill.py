@@ -16,9 +16,9 @@ import typer
 from relay import options
 from relay.cli.client_options import ApiKey, tidied
 from relay.cli.status import fetch_status
-from relay.disk import check_replaceable, is_in_a_fetched_model
 from relay.errors import UserError
-from relay.processes import temporary_folder
+from relay.system.disk import check_replaceable, is_in_a_fetched_model
+from relay.system.processes import temporary_folder
 
 if TYPE_CHECKING:
     from relay.model.checkpoint import Checkpoint

@@ -28,7 +28,6 @@ def front(
     """Serve the OpenAI-compatible API in front of a cluster."""
     import uvloop
 
-    from relay import logs
     from relay.control.host import RealHost
     from relay.control.orders import OrdersFile
     from relay.gateway.api.loader import Loader
@@ -42,6 +41,7 @@ def front(
     from relay.gateway.protocol.messages import Hello
     from relay.gateway.server import open_listener, serve
     from relay.gateway.siblings import run_siblings
+    from relay.system import logs
     from relay.transport.tls import Credentials
 
     logs.configure(name)

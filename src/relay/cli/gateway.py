@@ -29,7 +29,6 @@ def gateway(
     """Talk to the rings, for this machine's front and for any other."""
     import uvloop
 
-    from relay import logs
     from relay.control.host import RealHost
     from relay.control.orders import OrdersFile
     from relay.gateway.access import AgentsWord
@@ -37,6 +36,7 @@ def gateway(
     from relay.gateway.core import run_core
     from relay.gateway.keys import ApiKeys
     from relay.gateway.pools import GatewaySettings, Pools
+    from relay.system import logs
     from relay.transport.tcp import split_address
     from relay.transport.tls import Credentials
 

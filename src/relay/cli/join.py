@@ -12,7 +12,7 @@ from typer import Argument, Option
 from relay import options
 from relay.cli.groups import with_groups
 from relay.errors import UserError
-from relay.terminal import open_terminal
+from relay.system.terminal import open_terminal
 from relay.transport.tls import Role
 
 GatewaysFolder = Annotated[

@@ -8,9 +8,9 @@ import msgspec
 import typer
 
 from relay import options
-from relay.disk import check_replaceable
-from relay.durable import replacing
 from relay.errors import UserError
+from relay.system.disk import check_replaceable
+from relay.system.durable import replacing
 from relay.testbed.traffic.workload import read_lines
 
 if TYPE_CHECKING:

@@ -10,7 +10,7 @@ from typer import Argument, Option, secho
 
 from relay.cli.client_options import DEFAULT_URL, ApiKey, Urls
 from relay.errors import UserError
-from relay.user_files import decoded
+from relay.system.user_files import decoded
 
 if TYPE_CHECKING:
     from relay.client import Chunk

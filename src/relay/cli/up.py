@@ -5,7 +5,7 @@ from typing import Annotated
 from typer import Option
 
 from relay.cli.groups import with_groups
-from relay.terminal import open_terminal
+from relay.system.terminal import open_terminal
 from relay.testbed.cluster.options import Options
 
 

@@ -30,10 +30,10 @@ def worker(
     """Hold one stage of a ring, or wait as a spare."""
     import uvloop
 
-    from relay import logs
     from relay.backend.cores import cores
     from relay.control.host import RealHost
     from relay.ring.messages import Cost
+    from relay.system import logs
     from relay.transport.tls import Credentials
     from relay.worker.memory import usable_bytes
     from relay.worker.modelled_cost import ModelledCost

@@ -13,8 +13,8 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from relay.disk import LOOK_EVERY_S, Watched
 from relay.options import LiveOptions
+from relay.system.disk import LOOK_EVERY_S, Watched
 
 CANNOT_OPEN = "cannot open a pool"  # When a node logs this, its agent checks the files again.
 STAY = signal.SIGUSR2  # To a worker, it takes SIGTERM back.

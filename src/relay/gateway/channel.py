@@ -8,8 +8,8 @@ from weakref import WeakSet
 import msgspec
 from msgspec.structs import replace
 
-from relay.fair_queue import FairQueue
 from relay.gateway.protocol.messages import PART_BYTES, Answer, Ask, Close, Start, ToCore, ToFront
+from relay.ring.fair_queue import FairQueue
 from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection
 

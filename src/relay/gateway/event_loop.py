@@ -5,8 +5,8 @@ import gc
 import time
 from collections.abc import Callable
 
-from relay.logs import report
-from relay.processes import return_freed_memory
+from relay.system.logs import report
+from relay.system.processes import return_freed_memory
 from relay.transport.tcp import allow_many_connections
 
 # With a thousand requests open, a full collection takes 0.1 to 0.3 s, and by default comes every second.

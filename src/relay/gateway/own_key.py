@@ -13,7 +13,7 @@ from contextlib import suppress
 
 import httpx
 
-from relay.disk import state_home, write_whole
+from relay.system.disk import state_home, write_whole
 from relay.transport.tcp import is_own
 
 SECRET_BYTES = 32

@@ -19,8 +19,8 @@ from relay.control.planner.settings import MOST_PAGES, Settings
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import usable_draft_model
-from relay.processes import PYTHON
 from relay.speculation.drafters.distilled.file import fitted_layers
+from relay.system.processes import PYTHON
 
 
 class PoolFacts(Struct, frozen=True):

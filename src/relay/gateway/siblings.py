@@ -15,7 +15,7 @@ from contextlib import suppress
 
 import structlog
 
-from relay.processes import describe_exit
+from relay.system.processes import describe_exit
 
 RESTART_PAUSE_S = 0.2
 STOPS = (signal.SIGTERM, signal.SIGINT)

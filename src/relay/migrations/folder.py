@@ -12,12 +12,12 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from relay.disk import BARRIER, FolderInUseError, claimed
-from relay.durable import make_folder
 from relay.errors import UserError
 from relay.migrations.accounts.folder import migrate_accounts
 from relay.migrations.keys import migrate_keys
 from relay.migrations.roster import migrate_roster
+from relay.system.disk import BARRIER, FolderInUseError, claimed
+from relay.system.durable import make_folder
 
 
 @contextmanager

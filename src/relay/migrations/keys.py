@@ -18,10 +18,10 @@ from relay.control.joining.checked_files import read_checked, with_checksum
 from relay.control.joining.key_commands import some_of
 from relay.control.joining.keyring import SHARD_GLOB, Issue, Keyring, id_of
 from relay.control.joining.roster import Roster
-from relay.disk import write_whole
 from relay.migrations.names import KEY_RECORDS, KEYS_FILE
 from relay.migrations.roster import ROSTER_FILE, add_to_roster
 from relay.migrations.stored_keys import OldFile, StoredKeys, StoredShard, old_lines
+from relay.system.disk import write_whole
 
 Tell = Callable[[str], None]
 

@@ -11,9 +11,9 @@ from relay.control.joining.checked_files import read_checked, with_checksum
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import EtcdChoice, Roster
 from relay.control.joining.settings import DEFAULTS, Settings, choice_of
-from relay.disk import FETCHED, write_whole
 from relay.migrations.names import LAST_SPEC
 from relay.model.checkpoint import CheckpointError, open_checkpoint
+from relay.system.disk import FETCHED, write_whole
 from relay.transport.tls import Credentials
 
 ROSTER_FILE = "roster.json"

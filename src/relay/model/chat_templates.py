@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from relay.errors import UserError
-from relay.user_files import parse_json, read_json, read_text
+from relay.system.user_files import parse_json, read_json, read_text
 
 DEFAULT, TOOL_USE = "default", "tool_use"
 JINJA_FILES = "chat_template.jinja", *(f"additional_chat_templates/{n}.jinja" for n in (DEFAULT, TOOL_USE))

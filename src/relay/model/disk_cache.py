@@ -12,7 +12,7 @@ from typing import TypeVar
 
 import msgspec
 
-from relay.durable import replacing
+from relay.system.durable import replacing
 
 Value = TypeVar("Value")
 

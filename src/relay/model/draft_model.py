@@ -24,7 +24,7 @@ from relay.model.fused import Tensors, unfuse
 from relay.model.quantization import in_eight_bits
 from relay.model.stored import TOKEN_IDS, Source
 from relay.options import NO_DRAFT_MODEL, ServingOptions
-from relay.user_files import read_json
+from relay.system.user_files import read_json
 
 # Members of one family may name a few special tokens differently. That costs only the drafts of those.
 MIN_SHARED_VOCABULARY = 0.99

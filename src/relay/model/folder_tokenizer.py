@@ -19,7 +19,7 @@ from relay.model.chat_templates import (
 from relay.model.end_tokens import end_tokens
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.gguf_tokenizer import from_tiktoken
-from relay.user_files import read_json, read_text
+from relay.system.user_files import read_json, read_text
 
 TOKENIZER, TIKTOKEN = "tokenizer.json", "tiktoken.model"
 SETTINGS, OLD_NAMES, OLD_ADDED = "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"

@@ -8,7 +8,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from relay.disk import NAME_PATTERN
 from relay.model.architectures import for_hugging_face
 from relay.model.architectures.architecture import ROPE, Architecture, Fields, read_rope
 from relay.model.architectures.yarn import with_folders_yarn
@@ -28,7 +27,8 @@ from relay.model.stored import (
     cut_short,
     stored_at,
 )
-from relay.user_files import read_json
+from relay.system.disk import NAME_PATTERN
+from relay.system.user_files import read_json
 
 INDEX, UNSHARDED = "model.safetensors.index.json", "model.safetensors"
 GENERATION = "generation_config.json"

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from relay.model.architectures.architecture import Fields
 from relay.model.errors import CheckpointError
-from relay.user_files import read_json
+from relay.system.user_files import read_json
 
 SUFFIX = ".fields.json"
 

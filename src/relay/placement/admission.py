@@ -11,11 +11,11 @@ import math
 from collections.abc import Iterable, Iterator, Sequence, Set
 from typing import NamedTuple
 
-from relay.fair_queue import FairQueue
 from relay.placement.record import Record
 from relay.placement.ring import Lane, Ring
 from relay.placement.speed_floor import SpeedFloor
 from relay.placement.timing import HEARTBEAT_S, Timing
+from relay.ring.fair_queue import FairQueue
 from relay.ring.long_prompts import LONG_S
 from relay.ring.page_waiters import OVERDUE_S
 

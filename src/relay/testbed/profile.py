@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from relay.errors import UserError
-from relay.user_files import read_text
+from relay.system.user_files import read_text
 
 DEFAULT_PROFILE = "harbourline"
 CITIES = ("sydney", "melbourne", "perth", "brisbane")

@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from relay.disk import write_whole
+from relay.system.disk import write_whole
 from relay.transport.tls import Credentials, CredentialsError, Holder, Role, holder_of
 
 AUTHORITY_LIFE = timedelta(days=36500)  # Nothing renews it, so it must not end.

@@ -20,7 +20,7 @@ import structlog
 from cryptography import x509
 from cryptography.x509.oid import NameOID
 
-from relay.disk import Names, Watched
+from relay.system.disk import Names, Watched
 from relay.transport import tcp
 
 LOOK_EVERY_S = 1.0

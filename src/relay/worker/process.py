@@ -29,7 +29,6 @@ from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import footprint_of
 from relay.grammar.constraint import Clocks, Constraints
 from relay.grammar.lark.pool import GrammarPool
-from relay.logs import pulse, report
 from relay.model.checkpoint import Checkpoint, Config, open_checkpoint
 from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
@@ -38,6 +37,7 @@ from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Cost
 from relay.ring.timer import Stopwatch, timeless
 from relay.speculation.config import SpeculationConfig
+from relay.system.logs import pulse, report
 from relay.worker.assignment import Assignment, Assignments, Footprints, Shard
 from relay.worker.departure import Departure
 from relay.worker.dispatcher import Dispatcher, StartDisk

@@ -13,7 +13,6 @@ from typing import Literal, NamedTuple
 from relay.backend.nan_guard import NanGuard
 from relay.control.wire import ToStage
 from relay.grammar.constraint import Constraints
-from relay.processes import return_freed_memory
 from relay.ring.first_stage import FirstStage
 from relay.ring.interface import Effect, GatewayId, Respond, Stage
 from relay.ring.later_stages import LastStage, MiddleStage
@@ -25,6 +24,7 @@ from relay.speculation.config import SpeculationConfig
 from relay.store.copies import Pages
 from relay.store.files import DiskAnswer, FileIndex, Found, Listed
 from relay.store.page_store import PageStore
+from relay.system.processes import return_freed_memory
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.loading import Loaded
 from relay.worker.modelled_cost import ModelledCost

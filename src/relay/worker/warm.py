@@ -21,12 +21,12 @@ from relay.backend.layers import LayerRange
 from relay.backend.nan_guard import non_finite_rows
 from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import open_checkpoint
-from relay.processes import PYTHON, ProcessGroup
 from relay.speculation.drafters.distilled.drafter import DistilledDrafter
 from relay.speculation.drafters.distilled.file import read_drafter
 from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Drafter, Feedback, Hints
 from relay.speculation.tree import warm as draft_trees
+from relay.system.processes import PYTHON, ProcessGroup
 
 
 def warm() -> None:

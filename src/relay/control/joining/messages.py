@@ -14,8 +14,8 @@ from relay.control.joining.keyring import SHARD_DIGITS, Offer
 from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
 from relay.control.protocols import EDITION, UNSTATED, Protocols
-from relay.disk import NAME_PATTERN
 from relay.options import SITE_PATTERN, LiveOptions, ServingOptions
+from relay.system.disk import NAME_PATTERN
 from relay.transport.tls import Role
 
 ACCESS_HELD_S = 1.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.

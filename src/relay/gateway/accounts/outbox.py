@@ -17,7 +17,7 @@ from relay.gateway.accounts.totals import Counts, counts_in
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.errands import Bill
 from relay.gateway.protocol.messages import Report
-from relay.logs import USAGE_LOST
+from relay.system.logs import USAGE_LOST
 
 SETTLE_S = 3.0  # No client waits longer than this for its usage to be saved.
 RETRY_S, POLL_S = 0.5, 0.05

@@ -16,10 +16,10 @@ from typing import IO
 
 import msgspec
 
-from relay.durable import replacing
 from relay.gateway.accounts.database import FILE, Database, sync
 from relay.gateway.accounts.holders import covers
 from relay.gateway.accounts.pages import Books, Page
+from relay.system.durable import replacing
 
 SPARE_FILE = "usage.spare"
 LENGTH_BYTES = 4

@@ -25,9 +25,9 @@ from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Report, Start
-from relay.logs import USAGE_LOST
 from relay.placement.record import Record
 from relay.ring.messages import Job
+from relay.system.logs import USAGE_LOST
 
 AWAITED_S = 20.0  # A core that is stopping waits no longer for the end of a tab with no stream.
 ABANDONED_S = 600.0  # Longer than a slow reader takes. Its front is lost or has left us, so its line stays.

@@ -23,7 +23,7 @@ from relay.gateway.api.process_pool import ProcessPool, TooCostly, longest_s
 from relay.gateway.api.served_model import ModelFacts, ServedModel
 from relay.gateway.errors import ApiError
 from relay.grammar.lark.grammars import grammars_of
-from relay.processes import return_freed_memory
+from relay.system.processes import return_freed_memory
 
 # Tokenizing takes nearly 200 times a text's size in memory, so a body gets only what the context can use.
 BODY_BYTES_PER_POSITION = 32

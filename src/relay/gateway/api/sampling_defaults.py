@@ -10,7 +10,7 @@ from relay.errors import UserError
 from relay.gateway.api.bodies import JsonObject, SamplingBody
 from relay.gateway.errors import ApiError
 from relay.model.checkpoint import Checkpoint
-from relay.user_files import parse_json
+from relay.system.user_files import parse_json
 
 OPTION = "--override-generation-config"
 SETTINGS = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty", "presence_penalty")

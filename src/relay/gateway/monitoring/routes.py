@@ -15,7 +15,7 @@ from relay.gateway.monitoring.gathering import gather_status
 from relay.gateway.monitoring.request_metrics import FrontMetrics
 from relay.gateway.monitoring.status import Status
 from relay.gateway.protocol.messages import Answer, Ask
-from relay.processes import LOOPBACK, RELAY
+from relay.system.processes import LOOPBACK, RELAY
 from relay.transport.tcp import is_own
 
 

@@ -25,7 +25,7 @@ import psutil
 from relay.grammar.lark.grammars import GrammarError, Grammars, Vocabulary
 from relay.grammar.lark.memory import FULL, OVERFULL
 from relay.grammar.lark.states import LarkState, NotAllowed
-from relay.processes import return_freed_memory
+from relay.system.processes import return_freed_memory
 
 MAX_QUESTION_S = 1.0  # Of processor time, so that a busy machine does not make a grammar look costly.
 MAX_STACK_BYTES = 8 * 2**20

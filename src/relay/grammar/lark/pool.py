@@ -29,7 +29,7 @@ from relay.grammar.lark.helper import LENGTH_BYTES, MAX_QUESTION_S, Answer, Ques
 from relay.grammar.lark.memory import FULL, helpers_within
 from relay.grammar.lark.states import LarkState, NotAllowed
 from relay.model.checkpoint import Checkpoint
-from relay.processes import PYTHON
+from relay.system.processes import PYTHON
 
 MAX_WAIT_S = 0.2  # Then the question is *late*: the step goes on, and a later one takes the answer.
 MAX_SILENCE_S = 10.0  # Then the helper is given up. Its own limit cannot end one that is paused.

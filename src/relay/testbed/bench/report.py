@@ -10,8 +10,8 @@ from rich import box
 from rich.console import Console
 from rich.table import Table
 
-from relay.disk import check_replaceable
-from relay.durable import replacing
+from relay.system.disk import check_replaceable
+from relay.system.durable import replacing
 from relay.testbed.bench.figures import FIRST_TOKEN_FACTOR, FIRST_TOKEN_SLACK_S, FLOOR, FLOORED
 from relay.testbed.bench.results import Arm, Comparison, Run, compare
 from relay.testbed.profile import profile_label

@@ -13,8 +13,8 @@ import msgspec
 from msgspec.structs import replace
 
 from relay.agent.child import Child
-from relay.disk import remove_digests
 from relay.errors import UserError
+from relay.system.disk import remove_digests
 from relay.testbed.fault_commands import (
     MAX_LINE_BYTES,
     Action,

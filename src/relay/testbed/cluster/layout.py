@@ -10,7 +10,7 @@ from pathlib import Path
 
 from relay.backend.cores import cores
 from relay.options import MAX_DEFAULT_THREADS, ComputeOptions
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 from relay.testbed.cluster.options import Options
 from relay.testbed.profile import Profile
 

@@ -14,9 +14,9 @@ from typing import Any
 
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.roster import machine_of
-from relay.disk import adopt
 from relay.errors import UserError
-from relay.processes import (
+from relay.system.disk import adopt
+from relay.system.processes import (
     LOOPBACK,
     RELAY,
     Ports,

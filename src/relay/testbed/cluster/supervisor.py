@@ -33,13 +33,13 @@ from relay.agent.serve_command import ServeCommand
 from relay.agent.state_folder import TOPOLOGY, StateFolder
 from relay.control.joining.messages import Layout
 from relay.control.joining.roster import Roster
-from relay.disk import adopt
 from relay.errors import UserError, first_of
-from relay.logs import LogFile
 from relay.migrations.folder import locked
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.options import ApiOptions, NodeOptions, ServingOptions, flags
-from relay.processes import (
+from relay.system.disk import adopt
+from relay.system.logs import LogFile
+from relay.system.processes import (
     LOOPBACK,
     NODE_ENVIRONMENT,
     POLL_S,
@@ -50,7 +50,8 @@ from relay.processes import (
     last_line,
     wait_until,
 )
-from relay.terminal import Terminal
+from relay.system.terminal import Terminal
+from relay.system.unsaved import nodes_input
 from relay.testbed.cluster import probes
 from relay.testbed.cluster.fault_server import FaultServer, Service, serving
 from relay.testbed.cluster.layout import Places, Role, roles
@@ -60,7 +61,6 @@ from relay.testbed.emulator.network import EmulatedHost, Topology
 from relay.testbed.fault_commands import Kind, NodeState, socket_path
 from relay.testbed.profile import Profile, load_profile
 from relay.transport import certificates
-from relay.unsaved import nodes_input
 from relay.worker.memory import usable_bytes
 
 DEFAULT_PORT = 8000

@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 from relay.testbed.emulator.network import Impairment, Network
 from relay.transport import tcp, udp
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
-from relay.processes import LOOPBACK
+from relay.system.processes import LOOPBACK
 from relay.testbed.emulator.datagrams import DatagramRelay
 from relay.testbed.emulator.network import Network
 from relay.testbed.emulator.pipe import Pipe, Socket

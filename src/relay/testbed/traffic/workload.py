@@ -15,7 +15,7 @@ from relay.backend.interface import Sampling
 from relay.errors import UserError
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
-from relay.user_files import decoded
+from relay.system.user_files import decoded
 
 _Line = TypeVar("_Line")
 

@@ -16,7 +16,7 @@ from contextlib import AbstractContextManager, ExitStack, closing, contextmanage
 from dataclasses import replace
 
 from relay.errors import UserError
-from relay.processes import PYTHON, Ports, cleaned_up_by, temporary_folder
+from relay.system.processes import PYTHON, Ports, cleaned_up_by, temporary_folder
 from relay.testbed.cluster.layout import Places
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options

@@ -18,8 +18,8 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save
 
 from relay.backend.drafter_slots import HEAD_WIDTH, QUERIES_A_HEAD, attention_heads
-from relay.durable import replacing
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
+from relay.system.durable import replacing
 
 FILE_NAME = "drafter.safetensors"
 WEIGHT_LIMIT = 0.15  # Of the model's weights, tables included.

@@ -13,7 +13,7 @@ import numpy as np
 from tokenizers import Tokenizer
 
 from relay.errors import UserError
-from relay.user_files import ENCODING
+from relay.system.user_files import ENCODING
 
 PACKAGES = ("numpy", "sympy", "networkx", "torch", "scipy", "numba")  # None is quoted by a benchmark.
 SKIPPED_FOLDERS = {"site-packages", "dist-packages", "test", "tests", "encodings", "_vendor", ".git"}

@@ -14,9 +14,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 
-from relay import unsaved
-from relay.durable import make_folder, replacing, sync_folder
 from relay.errors import UserError
+from relay.system import unsaved
+from relay.system.durable import make_folder, replacing, sync_folder
 
 LOOK_EVERY_S = 0.25
 MARK, LOCK, FETCHED = "made-by-relay", "in-use", "files"

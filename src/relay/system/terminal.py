@@ -18,7 +18,7 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from relay.logs import impatient
+from relay.system.logs import impatient
 
 STANDARD_OUTPUT = 1
 TICK_S = 0.1
