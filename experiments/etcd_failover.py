@@ -15,10 +15,10 @@ from pathlib import Path
 import structlog
 
 from experiments.own_etcd import Etcd, running_etcd
+from relay.cluster.plan import Member, Peer
 from relay.control.election import Candidacy, run_planner
 from relay.control.host import RealHost
 from relay.control.membership import Membership
-from relay.control.plan import Member, Peer
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation

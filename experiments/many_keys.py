@@ -19,7 +19,7 @@ import httpx
 import psutil
 
 from relay.agent.witness import sealed_parts
-from relay.control.joining.keyring import new_key
+from relay.cluster.keys.keyring import new_key
 from tools.machines import Machine, Machines
 
 HTTP = httpx.Client(trust_env=False, timeout=30)

@@ -7,7 +7,7 @@ import time
 import timeit
 from itertools import pairwise
 
-from relay.control.plan import View
+from relay.cluster.plan import View
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation

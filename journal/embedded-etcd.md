@@ -39,7 +39,7 @@ machine, with two of three killed, a ring of new machines served 20 s after the 
 Rules 2 and 3 are acceptable only if etcd holds nothing that matters, and a removal matters: forgetting it lets a
 machine back in. Our first sketch kept the roster in etcd, with a copy on each gateway's disk to put back what etcd had
 lost. Once that copy existed and could be merged, etcd added nothing to it. So gateways just exchange copies twice a
-second (`control/joining/roster.py`). Machines, removals and revocations are sets that only grow, so the order of
+second (`cluster/roster.py`). Machines, removals and revocations are sets that only grow, so the order of
 merging cannot matter, and an old disk cannot undo anything. `relay remove` returns once most gateways have synced it to
 disk.
 

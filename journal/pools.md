@@ -11,7 +11,7 @@ Two more mechanisms existed only because two specs could meet in one etcd: `Aske
 
 ## What is recorded
 
-`control/joining/catalog.py` has each pool's phase, and a posting for each machine that has been moved.
+`cluster/catalog.py` has each pool's phase, and a posting for each machine that has been moved.
 
     STARTING < SWITCHING < CANCELLED < ABANDONED < OPEN < REMOVED < CLOSED
 

@@ -22,10 +22,12 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-from relay.control.joining import key_commands, sealing
-from relay.control.joining.catching_up import LISTEN_ROUNDS, PATIENCE_ROUNDS, CatchUp, Standing
-from relay.control.joining.key_commands import CreateKey, ImportedKey, RevokeKeys
-from relay.control.joining.keyring import (
+from relay.cluster.catching_up import LISTEN_ROUNDS, PATIENCE_ROUNDS, CatchUp, Standing
+from relay.cluster.joining import sealing
+from relay.cluster.joining.messages import ROSTER, Sealed
+from relay.cluster.keys import key_commands
+from relay.cluster.keys.key_commands import CreateKey, ImportedKey, RevokeKeys
+from relay.cluster.keys.keyring import (
     MAX_ROUND_TRIPS,
     SHARDS_A_MESSAGE,
     Keyring,
@@ -34,8 +36,7 @@ from relay.control.joining.keyring import (
     digest_of,
     id_of,
 )
-from relay.control.joining.messages import ROSTER, Sealed
-from relay.control.joining.roster import Gateway, Roster, rumour_of
+from relay.cluster.roster import Gateway, Roster, rumour_of
 from relay.errors import UserError
 from relay.migrations.sealed import unseal
 from relay.migrations.stored_keys import StoredKeys

@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec import Struct
 
 import relay
-from relay.control.protocols import SPOKEN
+from relay.cluster.protocols import SPOKEN
 from relay.options import LiveOptions, ServingOptions
 
 SOURCE = Path(relay.__file__).parent

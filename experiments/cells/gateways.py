@@ -9,8 +9,8 @@ from itertools import product
 from random import Random
 from statistics import mean
 
-from relay.control.joining.cell_gateways import Holders, share_out
-from relay.control.joining.roster import site_of
+from relay.cluster.cell_gateways import Holders, share_out
+from relay.cluster.roster import site_of
 
 CELLS, GATEWAYS, SITES, CLUSTERS = 15, 45, 8, 60
 

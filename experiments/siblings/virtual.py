@@ -22,7 +22,7 @@ from experiments.traced.record import Trace, read
 from experiments.traced.ring import Ring, Shares
 from experiments.traced.sweep import apply_arm
 from relay.backend.cores import cores
-from relay.control.plan import Peer, Plan, StageSpec
+from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.ring.messages import Cost
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters.draft_model import MAX_LEVELS_AHEAD, TrainedDrafter

@@ -22,7 +22,7 @@ import aiohttp
 import psutil
 
 from experiments.tenants.virtual import OTHERS, heavy_among
-from relay.control.joining.keyring import digest_of
+from relay.cluster.keys.keyring import digest_of
 from relay.system.processes import RELAY
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options

@@ -10,7 +10,7 @@ import numpy as np
 from experiments.traced.backend import Played, PlayedDrafter
 from experiments.traced.record import Trace
 from relay.backend.interface import Sampling
-from relay.control.plan import Peer, Plan, StageSpec
+from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.ring.interface import Announce, Forward, Respond, Step
 from relay.ring.messages import Batch, Commits, Cost, Job, RingStatus, Submit
 from relay.testbed.profile import Profile

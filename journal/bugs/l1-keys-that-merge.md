@@ -14,8 +14,8 @@ The keys were one text, of which the last written held. Any difference on a disk
 
 ## Fix
 
-- `control/joining/keyring.py`: a record for each key, which is never dropped. A deletion outranks whatever did not know of it.
-- `control/joining/keys_file.py`: an edit is the difference from the text last taken, applied to the keys as they were known
+- `cluster/keys/keyring.py`: a record for each key, which is never dropped. A deletion outranks whatever did not know of it.
+- `cluster/joining/keys_file.py`: an edit is the difference from the text last taken, applied to the keys as they were known
   then. An old disk that makes it again changes nothing. A missing, empty, torn, unfinished or earlier file deletes nothing.
 - `agent/key_sharing.py` syncs the operator's file, saves the roster, and only then shares the edit. It writes `api-keys` back.
 - The gateway's process has its keys from the agent's memory, by the registrar's `/access`.

@@ -14,7 +14,7 @@ A roster that named no other gateway counted as caught up. Only `/enrol` waited 
 
 ## Fix
 
-`control/joining/catching_up.py` is the rule. Having heard a gateway is passed on from memory to memory, and never saved. Besides:
+`cluster/catching_up.py` is the rule. Having heard a gateway is passed on from memory to memory, and never saved. Besides:
 
 - Workers keep the roster, sealed with the authority's secret, and show it to each gateway (`agent/witness.py`).
 - A token names the gateways of its time, under its signature. A certificate, even an expired one, proves its holder's admission.

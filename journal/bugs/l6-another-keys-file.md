@@ -18,7 +18,7 @@ Taking out the comment restored a text that the file had held before. That is re
 ## Fix
 
 A missing line is a deletion only if the text's author had that line: the text is of the same file, whole, no older than the last, and was not
-begun before the line arrived. `control/joining/keys_file.py` holds the rule.
+begun before the line arrived. `cluster/joining/keys_file.py` holds the rule.
 
 - Each path has its own record. A file that was not read before deletes nothing, and the terminal says how many other keys stay valid elsewhere.
 - Relay appends two comments for a deleted key. Taking out the first leaves a text that the file has never held, which brings the key back.

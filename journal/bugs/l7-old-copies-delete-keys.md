@@ -17,7 +17,7 @@ A buffer was recognised only by a deleted key in it.
 - Any text with an earlier time than the last deletes nothing. Its new lines still count, so that a backup can restore a lost cluster's keys.
   One from before the last edit under 0.3 adds none. If the last time lies in the future, it is not believed.
 - A buffer that lacks the newest key and adds another is, byte for byte, an operator replacing that key. So the file must carry the difference:
-  Relay writes a version line with other gateways' keys (`control/joining/arrivals.py`). A text deletes such a key, or undoes a change of its tenant,
+  Relay writes a version line with other gateways' keys (`cluster/joining/arrivals.py`). A text deletes such a key, or undoes a change of its tenant,
   only if it has a trace of that arrival or a later one. A text with no version also deletes it if that is all it does, or if it was written afresh,
   since tools that write whole files keep no comment.
 - The histories then found that an edit which was cut just before a line break deleted the rest. It now counts as unfinished.

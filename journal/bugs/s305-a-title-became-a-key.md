@@ -12,7 +12,7 @@ Any word was a key, but for a short list. The upgrade from 0.3 and 0.4 took any 
 
 ## Fix
 
-`control/joining/key_shapes.py` says what is no key: a plain word, a number, a date, a column's name, or the first of a swapped pair. Files, the upgrade and a core's look-up all ask it. The last matters because only digests are stored, so a word that 0.5 took can be recognized only when a client sends it. The terminal then names its id.
+`cluster/keys/key_shapes.py` says what is no key: a plain word, a number, a date, a column's name, or the first of a swapped pair. Files, the upgrade and a core's look-up all ask it. The last matters because only digests are stored, so a word that 0.5 took can be recognized only when a client sends it. The terminal then names its id.
 
 Joined words such as `acme-corp` cannot be told from a weak key such as `open-sesame` by their shape. They are refused where a title stands, above a generated key. Refusing them everywhere would have stopped most files that were written by hand.
 

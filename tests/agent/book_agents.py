@@ -12,8 +12,8 @@ import msgspec
 from relay.agent.accounts import Accountant, UsageQuery
 from relay.agent.book_copies import LOST_S
 from relay.agent.other_gateways import OtherGateways
-from relay.control.joining.client import NoAnswerError
-from relay.control.joining.roster import Gateway, Roster
+from relay.cluster.joining.client import NoAnswerError
+from relay.cluster.roster import Gateway, Roster
 from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.totals import LINE, Counts, Heading, Row
 from relay.gateway.errors import ApiError

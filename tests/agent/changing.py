@@ -9,7 +9,7 @@ from pathlib import Path
 import httpx
 import psutil
 
-from relay.control.joining.catalog import Catalog
+from relay.cluster.catalog import Catalog
 from relay.model.checkpoint import TOY
 from relay.system.processes import RELAY
 from tests.agent.machines import is_whole, power_off

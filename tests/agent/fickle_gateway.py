@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from relay.agent import following, model_files
-from relay.control.joining.client import NoAnswerError
-from relay.control.joining.messages import ClusterSpec
+from relay.cluster.joining.client import NoAnswerError
+from relay.cluster.joining.messages import ClusterSpec
 from tests.agent.model_files import Gateway
 from tools.random_model import write_random_checkpoint
 

@@ -15,8 +15,8 @@ from typer.testing import CliRunner
 from experiments.own_etcd import Etcd
 from relay.agent.etcd_connection import pool_prefix, prefix_of, with_edition
 from relay.cli import build_app
-from relay.control.joining.keyring import digest_of, id_of
-from relay.control.protocols import PROTOCOLS_HEADER, SPOKEN
+from relay.cluster.keys.keyring import digest_of, id_of
+from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN
 from relay.system.processes import wait_until
 from relay.transport.tls import Credentials
 from tests.processes import has_ended

@@ -8,8 +8,8 @@ import pytest
 from relay.agent.cluster_spec import write_spec
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.messages import ClusterSpec, Layout
-from relay.control.joining.replica import Replica
+from relay.cluster.joining.messages import ClusterSpec, Layout
+from relay.cluster.joining.replica import Replica
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ServingOptions
 from relay.system.terminal import Terminal

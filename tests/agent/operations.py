@@ -28,15 +28,15 @@ from relay.agent.models import Models
 from relay.agent.serve_command import ServeCommand
 from relay.agent.served import Served
 from relay.agent.state_folder import Identity, StateFolder
+from relay.cluster.catalog import Catalog, Phase
+from relay.cluster.joining.client import NotFoundError
+from relay.cluster.joining.messages import HandedBack, Layout
+from relay.cluster.joining.replica import SPEC_HEADER, Replica
+from relay.cluster.plan import Member, Peer, Plan, StageSpec, View
+from relay.cluster.roster import Gateway, Roster
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.control.changes.config import SetConfig
 from relay.control.changes.sight import Sight
-from relay.control.joining.catalog import Catalog, Phase
-from relay.control.joining.client import NotFoundError
-from relay.control.joining.messages import HandedBack, Layout
-from relay.control.joining.replica import SPEC_HEADER, Replica
-from relay.control.joining.roster import Gateway, Roster
-from relay.control.plan import Member, Peer, Plan, StageSpec, View
 from relay.options import ServingOptions
 from relay.ring.messages import Cost
 from relay.system.terminal import Notes

@@ -11,9 +11,9 @@ from relay.agent.admin import new_token
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, name_for
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import CatchUp
-from relay.control.joining.roster import Roster
-from relay.control.protocols import SPOKEN
+from relay.cluster.catching_up import CatchUp
+from relay.cluster.protocols import SPOKEN
+from relay.cluster.roster import Roster
 from relay.errors import UserError
 from relay.transport import certificates
 

@@ -11,7 +11,7 @@ import pytest
 
 from relay.agent.accounts import UsageQuery
 from relay.agent.accounts_folder import AccountsFolder
-from relay.control.joining.roster import Gateway, Roster, site_of
+from relay.cluster.roster import Gateway, Roster, site_of
 from relay.gateway.accounts import write_log
 from relay.gateway.accounts.database import FILE, Database, those_set_aside
 from relay.gateway.accounts.holders import holders_of, may_be_all_holders

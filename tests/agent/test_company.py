@@ -10,11 +10,11 @@ import pytest
 from relay.agent import startup
 from relay.agent.serve_command import ServeCommand
 from relay.agent.state_folder import StateFolder
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.joining.messages import Layout
+from relay.cluster.roster import Roster
 from relay.control.changes.precedence import commanded
 from relay.control.changes.recipes import note_recipe, recipe_of
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.messages import Layout
-from relay.control.joining.roster import Roster
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
 from relay.system.processes import LOOPBACK, PORT_BLOCKS, Ports
 from relay.system.terminal import Notes

@@ -3,8 +3,8 @@
 import threading
 from pathlib import Path
 
-from relay.control.joining.client import NoAnswerError
-from relay.control.joining.replica import Fetcher, Replica
+from relay.cluster.joining.client import NoAnswerError
+from relay.cluster.joining.replica import Fetcher, Replica
 from relay.model.checkpoint import TOY
 from tests.agent.model_files import Gateway
 

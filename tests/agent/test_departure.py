@@ -5,7 +5,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from relay.control.plan import Plan
+from relay.cluster.plan import Plan
 from relay.placement.timing import Timing
 from relay.worker.departure import DRY_S, Departure, Outlook
 from tools.simulator import Simulation

@@ -10,10 +10,10 @@ import pytest
 
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
+from relay.cluster.plan import View
+from relay.cluster.protocols import EDITION
 from relay.control import keys
 from relay.control.etcd.bodies import Range, parse, snapshot_of, under
-from relay.control.plan import View
-from relay.control.protocols import EDITION
 from relay.model.checkpoint import open_checkpoint
 from tests.agent.machines import is_whole, relay
 from tools.machines import Machine, Machines

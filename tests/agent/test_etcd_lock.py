@@ -15,8 +15,8 @@ from relay.agent.commands import Commands
 from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import CatchUp
-from relay.control.joining.roster import Roster
+from relay.cluster.catching_up import CatchUp
+from relay.cluster.roster import Roster
 from relay.gateway.errors import ApiError
 from relay.transport.tls import Credentials
 

@@ -10,7 +10,7 @@ import pytest
 from relay.agent.etcd_rules import ABSENT_S, LEASE_S, LOST_S, EtcdRules, Situation
 from relay.agent.etcd_seats import SEATS
 from relay.agent.gossip import FRESH_S
-from relay.control.joining.messages import EtcdState
+from relay.cluster.joining.messages import EtcdState
 
 TICK_S = 0.5
 

@@ -11,13 +11,13 @@ from structlog.testing import capture_logs
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
+from relay.cluster.catching_up import CatchUp
+from relay.cluster.joining.client import RefusedError
+from relay.cluster.joining.messages import EtcdState
+from relay.cluster.plan import View
+from relay.cluster.roster import Gateway, Roster
 from relay.control.election import run_planner
 from relay.control.etcd.bodies import EtcdError, Snapshot
-from relay.control.joining.catching_up import CatchUp
-from relay.control.joining.client import RefusedError
-from relay.control.joining.messages import EtcdState
-from relay.control.joining.roster import Gateway, Roster
-from relay.control.plan import View
 
 REMOVAL = Roster(removed=frozenset({"perth-1"}))
 

@@ -7,11 +7,11 @@ from unittest.mock import Mock
 
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.catching_up import CatchUp
-from relay.control.joining.keyring import Issue, Keyring
-from relay.control.joining.merging import canonical
-from relay.control.joining.roster import Roster
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.catching_up import CatchUp
+from relay.cluster.keys.keyring import Issue, Keyring
+from relay.cluster.merging import canonical
+from relay.cluster.roster import Roster
 
 POOL = Pool(Phase.OPEN, 1, "0" * 16, ("toy",), lineage=1)
 ROSTER = Roster(removed=frozenset({"perth-1"}), catalog=Catalog({POOL.id: POOL}))

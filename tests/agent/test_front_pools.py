@@ -10,8 +10,8 @@ import psutil
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.roster import Roster
+from relay.cluster.catalog import Catalog
+from relay.cluster.roster import Roster
 from relay.model.checkpoint import TOY
 from relay.system.processes import RELAY
 from tests.gateway.readings import TIMEOUT_S, connect, metric

@@ -8,8 +8,8 @@ import httpx
 import pytest
 
 from experiments.own_etcd import Etcd, running_etcd
+from relay.cluster.roster import GATEWAY_SUFFIX
 from relay.control import keys
-from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.transport.tls import Credentials
 from tests.agent.machines import (
     import_keys,

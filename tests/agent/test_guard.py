@@ -9,9 +9,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from relay.agent import etcd_guard
+from relay.cluster.plan import Member, Peer, Plan, View
 from relay.control import keys
 from relay.control.etcd.bodies import put
-from relay.control.plan import Member, Peer, Plan, View
 from relay.control.plan_checks import flaw
 from relay.control.planner.liveness import Observation
 from relay.control.planner.planner import Planner

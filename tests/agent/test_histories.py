@@ -5,9 +5,9 @@ from collections.abc import Mapping, Sequence
 import pytest
 from msgspec.structs import replace
 
-from relay.control.joining.catching_up import CatchUp
-from relay.control.joining.keyring import Keyring, Shard
-from relay.control.joining.roster import Roster
+from relay.cluster.catching_up import CatchUp
+from relay.cluster.keys.keyring import Keyring, Shard
+from relay.cluster.roster import Roster
 from relay.migrations.stored_keys import StoredKeys
 from tools.histories import Rules, failure_of
 

@@ -16,9 +16,9 @@ import pytest
 from msgspec.structs import replace
 
 from relay.agent.model_files import copy_files
+from relay.cluster.joining.token import parse_token
 from relay.control import keys
 from relay.control.etcd.bodies import put
-from relay.control.joining.token import parse_token
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.system.terminal import Terminal
 from relay.testbed.cluster import probes

@@ -11,7 +11,7 @@ import httpx
 import psutil
 import pytest
 
-from relay.control.joining.roster import site_of
+from relay.cluster.roster import site_of
 from relay.gateway.accounts.database import FILE, Database
 from relay.gateway.accounts.holders import owner_of
 from tests.agent.machines import is_whole, power_off

@@ -8,7 +8,7 @@ import pytest
 
 from relay.agent.key_store import KeyStore
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.keyring import Issue, Keyring
+from relay.cluster.keys.keyring import Issue, Keyring
 
 KEPT, REVOKED, FORGOTTEN = (f"00{digit * 62}" for digit in "123")  # All of one shard.
 EARLIER = Keyring.of({KEPT: Issue(1, "alice"), REVOKED: Issue(1, "bob")})

@@ -10,7 +10,7 @@ from pathlib import Path
 import httpx
 import pytest
 
-from relay.control.joining.keyring import digest_of, id_of
+from relay.cluster.keys.keyring import digest_of, id_of
 from relay.system.processes import RELAY
 from tests.agent.machines import import_keys, power_off, revoke_key, status_for, voters
 from tests.agent.machines import machines as machines

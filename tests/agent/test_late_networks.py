@@ -11,8 +11,8 @@ from relay.agent.enrolment import found_cluster
 from relay.agent.network import host_once_up
 from relay.agent.serve_command import ServeCommand
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.messages import Layout
-from relay.control.joining.roster import Roster
+from relay.cluster.joining.messages import Layout
+from relay.cluster.roster import Roster
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
 from relay.system.processes import Ports
 from relay.system.terminal import Terminal

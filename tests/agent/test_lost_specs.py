@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.agent.lost_specs import LostSpecs
-from relay.control.joining.messages import HandedBack
+from relay.cluster.joining.messages import HandedBack
 from tests.agent.operations import Site, add_unused_shard, write_template
 from tests.agent.operations import site as site
 

@@ -14,7 +14,7 @@ from relay.agent.following import Follower
 from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
-from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty, SpecSource
+from relay.cluster.joining.messages import ClusterSpec, Duties, News, PoolDuty, SpecSource
 from relay.errors import UserError
 from relay.system.processes import wait_until
 from relay.system.terminal import Terminal

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from relay.agent import model_files
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.messages import FileName
+from relay.cluster.joining.messages import FileName
 from relay.errors import UserError
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from tests.agent.model_files import Gateway, contents, join, move

@@ -12,7 +12,7 @@ from pathlib import Path
 import httpx
 import pytest
 
-from relay.control.joining.replica import GIVE_UP_S
+from relay.cluster.joining.replica import GIVE_UP_S
 from relay.model.checkpoint import TOY
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options

@@ -3,7 +3,7 @@
 import asyncio
 
 from relay.agent.news_desk import NewsDesk
-from relay.control.joining.messages import NEWS_HELD_S, News
+from relay.cluster.joining.messages import NEWS_HELD_S, News
 
 
 def test_a_caller_that_has_the_latest_news_is_held_until_a_machine_is_removed():

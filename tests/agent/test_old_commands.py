@@ -14,7 +14,7 @@ from relay.agent.model_files import ModelFiles
 from relay.agent.serve_command import ServeCommand
 from relay.agent.serve_plan import Plan, Planner
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.messages import Layout
+from relay.cluster.joining.messages import Layout
 from relay.model.checkpoint import TOY
 from relay.options import ServingOptions
 from relay.system.terminal import Notes

@@ -9,8 +9,8 @@ import psutil
 import pytest
 
 from relay.agent.witness import sealed_parts
-from relay.control.joining.keyring import digest_of
-from relay.control.joining.roster import Gateway, Roster
+from relay.cluster.keys.keyring import digest_of
+from relay.cluster.roster import Gateway, Roster
 from relay.migrations.sealed import unseal
 from relay.transport.certificates import Authority
 from tests.agent.machines import ask, import_keys, power_off, revoke_key, status_for

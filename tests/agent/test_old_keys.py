@@ -15,10 +15,10 @@ import pytest
 from relay.agent.first_keys import gather_keys, make_first_keys
 from relay.agent.state_folder import StateFolder
 from relay.agent.witness import sealed_parts
-from relay.control.joining import sealing
-from relay.control.joining.keyring import Keyring, digest_of, id_of
-from relay.control.joining.messages import ROSTER, Sealed
-from relay.control.joining.roster import Roster
+from relay.cluster.joining import sealing
+from relay.cluster.joining.messages import ROSTER, Sealed
+from relay.cluster.keys.keyring import Keyring, digest_of, id_of
+from relay.cluster.roster import Roster
 from relay.migrations.folder import migrate
 from relay.migrations.sealed import unseal
 from relay.migrations.stored_keys import StoredKey, StoredKeys

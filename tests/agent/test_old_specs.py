@@ -14,9 +14,9 @@ from relay.agent import model_files
 from relay.agent.serve_command import ServeCommand
 from relay.agent.serve_plan import Planner
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.messages import Layout
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import EtcdChoice
+from relay.cluster.joining.messages import Layout
+from relay.cluster.joining.replica import Replica
+from relay.cluster.roster import EtcdChoice
 from relay.migrations.folder import migrate
 from relay.model.checkpoint import TOY
 from relay.options import ServingOptions

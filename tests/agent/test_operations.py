@@ -12,7 +12,7 @@ from typing import Any
 
 import pytest
 
-from relay.control.joining.settings import MOST
+from relay.cluster.settings import MOST
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from tests.agent.operations import Site, full_disks, open_site, write_template

@@ -15,9 +15,9 @@ from msgspec.structs import replace
 
 from experiments.own_etcd import Etcd, running_etcd
 from relay.agent.etcd_connection import EtcdConnection
+from relay.cluster.roster import EtcdChoice
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError
-from relay.control.joining.roster import EtcdChoice
 from relay.transport.tls import Credentials
 from tests.agent.machines import is_in
 from tests.gateway.readings import Reading, connect, reference

@@ -10,8 +10,8 @@ import pytest
 from cryptography import x509
 
 from relay.agent import enrolment
-from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import News
+from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.messages import News
 from relay.system.disk import write_whole
 from relay.transport.certificates import Authority
 from relay.transport.tls import Credentials

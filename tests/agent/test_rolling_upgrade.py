@@ -2,7 +2,7 @@
 
 import pytest
 
-from relay.control.protocols import SPOKEN
+from relay.cluster.protocols import SPOKEN
 from tests.agent.machines import import_keys, is_whole, revoke_key, status_for
 from tests.agent.machines import machines as machines
 from tests.gateway.readings import connect, request

@@ -3,8 +3,8 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED, CatchUp
-from relay.control.joining.roster import EtcdChoice, Gateway, Roster
+from relay.cluster.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED, CatchUp
+from relay.cluster.roster import EtcdChoice, Gateway, Roster
 from relay.migrations.roster import successors_in
 
 words, stamps = st.sampled_from("abc"), st.integers(0, 2)

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from relay.cluster.catalog import Phase
 from relay.control.changes.commands import NameModel, ServeModel
-from relay.control.joining.catalog import Phase
 from relay.errors import UserError
 from tests.agent.operations import NAME, Site, add_unused_shard, write_template
 from tests.agent.operations import site as site

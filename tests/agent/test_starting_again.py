@@ -11,7 +11,7 @@ import pytest
 from relay.agent.default_folders import claimed_folder
 from relay.agent.first_keys import make_first_keys
 from relay.agent.state_folder import Identity, StateFolder
-from relay.control.joining.roster import Roster
+from relay.cluster.roster import Roster
 from relay.gateway.own_key import SECRET_VARIABLE, own_key
 from relay.options import ApiOptions
 from relay.system.disk import state_home

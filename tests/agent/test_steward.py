@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import pytest
 
 from relay.agent import steward
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.protocols import EDITION
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.protocols import EDITION
 
 
 @pytest.mark.parametrize(("pause_s", "recorded"), [(0, 2), (60, 1)])

@@ -8,9 +8,9 @@ import pytest
 
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.catching_up import CatchUp
-from relay.control.joining.roster import Gateway, Roster
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.catching_up import CatchUp
+from relay.cluster.roster import Gateway, Roster
 
 EARLIER, LATER = (Pool(Phase.OPEN, stamp, "a", ("main",), is_from_serve=True) for stamp in (1, 2))
 

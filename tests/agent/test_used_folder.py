@@ -26,8 +26,8 @@ from msgspec.structs import replace
 from relay.agent.default_folders import claimed_folder
 from relay.agent.state_folder import Identity, StateFolder
 from relay.agent.witness import sealed_parts
-from relay.control.joining.checked_files import CHECKSUM
-from relay.control.joining.token import pin_of
+from relay.cluster.checked_files import CHECKSUM
+from relay.cluster.joining.token import pin_of
 from relay.errors import UserError
 from relay.migrations.folder import migrate
 from relay.migrations.sealed import unseal

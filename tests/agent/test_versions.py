@@ -13,12 +13,12 @@ from msgspec import Struct
 from relay.agent import admin
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import CatchUp, Standing
-from relay.control.joining.client import OtherVersionError, Registrars
-from relay.control.joining.keyring import Keyring
-from relay.control.joining.messages import Gossip
-from relay.control.joining.roster import Gateway, Roster
-from relay.control.protocols import PROTOCOLS_HEADER, SPOKEN, Protocols
+from relay.cluster.catching_up import CatchUp, Standing
+from relay.cluster.joining.client import OtherVersionError, Registrars
+from relay.cluster.joining.messages import Gossip
+from relay.cluster.keys.keyring import Keyring
+from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN, Protocols
+from relay.cluster.roster import Gateway, Roster
 from relay.errors import UserError
 from tests.agent.machines import machines as machines
 from tools.machines import Machines

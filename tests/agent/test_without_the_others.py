@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 from relay.agent import enrolment, startup
 from relay.agent.removal import remove
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.roster import Roster
+from relay.cluster.roster import Roster
 
 
 def test_a_removal_that_is_forced_does_not_ask_for_the_lock() -> None:

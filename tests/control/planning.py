@@ -6,7 +6,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.cluster.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings

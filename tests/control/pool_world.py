@@ -12,12 +12,12 @@ from random import Random
 
 from msgspec.structs import replace
 
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.duties import DutyTable
+from relay.cluster.plan import Member, Peer, Plan, StageSpec, View
+from relay.cluster.roster import Roster
 from relay.control.changes.sight import Sight
 from relay.control.changes.steps import Step, Steps
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.duties import DutyTable
-from relay.control.joining.roster import Roster
-from relay.control.plan import Member, Peer, Plan, StageSpec, View
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import fitting_order

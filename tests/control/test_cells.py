@@ -6,6 +6,11 @@ from random import Random
 
 import pytest
 
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.cell_gateways import gateways_of, share_out
+from relay.cluster.cells import SEED_RINGS, Shape, members_of
+from relay.cluster.plan import Member, Peer, Plan, StageSpec, View
+from relay.cluster.roster import Gateway, Roster, site_of
 from relay.control.changes.growth import (
     admission,
     draining_gateways,
@@ -14,11 +19,6 @@ from relay.control.changes.growth import (
     regrouping,
     staffing_with_gateways,
 )
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.cell_gateways import gateways_of, share_out
-from relay.control.joining.cells import SEED_RINGS, Shape, members_of
-from relay.control.joining.roster import Gateway, Roster, site_of
-from relay.control.plan import Member, Peer, Plan, StageSpec, View
 from relay.ring.messages import Cost
 
 POOL = Pool(Phase.OPEN, 1, "5bec", ("toy",))

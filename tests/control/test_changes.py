@@ -9,12 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from relay.agent.following import Follower
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.duties import DutyTable
+from relay.cluster.joining.messages import News
+from relay.cluster.roster import Roster
 from relay.control.changes.staffing import Loss, staff
 from relay.control.changes.steps import Steps
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.duties import DutyTable
-from relay.control.joining.messages import News
-from relay.control.joining.roster import Roster
 from tests.control.pool_world import FIRST, TICK_S, World, needs
 
 SEEDS = [0, *(pytest.param(each, marks=[pytest.mark.long, pytest.mark.untimed]) for each in range(1, 200))]

@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from relay.backend.interface import PAGE_SLOTS, Rows
-from relay.control.plan import Member, Peer
+from relay.cluster.plan import Member, Peer
 from relay.control.planner.footprint import (
     AMPLE_CAPACITY_PAGES,
     ROOMY_CAPACITY_PAGES,

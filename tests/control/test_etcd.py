@@ -9,12 +9,12 @@ from pathlib import Path
 import pytest
 
 from experiments.own_etcd import Etcd, running_etcd
+from relay.cluster.plan import Member, Peer, Plan, StageSpec, Suspicion, View
 from relay.control import keys
 from relay.control.election import Candidacy, commit, dissent, run_planner
 from relay.control.etcd.bodies import EtcdError
 from relay.control.host import RealHost
 from relay.control.membership import Membership
-from relay.control.plan import Member, Peer, Plan, StageSpec, Suspicion, View
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.errors import UserError

@@ -5,10 +5,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from relay.control.joining import key_commands, sealing
-from relay.control.joining.key_commands import CreateKey, ImportedKey, RevokeKeys
-from relay.control.joining.key_lists import KeyList, KeyLists
-from relay.control.joining.keyring import (
+from relay.cluster.joining import sealing
+from relay.cluster.joining.messages import ROSTER, Sealed
+from relay.cluster.keys import key_commands
+from relay.cluster.keys.key_commands import CreateKey, ImportedKey, RevokeKeys
+from relay.cluster.keys.key_lists import KeyList, KeyLists
+from relay.cluster.keys.keyring import (
     MAX_KEYS,
     MAX_ROUND_TRIPS,
     Issue,
@@ -18,8 +20,7 @@ from relay.control.joining.keyring import (
     digest_of,
     id_of,
 )
-from relay.control.joining.messages import ROSTER, Sealed
-from relay.control.joining.roster import Roster
+from relay.cluster.roster import Roster
 from relay.errors import UserError
 from relay.migrations.sealed import unseal
 

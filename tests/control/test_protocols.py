@@ -7,12 +7,12 @@ import pytest
 from msgspec import inspect
 
 from relay.backend.interface import Sampling
+from relay.cluster.joining.manifest import File
+from relay.cluster.keys.keyring import Shard
+from relay.cluster.plan import View
+from relay.cluster.protocols import Protocols
+from relay.cluster.roster import Roster
 from relay.control import wire
-from relay.control.joining.keyring import Shard
-from relay.control.joining.manifest import File
-from relay.control.joining.roster import Roster
-from relay.control.plan import View
-from relay.control.protocols import Protocols
 from relay.gateway.diagnosis import diagnose
 from relay.grammar.spec import Grammar
 from relay.ring.messages import Batch, Job, ProtocolError, RingStatus, Submit

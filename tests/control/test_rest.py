@@ -2,7 +2,7 @@
 
 import pytest
 
-from relay.control.plan import View
+from relay.cluster.plan import View
 from relay.control.planner.rest import Rest
 from tests.control.planning import Cluster
 

@@ -8,11 +8,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from relay.cluster.catalog import Catalog
+from relay.cluster.roster import next_stamp
+from relay.cluster.settings import DEFAULTS, Settings, choice_of
 from relay.control.changes.config import read_settings
 from relay.control.changes.precedence import live_change
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.roster import next_stamp
-from relay.control.joining.settings import DEFAULTS, Settings, choice_of
 from relay.errors import UserError
 from relay.options import LiveOptions
 

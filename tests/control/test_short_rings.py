@@ -2,7 +2,7 @@
 
 import pytest
 
-from relay.control.plan import View
+from relay.cluster.plan import View
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.forming import why_no_new_ring
 from tests.control.layouts import Layout, best_ms, mean_trip_ms, planned, settle

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import msgspec
 
-from relay.control.plan import Member, Peer
+from relay.cluster.plan import Member, Peer
 from relay.control.planner.footprint import End, Footprint
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import affordable_pages, default_split, shortfall, split

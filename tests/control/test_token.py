@@ -1,6 +1,6 @@
 """A machine is restarted with the command that it joined with, so a token must outlive an upgrade."""
 
-from relay.control.joining.token import make_token, parse_token
+from relay.cluster.joining.token import make_token, parse_token
 
 SECRET = b"s"
 OF_RELAY_0_3 = (

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relay.control.plan import View
+from relay.cluster.plan import View
 from relay.control.planner.footprint import End, Footprint
 from relay.control.planner.sizing import can_hold, fitting_order, split
 from relay.gateway.diagnosis import diagnose

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from experiments.scale.mix import KINDS, Mix
 from experiments.scale.outcomes import judge
-from relay.control.joining.token import make_token, parse_token
+from relay.cluster.joining.token import make_token, parse_token
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.transport.certificates import Authority

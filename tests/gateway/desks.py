@@ -7,9 +7,9 @@ from unittest.mock import MagicMock
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.control.joining.keyring import Keyring, digest_of
-from relay.control.joining.messages import Access
-from relay.control.plan import View
+from relay.cluster.joining.messages import Access
+from relay.cluster.keys.keyring import Keyring, digest_of
+from relay.cluster.plan import View
 from relay.gateway.desk import ModelLimits, RealDesk
 from relay.gateway.keys import ApiKeys
 from relay.gateway.protocol.bills import Label

@@ -5,8 +5,8 @@ import hashlib
 import msgspec
 from tokenizers import Tokenizer
 
+from relay.cluster.protocols import EDITION
 from relay.control.fingerprint import worker_fingerprint
-from relay.control.protocols import EDITION
 from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.gateway.conversations import EVERYWHERE, HELLO, ORDINARY, called, parse

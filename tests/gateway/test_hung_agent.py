@@ -9,8 +9,8 @@ import msgspec
 import pytest
 
 from relay.agent.enrolment import note_gateways
-from relay.control.joining.keyring import Keyring, digest_of
-from relay.control.joining.messages import Access
+from relay.cluster.joining.messages import Access
+from relay.cluster.keys.keyring import Keyring, digest_of
 from relay.gateway.access import AgentsWord
 from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials

@@ -10,8 +10,8 @@ from prometheus_client import CollectorRegistry
 from starlette.datastructures import Headers
 from structlog.testing import capture_logs
 
-from relay.control.joining.keyring import Issue, Keyring, digest_of, id_of
-from relay.control.joining.messages import Access
+from relay.cluster.joining.messages import Access
+from relay.cluster.keys.keyring import Issue, Keyring, digest_of, id_of
 from relay.errors import UserError
 from relay.gateway.access import AgentsWord
 from relay.gateway.api.key_headers import keys_in

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.control.joining.tenants import Tenant
+from relay.cluster.keys.tenants import Tenant
 from relay.gateway.accounts.limits import Limits
 from relay.gateway.accounts.tabs import Accounts
 from relay.gateway.channel import FROM_CORE, FROM_FRONT, MAX_WAITING_BYTES, Channel

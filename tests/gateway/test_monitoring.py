@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from relay.control.plan import Member, Peer, Plan, StageSpec, Suspicion, View
+from relay.cluster.plan import Member, Peer, Plan, StageSpec, Suspicion, View
 from relay.gateway.monitoring.ring_metrics import RingTotals, waiting_by_ring
 from relay.gateway.monitoring.status import list_nodes
 from relay.ring.messages import Cost, RingStatus, Tally

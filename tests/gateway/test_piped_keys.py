@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import pytest
 
 from relay.cli.piped_keys import Piped, read_piped
-from relay.control.joining.key_commands import KeyInfo
-from relay.control.joining.keyring import digest_of, id_of
+from relay.cluster.keys.key_commands import KeyInfo
+from relay.cluster.keys.keyring import digest_of, id_of
 from relay.errors import UserError
 
 ONE, TWO, IN_A_FILE = "sk-5d1c7e90ab34f268", "sk-91b0c4d7e2a6f353", "sk-0c7f3a5b8d2e6149"

@@ -13,9 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.control.joining.key_commands import set_tenants
-from relay.control.joining.keyring import Keyring
-from relay.control.joining.tenants import SetTenant, Tenant
+from relay.cluster.keys.key_commands import set_tenants
+from relay.cluster.keys.keyring import Keyring
+from relay.cluster.keys.tenants import SetTenant, Tenant
 from relay.errors import UserError
 from relay.gateway.accounts.limiter import (
     FORGET_S,

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from relay.control.joining.catalog import Phase
+from relay.cluster.catalog import Phase
 from relay.control.orders import PoolOrder
 from relay.control.planner.sizing import fitting_order
 from relay.gateway.protocol.core_table import FrontTiming, Home, Spec

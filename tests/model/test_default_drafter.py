@@ -12,8 +12,8 @@ from relay.agent import draft_choice
 from relay.agent.draft_choice import fetch_sibling, with_draft_model
 from relay.agent.serve_plan import must_keep_its_spec
 from relay.backend.interface import PAGE_SLOTS
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.roster import Roster
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.roster import Roster
 from relay.control.planner.footprint import footprint_of
 from relay.model import relatives
 from relay.model.checkpoint import Checkpoint, open_checkpoint

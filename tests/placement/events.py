@@ -9,7 +9,7 @@ import string
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.control.plan import Peer, Plan, StageSpec
+from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
 from relay.placement.record import Record, Terms

@@ -3,7 +3,7 @@
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.control.plan import Peer, Plan, StageSpec
+from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.placement.isolation import Isolation
 from relay.placement.placements import Placements
 from relay.placement.record import Record

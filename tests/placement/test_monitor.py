@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from relay.control.plan import Peer, Plan, StageSpec
+from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.placement.monitor import Monitor
 from relay.placement.stragglers import Stragglers
 from relay.placement.timing import Timing

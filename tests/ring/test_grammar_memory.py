@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.control.plan import Member, Peer, Plan
+from relay.cluster.plan import Member, Peer, Plan
 from relay.control.planner.footprint import GRAMMARS_IN_PROCESS_BYTES, LEAST_PAGES, Footprint, footprint_of
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import affordable_pages, can_hold, lacks_grammars, spec_for, split

@@ -3,7 +3,7 @@
 from functools import partial
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
-from relay.control.plan import Peer, Plan, StageSpec
+from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.ring.messages import Cost, Job, Submit
 from relay.speculation.config import SpeculationConfig
 from relay.store.copies import ROUND_S, Pages

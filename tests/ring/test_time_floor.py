@@ -7,7 +7,7 @@ from itertools import combinations, pairwise
 from random import Random
 
 from relay.backend.interface import Sampling
-from relay.control.plan import Peer, Plan, StageSpec
+from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.ring.interface import Forward
 from relay.ring.messages import Cost, Job, Submit
 from relay.speculation.config import SpeculationConfig

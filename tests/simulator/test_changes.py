@@ -5,8 +5,8 @@ from functools import partial
 
 import pytest
 
-from relay.control.joining.catalog import Catalog, Phase
-from relay.control.joining.roster import Roster
+from relay.cluster.catalog import Catalog, Phase
+from relay.cluster.roster import Roster
 from relay.worker.watchdog import Activity
 from tools.simulator import SimulationError
 from tools.simulator.changes.machines import GatewayMachine, Machine, WorkerMachine

@@ -8,7 +8,7 @@ from statistics import median
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.control.plan import Peer, Plan, StageSpec
+from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ServingOptions
 from relay.ring.floor import Floor

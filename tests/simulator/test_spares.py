@@ -3,7 +3,7 @@
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.control.plan import Member, Peer, Plan, StageSpec
+from relay.cluster.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.footprint import Footprint
 from relay.model.checkpoint import open_checkpoint
 from relay.placement.timing import Timing

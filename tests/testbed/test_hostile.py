@@ -12,11 +12,11 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
+from relay.cluster.plan import Member, Peer, Plan, StageSpec, View
+from relay.cluster.protocols import SPOKEN, Protocols
 from relay.control import keys, wire
 from relay.control.host import RealHost
 from relay.control.membership import Membership
-from relay.control.plan import Member, Peer, Plan, StageSpec, View
-from relay.control.protocols import SPOKEN, Protocols
 from relay.model.checkpoint import open_checkpoint
 from relay.options import flags
 from relay.ring.messages import Admission, Batch, Cancel, Commits, RingStatus, Submit, Verdicts

@@ -20,7 +20,7 @@ import msgspec
 import psutil
 
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.client import NoAnswerError, Registrars
 from relay.gateway.accounts import write_log
 from relay.gateway.accounts.database import FILE, Database
 from relay.gateway.accounts.holders import COPIES, new_book

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 import psutil
 
-from relay.control.joining.cells import CELL_RINGS
+from relay.cluster.cells import CELL_RINGS
 from relay.errors import UserError
 from relay.options import LiveOptions, arguments, flags
 from relay.system.processes import NODE_ENVIRONMENT, Process, ProcessGroup, last_line

@@ -130,7 +130,7 @@ def machines(
     """Join hollow machines to a cluster, in this one process, until it is killed."""
     import uvloop
 
-    from relay.control.joining.token import parse_token
+    from relay.cluster.joining.token import parse_token
     from tools.scale.machines import run_machines
 
     named = [check_site(site) for site in listed(sites)] or [None]

@@ -23,12 +23,12 @@ import structlog
 
 from relay.agent import agent, child, following, startup
 from relay.agent.agent import Agent
+from relay.cluster.joining.replica import Replica
+from relay.cluster.joining.token import Token
+from relay.cluster.plan import Member, Peer, Plan
 from relay.control.fingerprint import worker_fingerprint
-from relay.control.joining.replica import Replica
-from relay.control.joining.token import Token
 from relay.control.links import Links
 from relay.control.orders import OrdersFile
-from relay.control.plan import Member, Peer, Plan
 from relay.control.planner.footprint import footprint_of
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions

@@ -12,11 +12,11 @@ from typing import NamedTuple
 
 import msgspec
 
+from relay.cluster.plan import Peer, Plan, View
 from relay.control import keys
 from relay.control.etcd.bodies import Entry, EtcdError, Json, Reply, Snapshot, put
 from relay.control.etcd.connections import CALL_TIMEOUT_S
 from relay.control.membership import LEASE_S
-from relay.control.plan import Peer, Plan, View
 from tools.simulator.invariants import check_plans
 from tools.simulator.network import Network
 from tools.simulator.virtual_time import Action, Process

@@ -8,8 +8,8 @@ from random import Random
 from msgspec.structs import replace
 
 from relay.backend.interface import Floats, Layers, Rows, Sampling
+from relay.cluster.plan import Member
 from relay.control.keys import drain_key
-from relay.control.plan import Member
 from relay.ring.messages import Job
 from relay.testbed.emulator.network import Impairment
 from tools.simulator.client import Stream

@@ -3,7 +3,7 @@
 The protocol mends most mistakes by itself, so one that would rarely show in the tokens is caught here.
 """
 
-from relay.control.plan import View
+from relay.cluster.plan import View
 from relay.ring.interface import Effect, Forward
 from relay.ring.messages import Batch
 from tools.simulator.virtual_time import SimulationError

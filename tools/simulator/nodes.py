@@ -8,10 +8,10 @@ from contextlib import AbstractContextManager, AsyncExitStack, nullcontext
 from functools import partial
 from typing import Unpack, cast
 
+from relay.cluster.plan import Member, Peer, View
 from relay.control.etcd import client, endpoint
 from relay.control.host import Closable
 from relay.control.orders import Orders, PoolOrder
-from relay.control.plan import Member, Peer, View
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.gateway.cores import Cores

@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from structlog.typing import EventDict
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.cluster.plan import Member, Peer, Plan
 from relay.control.keys import drain_key
-from relay.control.plan import Member, Peer, Plan
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.errors import UserError

@@ -15,7 +15,7 @@ from relay.agent.book_copies import BookCopies
 from relay.agent.gossip import Gossiper
 from relay.agent.other_gateways import OtherGateways, call_each
 from relay.agent.usage_totals import UNWRITTEN, UsageTotals, short_of_disk
-from relay.control.joining.client import NoAnswerError
+from relay.cluster.joining.client import NoAnswerError
 from relay.gateway.accounts.limiter import TICK_S, Limiter
 from relay.gateway.accounts.records import UNFINISHED, Part, RequestRecord, combined
 from relay.gateway.accounts.totals import Scope, UsageReport

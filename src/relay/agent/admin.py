@@ -8,12 +8,12 @@ from functools import partial, reduce
 
 from relay.agent import gossip
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED
-from relay.control.joining.client import TIMEOUT_S, NoAnswerError, OtherVersionError, Registrars
-from relay.control.joining.keyring import SHARDS_A_MESSAGE, Keyring, Offer
-from relay.control.joining.messages import Gossip
-from relay.control.joining.roster import Roster, machine_of, rumour_of
-from relay.control.joining.token import Token, make_token, pin_of
+from relay.cluster.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED
+from relay.cluster.joining.client import TIMEOUT_S, NoAnswerError, OtherVersionError, Registrars
+from relay.cluster.joining.messages import Gossip
+from relay.cluster.joining.token import Token, make_token, pin_of
+from relay.cluster.keys.keyring import SHARDS_A_MESSAGE, Keyring, Offer
+from relay.cluster.roster import Roster, machine_of, rumour_of
 from relay.errors import UserError
 from relay.options import TOKEN_HOURS
 from relay.transport.certificates import Authority

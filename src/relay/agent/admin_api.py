@@ -27,13 +27,13 @@ from relay.agent.models import Models
 from relay.agent.state_folder import StateFolder
 from relay.agent.steward import Steward
 from relay.agent.usage_totals import SubtotalQuery
+from relay.cluster.keys import key_commands
+from relay.cluster.keys.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
+from relay.cluster.keys.keyring import Keyring, digest_of, id_of, new_key
+from relay.cluster.keys.tenants import SetTenant
+from relay.cluster.roster import GATEWAY_SUFFIX, Roster, machine_of
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.control.changes.config import SetConfig
-from relay.control.joining import key_commands
-from relay.control.joining.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
-from relay.control.joining.keyring import Keyring, digest_of, id_of, new_key
-from relay.control.joining.roster import GATEWAY_SUFFIX, Roster, machine_of
-from relay.control.joining.tenants import SetTenant
 from relay.errors import UserError
 from relay.gateway.accounts.limiter import Call
 from relay.gateway.accounts.pages import Books

@@ -17,7 +17,7 @@ from functools import partial
 from relay.agent.accounts_folder import AccountsFolder
 from relay.agent.gossip import Gossiper
 from relay.agent.other_gateways import OtherGateways, call_each
-from relay.control.joining.client import NoAnswerError
+from relay.cluster.joining.client import NoAnswerError
 from relay.gateway.accounts.database import Database, sync
 from relay.gateway.accounts.holders import COPIES, by_owner, covers, holders_of
 from relay.gateway.accounts.pages import COPY_EVERY_S, Books, Page

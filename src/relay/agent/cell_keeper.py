@@ -11,12 +11,12 @@ from contextlib import suppress
 
 from relay.agent.gossip import Gossiper
 from relay.agent.steward import Steward
+from relay.cluster.catalog import Catalog
+from relay.cluster.cells import Shape
+from relay.cluster.joining.replica import Replica
+from relay.cluster.roster import Roster
 from relay.control.changes.growth import draining_gateways, may_regroup, regrouping, staffing_with_gateways
 from relay.control.etcd.bodies import EtcdError
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.cells import Shape
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import Roster
 from relay.control.stopwatch import Stopwatch
 
 EVERY_S = 2.0

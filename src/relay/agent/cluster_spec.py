@@ -10,12 +10,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from relay.agent.state_folder import StateFolder
+from relay.cluster.catalog import Catalog
+from relay.cluster.joining.manifest import File, Range, describe_file
+from relay.cluster.joining.messages import ClusterSpec, Layout
+from relay.cluster.joining.replica import Replica
+from relay.cluster.roster import next_stamp
 from relay.control.changes.recipes import Recipe, recipe_for, recipe_of
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.manifest import File, Range, describe_file
-from relay.control.joining.messages import ClusterSpec, Layout
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import next_stamp
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.stored import Extent

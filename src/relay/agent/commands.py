@@ -16,12 +16,12 @@ from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.etcd_lock import Turn, locked
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
+from relay.cluster.joining.messages import ROSTER, Sealed
+from relay.cluster.joining.sealing import encrypt
+from relay.cluster.keys.keyring import Keyring
+from relay.cluster.merging import canonical
+from relay.cluster.roster import Roster
 from relay.control.etcd.bodies import EtcdError, put
-from relay.control.joining.keyring import Keyring
-from relay.control.joining.merging import canonical
-from relay.control.joining.messages import ROSTER, Sealed
-from relay.control.joining.roster import Roster
-from relay.control.joining.sealing import encrypt
 from relay.control.keys import ROOT
 from relay.errors import UserError
 from relay.gateway.errors import ApiError

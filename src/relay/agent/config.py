@@ -10,6 +10,9 @@ from relay.agent.commands import Commands, saving
 from relay.agent.gossip import Gossiper
 from relay.agent.model_files import ModelFiles
 from relay.agent.models import Models
+from relay.cluster.catalog import Catalog
+from relay.cluster.roster import Roster
+from relay.cluster.settings import MOST, choice_of
 from relay.control.changes.config import (
     OF_CLUSTER,
     OF_POOL,
@@ -19,9 +22,6 @@ from relay.control.changes.config import (
     dashed,
     read_settings,
 )
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.roster import Roster
-from relay.control.joining.settings import MOST, choice_of
 from relay.errors import UserError
 from relay.system.disk import LOOK_EVERY_S
 

@@ -12,11 +12,11 @@ from relay.agent.etcd_connection import EtcdConnection, pool_prefix, with_editio
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.etcd_rules import ELECTION_S
 from relay.agent.gossip import Gossiper
+from relay.cluster.plan import Member, View
+from relay.cluster.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, machine_of
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Json, Snapshot, put
-from relay.control.joining.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, machine_of
 from relay.control.membership import LEASE_S
-from relay.control.plan import Member, View
 from relay.gateway.errors import ApiError
 from relay.transport.tls import Credentials
 

@@ -14,11 +14,11 @@ from relay.agent.etcd_tunnel import inner_host
 from relay.agent.join_handler import certificate_life, name_for
 from relay.agent.network import own_site
 from relay.agent.state_folder import Identity, StateFolder
-from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import JoinRequest, JoinResponse
-from relay.control.joining.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, Roster
-from relay.control.joining.token import Token, pin_of
-from relay.control.protocols import SPOKEN
+from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.messages import JoinRequest, JoinResponse
+from relay.cluster.joining.token import Token, pin_of
+from relay.cluster.protocols import SPOKEN
+from relay.cluster.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, Roster
 from relay.errors import UserError
 from relay.system.disk import inside, write_whole
 from relay.system.terminal import Terminal

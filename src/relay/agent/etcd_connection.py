@@ -18,6 +18,8 @@ import msgspec
 
 from relay.agent.etcd_batches import Batches
 from relay.agent.etcd_watches import SharedWatches
+from relay.cluster.plan import View
+from relay.cluster.protocols import EDITION
 from relay.control.etcd.bodies import (
     EtcdError,
     Range,
@@ -32,8 +34,6 @@ from relay.control.etcd.connections import CALL_TIMEOUT_S, Calls, open_session, 
 from relay.control.etcd.endpoint import whole_lines
 from relay.control.etcd.urls import without_login
 from relay.control.keys import MEMBERS, PLANS, ROOT, view_of
-from relay.control.plan import View
-from relay.control.protocols import EDITION
 
 MOST_CALLS = 256  # At once, to one member. Writes that were on their way to a lost leader hold many places.
 

@@ -15,9 +15,9 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from relay.cluster.roster import machine_of, site_of
 from relay.control import keys
 from relay.control.etcd.bodies import under
-from relay.control.joining.roster import machine_of, site_of
 from relay.control.membership import LEASE_S
 from relay.errors import UserError
 from relay.transport.tls import Holder

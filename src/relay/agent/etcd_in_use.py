@@ -18,8 +18,8 @@ from relay.agent.etcd_member import TICK_S, EtcdMember
 from relay.agent.etcd_seats import SEATS
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
+from relay.cluster.roster import EtcdChoice
 from relay.control.etcd.bodies import EtcdError
-from relay.control.joining.roster import EtcdChoice
 from relay.system.disk import write_whole
 from relay.transport.tls import Credentials
 

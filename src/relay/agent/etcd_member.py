@@ -16,11 +16,11 @@ from relay.agent.etcd_seats import SEATS
 from relay.agent.etcd_tunnel import inner_url
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
+from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.messages import EtcdRejoin, EtcdState
+from relay.cluster.roster import Roster
 from relay.control.etcd.bodies import EtcdError
 from relay.control.etcd.server import State, member_command
-from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import EtcdRejoin, EtcdState
-from relay.control.joining.roster import Roster
 from relay.control.stopwatch import Stopwatch
 from relay.system.disk import remove_digests
 

@@ -28,8 +28,8 @@ from msgspec.structs import replace
 
 from relay.agent.etcd_seats import SEATS, seated
 from relay.agent.gossip import FRESH_S, TIMEOUT_S
-from relay.control.joining.messages import EtcdState
-from relay.control.joining.roster import next_stamp
+from relay.cluster.joining.messages import EtcdState
+from relay.cluster.roster import next_stamp
 from relay.control.stopwatch import Stopwatch
 
 ELECTION_S = 3.0  # If the others have had no quorum for this long, they are not merely electing a leader.

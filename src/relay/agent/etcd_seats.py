@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Collection, Container
 from typing import NamedTuple
 
-from relay.control.joining.roster import site_of
+from relay.cluster.roster import site_of
 
 SEATS = 5
 

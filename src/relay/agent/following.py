@@ -12,10 +12,10 @@ from contextlib import closing, suppress
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
 from relay.agent.status_printer import StatusPrinter
-from relay.control.joining.catalog import give_same_tokens
-from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
-from relay.control.joining.messages import ClusterSpec, Duties, News, PoolDuty
-from relay.control.joining.replica import Replica
+from relay.cluster.catalog import give_same_tokens
+from relay.cluster.joining.client import NoAnswerError, RefusedError, Registrars
+from relay.cluster.joining.messages import ClusterSpec, Duties, News, PoolDuty
+from relay.cluster.joining.replica import Replica
 from relay.control.orders import Orders, PoolOrder
 from relay.errors import UserError
 from relay.system.terminal import Terminal

@@ -11,7 +11,7 @@ from contextlib import suppress
 from enum import StrEnum
 
 from relay.agent.other_gateways import OtherGateways, call_each
-from relay.control.joining.roster import FRONT_SUFFIX
+from relay.cluster.roster import FRONT_SUFFIX
 from relay.gateway.errors import ApiError
 
 STOPPING_S = 20.0  # A front waits less long than this for its usage to be saved.

@@ -27,14 +27,14 @@ from relay.agent.pool_status import PoolStatus
 from relay.agent.readiness import Readiness
 from relay.agent.registrar import Registrar
 from relay.agent.steward import Steward
+from relay.cluster.catching_up import CatchUp
+from relay.cluster.duties import DutyTable
+from relay.cluster.joining.client import Registrars
+from relay.cluster.joining.messages import Access, News, SpecSource
+from relay.cluster.joining.replica import Replica
+from relay.cluster.protocols import EDITION
+from relay.cluster.roster import Gateway, Roster, next_stamp
 from relay.control.etcd.server import ENVIRONMENT
-from relay.control.joining.catching_up import CatchUp
-from relay.control.joining.client import Registrars
-from relay.control.joining.duties import DutyTable
-from relay.control.joining.messages import Access, News, SpecSource
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import Gateway, Roster, next_stamp
-from relay.control.protocols import EDITION
 from relay.migrations.keys import stray_file_in
 from relay.system.processes import LOOPBACK, Ports, ProcessGroup
 from relay.system.terminal import Terminal

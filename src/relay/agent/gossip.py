@@ -19,11 +19,11 @@ from relay.agent.etcd_seats import SEATS
 from relay.agent.key_store import KeyStore
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import CatchUp, Standing
-from relay.control.joining.client import OTHER_VERSION, NoAnswerError, OtherVersionError, Registrars
-from relay.control.joining.keyring import MAX_ROUND_TRIPS, Keyring
-from relay.control.joining.messages import EtcdState, Gossip
-from relay.control.joining.roster import Roster
+from relay.cluster.catching_up import CatchUp, Standing
+from relay.cluster.joining.client import OTHER_VERSION, NoAnswerError, OtherVersionError, Registrars
+from relay.cluster.joining.messages import EtcdState, Gossip
+from relay.cluster.keys.keyring import MAX_ROUND_TRIPS, Keyring
+from relay.cluster.roster import Roster
 
 EVERY_S = 0.5
 SAVE_EVERY_S = 0.1

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from relay.agent.kept_files import keep, link, paths_in, root_of
 from relay.agent.state_folder import StateFolder
+from relay.cluster.joining.messages import ClusterSpec, HandedBack
+from relay.cluster.joining.replica import Replica
 from relay.control.changes.recipes import Recipe
-from relay.control.joining.messages import ClusterSpec, HandedBack
-from relay.control.joining.replica import Replica
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
 from relay.speculation.drafters.distilled.file import default_path

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
+from relay.cluster.catalog import Catalog
+from relay.cluster.cells import Shape
+from relay.cluster.joining.messages import JoinRequest, JoinResponse
+from relay.cluster.joining.token import parse_token
+from relay.cluster.protocols import SPOKEN
+from relay.cluster.roster import FRONT_SUFFIX, Roster, machine_of, rumour_of, site_of
 from relay.control.changes.growth import admission
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.cells import Shape
-from relay.control.joining.messages import JoinRequest, JoinResponse
-from relay.control.joining.roster import FRONT_SUFFIX, Roster, machine_of, rumour_of, site_of
-from relay.control.joining.token import parse_token
-from relay.control.protocols import SPOKEN
 from relay.errors import UserError
 from relay.transport import certificates, tcp
 from relay.transport.certificates import Authority

@@ -13,9 +13,9 @@ import msgspec
 from msgspec.structs import replace
 
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.manifest import File
-from relay.control.joining.messages import ClusterSpec
-from relay.control.joining.replica import Replica
+from relay.cluster.joining.manifest import File
+from relay.cluster.joining.messages import ClusterSpec
+from relay.cluster.joining.replica import Replica
 from relay.errors import UserError
 from relay.system.disk import FETCHED, inside, is_in_a_fetched_model, write_whole
 

@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Callable, Mapping
 
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.keyring import Keyring, Shard
+from relay.cluster.keys.keyring import Keyring, Shard
 
 SHARDS_A_TURN = 8  # Of the event loop, which also carries the leases of etcd.
 

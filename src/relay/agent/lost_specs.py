@@ -18,10 +18,10 @@ from relay.agent.handing_back import is_genuine, take_back
 from relay.agent.kept_files import can_keep
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
+from relay.cluster.catalog import Catalog, give_same_tokens
+from relay.cluster.joining.messages import HandedBack
+from relay.cluster.joining.replica import Replica
 from relay.control.changes.recipes import Recipe, recipe_of
-from relay.control.joining.catalog import Catalog, give_same_tokens
-from relay.control.joining.messages import HandedBack
-from relay.control.joining.replica import Replica
 from relay.control.stopwatch import Stopwatch
 from relay.errors import UserError
 from relay.model.checkpoint import CheckpointError, open_checkpoint

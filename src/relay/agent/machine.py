@@ -7,8 +7,8 @@ from typing import NamedTuple
 from relay.agent.network import Listeners
 from relay.agent.state_folder import Identity, StateFolder
 from relay.backend.cores import cores
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import FRONT_SUFFIX, GATEWAY_SUFFIX
+from relay.cluster.joining.replica import Replica
+from relay.cluster.roster import FRONT_SUFFIX, GATEWAY_SUFFIX
 from relay.options import MAX_DEFAULT_FRONTS, ApiOptions, ComputeOptions, arguments, flags
 from relay.system.processes import RELAY
 from relay.transport.tcp import join_address

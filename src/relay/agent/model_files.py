@@ -17,12 +17,12 @@ from msgspec.structs import replace
 from relay.agent.cluster_spec import recipe_at, with_new_drafter
 from relay.agent.kept_files import keep, link, mend_links, paths_in, root_of
 from relay.agent.state_folder import StateFolder
+from relay.cluster.catalog import Catalog
+from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.manifest import File
+from relay.cluster.joining.messages import ClusterSpec
+from relay.cluster.joining.replica import CannotWriteError, Fetcher, NoSoundCopyError, Replica
 from relay.control.changes.recipes import Recipe
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.manifest import File
-from relay.control.joining.messages import ClusterSpec
-from relay.control.joining.replica import CannotWriteError, Fetcher, NoSoundCopyError, Replica
 from relay.errors import UserError
 from relay.options import ServingOptions
 from relay.system.disk import FETCHED, inside, remove_digests

@@ -17,6 +17,10 @@ from relay.agent.commands import Commands, saving
 from relay.agent.gossip import Gossiper
 from relay.agent.new_spec import check_options, spec_for
 from relay.agent.steward import Steward, planning_of
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.joining.replica import Replica
+from relay.cluster.roster import Roster, next_stamp
+from relay.cluster.settings import choice_of
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
 from relay.control.changes.precedence import OF_MODEL, commanded, overruling, removal
 from relay.control.changes.recipes import Recipe, note_recipe, recipe_for
@@ -24,10 +28,6 @@ from relay.control.changes.sight import Sight
 from relay.control.changes.staffing import Loss, Staffing, interrupting, staff
 from relay.control.changes.steps import LIMITS_S
 from relay.control.etcd.bodies import EtcdError
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import Roster, next_stamp
-from relay.control.joining.settings import choice_of
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from relay.options import listed

@@ -9,11 +9,11 @@ from msgspec import structs
 from relay.agent.cluster_spec import write_spec
 from relay.agent.draft_choice import fetch_sibling, with_draft_model
 from relay.agent.preflight import check_serving, find_model
+from relay.cluster.joining.replica import Replica
 from relay.control.changes.commands import ServeModel
 from relay.control.changes.config import dashed
 from relay.control.changes.precedence import ONLY_FLAGS
 from relay.control.changes.recipes import Recipe
-from relay.control.joining.replica import Replica
 from relay.errors import UserError
 from relay.model.errors import CheckpointError
 from relay.options import ServingOptions

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import msgspec
 
-from relay.control.joining.messages import NEWS_HELD_S, News
+from relay.cluster.joining.messages import NEWS_HELD_S, News
 
 LOOK_S = 0.2
 

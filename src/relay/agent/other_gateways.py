@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from typing import TypeVar
 
 from relay.agent.gossip import EVERY_S, Gossiper
-from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
+from relay.cluster.joining.client import NoAnswerError, RefusedError, Registrars
 
 CALLS_AT_ONCE = 8
 SILENT_S, LONGEST_CALL_S = 3.0, 600.0  # Either ends a patient call.

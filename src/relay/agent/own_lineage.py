@@ -3,8 +3,8 @@
 from typing import NamedTuple
 
 from relay.agent.spellings import place_of
+from relay.cluster.catalog import Catalog
 from relay.control.changes import precedence
-from relay.control.joining.catalog import Catalog
 
 
 class _Use(NamedTuple):

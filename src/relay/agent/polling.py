@@ -17,9 +17,9 @@ from relay.agent.machine import Machine
 from relay.agent.pausing import Pause
 from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
-from relay.control.joining.client import NewsSource, NoAnswerError
-from relay.control.joining.messages import NEWS_HELD_S, News
-from relay.control.protocols import EDITION
+from relay.cluster.joining.client import NewsSource, NoAnswerError
+from relay.cluster.joining.messages import NEWS_HELD_S, News
+from relay.cluster.protocols import EDITION
 from relay.transport.certificates import is_due
 
 EVERY_S = 0.5

@@ -13,8 +13,8 @@ from aiohttp import web
 
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import NotYetError
-from relay.control.joining.cell_gateways import gateways_of
-from relay.control.joining.client import NoAnswerError, Registrars
+from relay.cluster.cell_gateways import gateways_of
+from relay.cluster.joining.client import NoAnswerError, Registrars
 from relay.gateway.monitoring.status import Status
 from relay.gateway.own_key import OwnKey
 from relay.transport.http_client import AsyncClient

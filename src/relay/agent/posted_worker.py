@@ -8,7 +8,7 @@ from relay.agent.child import Child, Event
 from relay.agent.following import EVERY_S, Follower
 from relay.agent.machine import Machine
 from relay.agent.status_printer import StatusPrinter
-from relay.control.joining.replica import Replica
+from relay.cluster.joining.replica import Replica
 from relay.options import ComputeOptions
 
 DRAIN_LIMIT_S = 600.0

@@ -11,9 +11,9 @@ import msgspec
 from relay.agent.child import Child
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
+from relay.cluster.roster import Roster
 from relay.control.etcd.bodies import EtcdError, RefusedError
 from relay.control.etcd.urls import NO_LOGIN, without_login
-from relay.control.joining.roster import Roster
 from relay.gateway.errors import NOT_SERVING
 from relay.gateway.monitoring.status import Status
 from relay.gateway.own_key import OwnKey

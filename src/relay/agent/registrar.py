@@ -29,10 +29,9 @@ from relay.agent.lost_specs import LostSpecs
 from relay.agent.news_desk import NewsDesk
 from relay.agent.pool_status import PoolStatus
 from relay.agent.state_folder import StateFolder
-from relay.control.etcd.bodies import EtcdError
-from relay.control.joining.catalog import POOL_PATTERN
-from relay.control.joining.client import REFUSED, SAME_VERSION
-from relay.control.joining.messages import (
+from relay.cluster.catalog import POOL_PATTERN
+from relay.cluster.joining.client import REFUSED, SAME_VERSION
+from relay.cluster.joining.messages import (
     ACCESS_HELD_S,
     Access,
     EtcdRejoin,
@@ -42,10 +41,11 @@ from relay.control.joining.messages import (
     News,
     Testimony,
 )
-from relay.control.joining.replica import SPEC_HEADER, Replica
-from relay.control.joining.roster import Roster, machine_of
-from relay.control.joining.sealing import SealedCopy
-from relay.control.protocols import EDITION, PROTOCOLS_HEADER, SPOKEN, Protocols
+from relay.cluster.joining.replica import SPEC_HEADER, Replica
+from relay.cluster.joining.sealing import SealedCopy
+from relay.cluster.protocols import EDITION, PROTOCOLS_HEADER, SPOKEN, Protocols
+from relay.cluster.roster import Roster, machine_of
+from relay.control.etcd.bodies import EtcdError
 from relay.errors import UserError
 from relay.migrations.sealed import unseal
 from relay.transport.certificates import Authority, key_digest_in

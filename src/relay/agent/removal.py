@@ -14,7 +14,7 @@ from relay.agent.commands import Commands
 from relay.agent.draining import Drains
 from relay.agent.front_removal import FrontStopper
 from relay.agent.gossip import Gossiper
-from relay.control.joining.roster import machine_of
+from relay.cluster.roster import machine_of
 from relay.errors import UserError
 from relay.gateway.accounts.holders import may_be_all_holders
 from relay.gateway.errors import ApiError

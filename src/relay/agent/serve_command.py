@@ -10,11 +10,11 @@ from relay.agent.cluster_spec import with_origins, write_spec
 from relay.agent.draft_choice import fetch_sibling, with_draft_model
 from relay.agent.preflight import check_serving, find_model
 from relay.agent.state_folder import StateFolder
+from relay.cluster.joining.messages import Layout
+from relay.cluster.joining.replica import Replica
 from relay.control.changes.config import OF_LAYOUT
 from relay.control.changes.precedence import FLAGS
 from relay.control.changes.recipes import Recipe
-from relay.control.joining.messages import Layout
-from relay.control.joining.replica import Replica
 from relay.model.checkpoint import Checkpoint
 from relay.options import ServingOptions
 from relay.system.terminal import Terminal

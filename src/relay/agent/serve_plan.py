@@ -12,14 +12,14 @@ from relay.agent.own_lineage import own_lineage, with_use
 from relay.agent.serve_command import Inheritance, ServeCommand, last_flags, spec_of
 from relay.agent.spellings import changed_flags, place_of, with_spellings
 from relay.agent.state_folder import StateFolder
+from relay.cluster.catalog import Catalog, Phase, Pool, give_same_tokens
+from relay.cluster.joining.replica import Replica
+from relay.cluster.roster import Roster
+from relay.cluster.settings import MOST
 from relay.control.changes import precedence
 from relay.control.changes.config import OF_POOL, dashed, typed
 from relay.control.changes.precedence import OF_MODEL
 from relay.control.changes.recipes import Recipe, note_recipe, recipe_for
-from relay.control.joining.catalog import Catalog, Phase, Pool, give_same_tokens
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import Roster
-from relay.control.joining.settings import MOST
 from relay.errors import UserError
 from relay.migrations.flags import migrate_flags
 from relay.model.errors import CheckpointError

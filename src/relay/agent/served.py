@@ -16,7 +16,7 @@ from relay.agent.serve_command import ServeCommand
 from relay.agent.serve_plan import Plan, Planner
 from relay.agent.state_folder import StateFolder, no_room
 from relay.agent.steward import Steward
-from relay.control.joining.roster import Roster
+from relay.cluster.roster import Roster
 from relay.errors import UserError
 from relay.system.disk import LOOK_EVERY_S, write_whole
 from relay.system.terminal import Terminal

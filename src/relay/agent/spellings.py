@@ -5,9 +5,9 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+from relay.cluster.catalog import Catalog
 from relay.control.changes import precedence
 from relay.control.changes.recipes import Recipe
-from relay.control.joining.catalog import Catalog
 
 
 def with_spellings(catalog: Catalog, flags: Mapping[str, Any]) -> Catalog:

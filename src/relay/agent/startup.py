@@ -27,12 +27,12 @@ from relay.agent.model_files import ModelFiles, copy_to_start
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
 from relay.agent.state_folder import Identity, StateFolder
 from relay.agent.witness import Witness
+from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.messages import ClusterSpec, Layout
+from relay.cluster.joining.replica import Replica
+from relay.cluster.joining.token import Token
+from relay.cluster.roster import Roster, next_stamp
 from relay.control.changes.recipes import Recipe
-from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import ClusterSpec, Layout
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import Roster, next_stamp
-from relay.control.joining.token import Token
 from relay.errors import UserError
 from relay.migrations.folder import migrate
 from relay.options import ApiOptions, ComputeOptions, NodeOptions

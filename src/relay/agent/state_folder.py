@@ -8,10 +8,10 @@ import msgspec
 from msgspec import Struct
 
 from relay.agent.overflow import Overflow
-from relay.control.joining.checked_files import read_checked, with_checksum
-from relay.control.joining.keyring import SHARD_GLOB, Keyring, Shard
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import Roster, site_of
+from relay.cluster.checked_files import read_checked, with_checksum
+from relay.cluster.joining.replica import Replica
+from relay.cluster.keys.keyring import SHARD_GLOB, Keyring, Shard
+from relay.cluster.roster import Roster, site_of
 from relay.control.orders import OrdersFile
 from relay.errors import UserError
 from relay.migrations.names import FORMER_FILES

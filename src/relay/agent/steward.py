@@ -13,16 +13,16 @@ from contextlib import suppress
 from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.model_files import ModelFiles
+from relay.cluster.cell_gateways import gateways_of
+from relay.cluster.joining.replica import Replica
+from relay.cluster.plan import View
+from relay.cluster.protocols import EDITION
+from relay.cluster.roster import Roster
 from relay.control.changes.sight import Sight
 from relay.control.changes.steps import Step, Steps
 from relay.control.etcd.bodies import EtcdError, under
-from relay.control.joining.cell_gateways import gateways_of
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import Roster
 from relay.control.keys import ROOT
-from relay.control.plan import View
 from relay.control.planner.settings import Settings
-from relay.control.protocols import EDITION
 from relay.control.stopwatch import Stopwatch
 from relay.model.errors import CheckpointError
 

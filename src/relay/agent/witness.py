@@ -22,11 +22,11 @@ import msgspec
 from relay.agent import gossip
 from relay.agent.handing_back import to_hand_back
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.catching_up import PATIENCE_ROUNDS
-from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.keyring import MAX_ROUND_TRIPS, SHARD_GLOB
-from relay.control.joining.messages import NEWS_HELD_S, ROSTER, News, Sealed, Testimony
-from relay.control.joining.sealing import after_answer, digest_of_parts, to_show
+from relay.cluster.catching_up import PATIENCE_ROUNDS
+from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.messages import NEWS_HELD_S, ROSTER, News, Sealed, Testimony
+from relay.cluster.joining.sealing import after_answer, digest_of_parts, to_show
+from relay.cluster.keys.keyring import MAX_ROUND_TRIPS, SHARD_GLOB
 from relay.system.disk import write_whole
 
 EVERY_S = 0.5

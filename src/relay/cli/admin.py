@@ -66,7 +66,7 @@ class Cluster:
 def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) -> None:
     """Returns only once that is confirmed. Otherwise it raises UserError."""
     from relay.agent.state_folder import gateways_folder
-    from relay.control.joining.roster import Roster, machine_of
+    from relay.cluster.roster import Roster, machine_of
 
     folder, name = gateways_folder(state_dir), machine_of(node)
     if folder.identity and name == folder.identity.name:

@@ -69,7 +69,7 @@ def join(
         terminal.wait("Starting")
         from relay.agent import startup
         from relay.agent.agent import run_agent
-        from relay.control.joining.token import parse_token
+        from relay.cluster.joining.token import parse_token
 
         if role != "worker":
             from relay.agent.preflight import check_api  # A worker's agent does without its Numba.
@@ -116,7 +116,7 @@ def token(
     """Print a token that admits any number of machines, until it expires."""
     from relay.agent import admin
     from relay.agent.state_folder import gateways_folder
-    from relay.control.joining.token import parse_token
+    from relay.cluster.joining.token import parse_token
     from relay.transport.tcp import is_loopback, split_address
 
     for address in via or ():

@@ -12,7 +12,7 @@ from relay.cli.admin import Cluster
 from relay.cli.groups import with_groups
 from relay.cli.piped_keys import Piped, read_piped
 from relay.cli.tables import AsJson, json_text, table
-from relay.control.joining.key_commands import (
+from relay.cluster.keys.key_commands import (
     CreatedKey,
     CreateKey,
     Imported,

@@ -10,9 +10,9 @@ from contextlib import suppress
 from functools import cache
 from typing import NamedTuple
 
-from relay.control.joining.key_commands import KeyInfo, some_of
-from relay.control.joining.key_shapes import is_plain_word
-from relay.control.joining.keyring import ID_DIGITS, digest_of, id_of
+from relay.cluster.keys.key_commands import KeyInfo, some_of
+from relay.cluster.keys.key_shapes import is_plain_word
+from relay.cluster.keys.keyring import ID_DIGITS, digest_of, id_of
 from relay.errors import UserError
 from relay.gateway.keys_file import TOO_SHORT, parse_line, words_of
 

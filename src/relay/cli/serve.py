@@ -46,8 +46,8 @@ def serve(
         from relay.agent.agent import run_agent
         from relay.agent.preflight import check_api
         from relay.agent.serve_command import ServeCommand
+        from relay.cluster.joining.messages import Layout
         from relay.control.etcd.urls import parse_urls
-        from relay.control.joining.messages import Layout
         from relay.transport.tls import Credentials
 
         named = tuple(site.strip() for site in sites.split(",") if site and options.check_site(site.strip()))

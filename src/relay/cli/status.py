@@ -11,7 +11,7 @@ if TYPE_CHECKING:
     from rich.console import Console
     from rich.table import Table
 
-    from relay.control.plan import Why
+    from relay.cluster.plan import Why
     from relay.gateway.monitoring.status import Node, RingSummary, Status
     from relay.ring.messages import DraftLimit
 

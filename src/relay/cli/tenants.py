@@ -9,8 +9,8 @@ from typer import Argument, Option
 from relay.cli.admin import Cluster
 from relay.cli.groups import with_groups
 from relay.cli.tables import AsJson, json_text, table
-from relay.control.joining.key_commands import check_tenant
-from relay.control.joining.tenants import SetTenant, Tenant
+from relay.cluster.keys.key_commands import check_tenant
+from relay.cluster.keys.tenants import SetTenant, Tenant
 
 tenants = typer.Typer(no_args_is_help=True, help="Set and list tenants' weights and limits.")
 

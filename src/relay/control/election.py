@@ -14,11 +14,11 @@ from typing import Literal
 
 import structlog
 
+from relay.cluster.plan import Member, Plan, View
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Snapshot, last_changed_at, put, unchanged_since
 from relay.control.fingerprint import differences, workers_share
 from relay.control.membership import Membership
-from relay.control.plan import Member, Plan, View
 from relay.control.plan_memory import PlanMemory
 from relay.control.planner.planner import Planner
 from relay.control.stopwatch import Stopwatch

@@ -10,7 +10,7 @@ from importlib.metadata import version
 
 import msgspec
 
-from relay.control.protocols import EDITION
+from relay.cluster.protocols import EDITION
 from relay.grammar.states import RECOGNIZER_VERSION
 from relay.model.checkpoint import Checkpoint
 

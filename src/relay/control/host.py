@@ -8,9 +8,9 @@ from collections.abc import Container
 from functools import partial
 from typing import Protocol, Unpack
 
+from relay.cluster.protocols import EDITION
 from relay.control.etcd.client import Etcd
 from relay.control.etcd.endpoint import Endpoint
-from relay.control.protocols import EDITION
 from relay.errors import UserError
 from relay.transport.connection import Callbacks, Dialer, OnChange, OnFrame, Redialer, listen
 from relay.transport.datagrams import parity

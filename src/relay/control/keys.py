@@ -10,8 +10,8 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from relay.cluster.plan import Member, Peer, Plan, View
 from relay.control.etcd.bodies import Snapshot
-from relay.control.plan import Member, Peer, Plan, View
 
 ROOT = b"relay/"
 MEMBERS = ROOT + b"members/"

@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 import structlog
 
+from relay.cluster.plan import Member, Peer, Plan
 from relay.control import wire
 from relay.control.host import Host
-from relay.control.plan import Member, Peer, Plan
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import LinkReport, ProtocolError, Verdicts
 from relay.store.copies import Pages

@@ -12,13 +12,13 @@ from typing import Any
 import structlog
 from msgspec.structs import replace
 
+from relay.cluster.plan import Member, View
 from relay.control import keys
 from relay.control.etcd.bodies import Entry, EtcdError, Snapshot, last_changed_at, put
 from relay.control.etcd.client import RETRY_S
 from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.control.keys import Registration
-from relay.control.plan import Member, View
 from relay.errors import UserError
 from relay.placement.timing import Timing
 from relay.transport.backoff import Backoff

@@ -5,7 +5,7 @@ Every node does so, wherever the plan came from.
 
 from msgspec.structs import replace
 
-from relay.control.plan import MAX_VERSION, Plan, View
+from relay.cluster.plan import MAX_VERSION, Plan, View
 
 
 def flaw(plan: Plan, layers: int | None = None) -> str | None:

@@ -9,7 +9,7 @@ from collections.abc import Container, Iterator, Mapping
 
 from msgspec.structs import replace
 
-from relay.control.plan import Peer, Plan, View
+from relay.cluster.plan import Peer, Plan, View
 from relay.control.plan_checks import flaw
 from relay.control.planner.decision import MAX_CHANGED_RINGS
 

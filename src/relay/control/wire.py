@@ -7,8 +7,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from relay.control.plan import Peer, Plan
-from relay.control.protocols import SPOKEN, Protocols
+from relay.cluster.plan import Peer, Plan
+from relay.cluster.protocols import SPOKEN, Protocols
 from relay.control.row_compression import pack, unpack
 from relay.fields import Seconds, Text
 from relay.ring.messages import (

@@ -12,10 +12,10 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
-from relay.control.joining.client import OTHER_VERSION, is_other_version
-from relay.control.joining.keyring import Keyring, Offer
-from relay.control.joining.messages import ACCESS_HELD_S, Access
-from relay.control.protocols import PROTOCOLS_HEADER, SPOKEN
+from relay.cluster.joining.client import OTHER_VERSION, is_other_version
+from relay.cluster.joining.messages import ACCESS_HELD_S, Access
+from relay.cluster.keys.keyring import Keyring, Offer
+from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN
 from relay.gateway.accounts.limiter import Call, Ruling
 from relay.gateway.accounts.pages import Books
 from relay.transport.http_client import AsyncClient

@@ -8,7 +8,7 @@ import httpx
 import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
-from relay.control.joining.keyring import OPERATOR
+from relay.cluster.keys.keyring import OPERATOR
 from relay.gateway.access import AgentsWord
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import ADMIN_PREFIX, Problem

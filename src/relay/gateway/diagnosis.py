@@ -5,8 +5,8 @@ No I/O. The first cause found is the one told, so they are looked for in the ord
 
 from collections.abc import Sequence
 
+from relay.cluster.plan import Member, Plan, View
 from relay.control.fingerprint import differences
-from relay.control.plan import Member, Plan, View
 from relay.control.planner.decision import eligible_workers
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import shortfall

@@ -14,10 +14,10 @@ from typing import Protocol
 import structlog
 from msgspec.structs import replace
 
+from relay.cluster.protocols import SPOKEN
+from relay.cluster.roster import FRONT_SUFFIX, machine_of
 from relay.control.fingerprint import differences
 from relay.control.host import Host
-from relay.control.joining.roster import FRONT_SUFFIX, machine_of
-from relay.control.protocols import SPOKEN
 from relay.gateway.channel import FROM_FRONT, Backlog, Channel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES, StreamError

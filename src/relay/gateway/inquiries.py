@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import NamedTuple
 
-from relay.control.plan import Peer
+from relay.cluster.plan import Peer
 from relay.placement.inquiry import ASK_AGAIN_S, Inquiry
 from relay.placement.ring import Ring
 from relay.ring.messages import Cached, Job, Lookup

@@ -5,8 +5,8 @@ import asyncio
 import structlog
 from prometheus_client import CollectorRegistry, Gauge
 
-from relay.control.joining.key_commands import MAX_NAMED
-from relay.control.joining.keyring import Shard, id_of
+from relay.cluster.keys.key_commands import MAX_NAMED
+from relay.cluster.keys.keyring import Shard, id_of
 from relay.gateway.keys import ApiKeys, is_exposed
 
 LOOK_EVERY_S = 0.25

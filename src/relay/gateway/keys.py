@@ -9,8 +9,8 @@ from collections.abc import Iterable, Sequence
 
 import structlog
 
-from relay.control.joining.key_shapes import MIN_KEY_CHARS, why_no_key
-from relay.control.joining.keyring import OPERATOR, Issue, Keyring, digest_of, id_of
+from relay.cluster.keys.key_shapes import MIN_KEY_CHARS, why_no_key
+from relay.cluster.keys.keyring import OPERATOR, Issue, Keyring, digest_of, id_of
 from relay.gateway.access import AgentsWord
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX

@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from relay.control.joining.key_commands import some_of
-from relay.control.joining.key_shapes import (
+from relay.cluster.keys.key_commands import some_of
+from relay.cluster.keys.key_shapes import (
     KEY_SECOND,
     MIN_KEY_CHARS,
     is_generated,
@@ -23,7 +23,7 @@ from relay.control.joining.key_shapes import (
     may_be_swapped,
     why_no_key,
 )
-from relay.control.joining.keyring import MAX_KEYS, digest_of, id_of, is_tenant
+from relay.cluster.keys.keyring import MAX_KEYS, digest_of, id_of, is_tenant
 from relay.errors import UserError
 
 LOOK_EVERY_S = 0.2

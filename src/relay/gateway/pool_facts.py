@@ -12,8 +12,8 @@ import msgspec
 from msgspec import Struct
 
 from relay.backend.interface import pages_for
+from relay.cluster.joining.replica import Replica
 from relay.control.fingerprint import with_arithmetic, workers_share
-from relay.control.joining.replica import Replica
 from relay.control.planner.footprint import footprint_of
 from relay.control.planner.settings import MOST_PAGES, Settings
 from relay.errors import UserError

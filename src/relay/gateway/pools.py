@@ -11,11 +11,11 @@ from pathlib import Path
 
 import structlog
 
+from relay.cluster.cells import Shape
+from relay.cluster.joining.replica import Replica
+from relay.cluster.plan import LEAST_HORIZON, Member, Peer
 from relay.control.host import RealHost
-from relay.control.joining.cells import Shape
-from relay.control.joining.replica import Replica
 from relay.control.orders import CANNOT_OPEN, OrdersFile, PoolOrder
-from relay.control.plan import LEAST_HORIZON, Member, Peer
 from relay.errors import UserError, first_of
 from relay.gateway.fronts import Desk, Fronts
 from relay.gateway.monitoring.ring_metrics import RingMetrics

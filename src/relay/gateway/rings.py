@@ -6,13 +6,13 @@ from contextlib import asynccontextmanager
 
 import structlog
 
+from relay.cluster.plan import MAX_IDLE_RINGS, Member, Peer, View
 from relay.control import wire
 from relay.control.election import Candidacy, dissent, run_planner
 from relay.control.host import Host
 from relay.control.keys import drain_key
 from relay.control.links import Links
 from relay.control.membership import Membership
-from relay.control.plan import MAX_IDLE_RINGS, Member, Peer, View
 from relay.control.plan_checks import flaw
 from relay.control.planner.forming import why_no_new_ring
 from relay.control.planner.planner import Planner

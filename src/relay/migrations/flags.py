@@ -8,11 +8,11 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
+from relay.cluster.catalog import Catalog, Phase
+from relay.cluster.joining.replica import Replica
+from relay.cluster.settings import DEFAULTS, LONG_AGO, Settings
 from relay.control.changes import precedence
 from relay.control.changes.recipes import note_recipe, recipe_for, recipe_of
-from relay.control.joining.catalog import Catalog, Phase
-from relay.control.joining.replica import Replica
-from relay.control.joining.settings import DEFAULTS, LONG_AGO, Settings
 from relay.migrations.names import LAST_SPEC
 
 Flags = Mapping[str, Any]

@@ -14,10 +14,10 @@ from pathlib import Path
 
 import msgspec
 
-from relay.control.joining.checked_files import read_checked, with_checksum
-from relay.control.joining.key_commands import some_of
-from relay.control.joining.keyring import SHARD_GLOB, Issue, Keyring, id_of
-from relay.control.joining.roster import Roster
+from relay.cluster.checked_files import read_checked, with_checksum
+from relay.cluster.keys.key_commands import some_of
+from relay.cluster.keys.keyring import SHARD_GLOB, Issue, Keyring, id_of
+from relay.cluster.roster import Roster
 from relay.migrations.names import KEY_RECORDS, KEYS_FILE
 from relay.migrations.roster import ROSTER_FILE, add_to_roster
 from relay.migrations.stored_keys import OldFile, StoredKeys, StoredShard, old_lines

@@ -6,11 +6,11 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.checked_files import read_checked, with_checksum
-from relay.control.joining.replica import Replica
-from relay.control.joining.roster import EtcdChoice, Roster
-from relay.control.joining.settings import DEFAULTS, Settings, choice_of
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.checked_files import read_checked, with_checksum
+from relay.cluster.joining.replica import Replica
+from relay.cluster.roster import EtcdChoice, Roster
+from relay.cluster.settings import DEFAULTS, Settings, choice_of
 from relay.migrations.names import LAST_SPEC
 from relay.model.checkpoint import CheckpointError, open_checkpoint
 from relay.system.disk import FETCHED, write_whole

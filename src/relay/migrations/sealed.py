@@ -6,11 +6,11 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.keyring import Keyring
-from relay.control.joining.messages import ROSTER, Sealed
-from relay.control.joining.roster import Roster
-from relay.control.joining.sealing import Opened, decrypt
+from relay.cluster.catalog import Catalog
+from relay.cluster.joining.messages import ROSTER, Sealed
+from relay.cluster.joining.sealing import Opened, decrypt
+from relay.cluster.keys.keyring import Keyring
+from relay.cluster.roster import Roster
 from relay.migrations.stored_keys import StoredKeys, StoredShard
 
 

@@ -10,10 +10,10 @@ from collections import defaultdict
 
 from msgspec import Struct
 
-from relay.control.joining.key_lists import KeyList, KeyLists
-from relay.control.joining.key_shapes import why_no_key
-from relay.control.joining.keyring import SHARD_DIGITS, Issue, Keyring, Shard, digest_of, id_of
-from relay.control.joining.tenants import Settings
+from relay.cluster.keys.key_lists import KeyList, KeyLists
+from relay.cluster.keys.key_shapes import why_no_key
+from relay.cluster.keys.keyring import SHARD_DIGITS, Issue, Keyring, Shard, digest_of, id_of
+from relay.cluster.keys.tenants import Settings
 
 REVISIONS_A_GENERATION = 10**6
 

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.control.plan import Plan, StageSpec
+from relay.cluster.plan import Plan, StageSpec
 from relay.ring.messages import Load, RingStatus
 from relay.speculation.row_weight import NEAR_SLOTS
 from relay.store.copies import Backup

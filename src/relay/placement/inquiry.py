@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from typing import Literal
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.control.plan import Peer
+from relay.cluster.plan import Peer
 from relay.placement.affinity import opening_tokens, ranked
 from relay.placement.ring import Ring
 from relay.placement.router import PREFILL_WEIGHT

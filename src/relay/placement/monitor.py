@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
-from relay.control.plan import Peer, Plan, Suspicion, View
+from relay.cluster.plan import Peer, Plan, Suspicion, View
 from relay.placement.backups import inherited
 from relay.placement.pings import Contact, detour_s, lateness_s
 from relay.placement.ring import Ring

@@ -4,7 +4,7 @@ import math
 from collections import deque
 from collections.abc import Iterable, Mapping
 
-from relay.control.plan import Peer
+from relay.cluster.plan import Peer
 from relay.placement.timing import Timing
 
 LEAST_DETOUR_S = 0.1  # A path that is slow by less is left alone, however short the trip.

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from relay.control.plan import Peer
+from relay.cluster.plan import Peer
 from relay.fields import MAX_SECONDS
 from relay.placement.record import Placement, Record
 from relay.placement.ring import Lane, Ring

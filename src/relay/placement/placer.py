@@ -13,7 +13,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.control.plan import Peer, Plan
+from relay.cluster.plan import Peer, Plan
 from relay.placement.admission import Openings, Queues, best_of, is_being_prefilled, lane_for
 from relay.placement.deadlines import Deadlines
 from relay.placement.inquiry import may_soon_serve

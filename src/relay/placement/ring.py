@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Literal, get_args
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.control.plan import Plan
+from relay.cluster.plan import Plan
 from relay.placement.backups import is_filled
 from relay.placement.router import Candidate
 from relay.placement.states import POLICIES, TRANSITIONS, Purpose, Seen, State

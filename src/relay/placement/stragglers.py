@@ -10,7 +10,7 @@ slow path, which its neighbours report.
 from collections import defaultdict, deque
 from collections.abc import Sequence
 
-from relay.control.plan import Plan
+from relay.cluster.plan import Plan
 from relay.placement.pings import LEAST_DETOUR_S
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Load, RingStatus

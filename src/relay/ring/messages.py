@@ -5,7 +5,7 @@ A `Batch` carries windows from stage to stage, and `Verdicts` close the ring. A 
 `relay.speculation.windows`, and the wire format is in `relay.control.wire`.
 
 Types and ranges are checked as a frame is decoded. The receiver checks the rest, in `checks`.
-Whatever decides a token forbids unknown fields: see `relay.control.protocols`.
+Whatever decides a token forbids unknown fields: see `relay.cluster.protocols`.
 """
 
 from typing import Annotated, Literal

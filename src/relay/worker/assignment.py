@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
-from relay.control.plan import Member, Peer, Plan, StageSpec
+from relay.cluster.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.footprint import Footprint
 from relay.placement.timing import Timing
 from relay.store.outlets import Prices

@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
+from relay.cluster.plan import Member, Peer
 from relay.control import wire
 from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.control.links import HEARTBEAT, is_dead
-from relay.control.plan import Member, Peer
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Batch, ProtocolError, Submit
 from relay.store.copies import Pages

@@ -6,7 +6,7 @@ serving, or that etcd is down, says nothing of the streams that have begun.
 
 from dataclasses import dataclass
 
-from relay.control.plan import Plan
+from relay.cluster.plan import Plan
 from relay.control.stopwatch import Stopwatch
 from relay.placement.timing import Timing
 

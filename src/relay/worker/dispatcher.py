@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from relay.backend.footprint import slot_bytes
 from relay.backend.interface import PAGE_SLOTS
+from relay.cluster.plan import MAX_VERSION_LEAP, Member, Peer, Plan, Suspicion, View
 from relay.control import wire
 from relay.control.host import Host
 from relay.control.links import Links
-from relay.control.plan import MAX_VERSION_LEAP, Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Respond

@@ -3,7 +3,7 @@
 It only reports. Whether that is a death, a broken link or an outage is for the planner to say.
 """
 
-from relay.control.plan import Peer, Suspicion
+from relay.cluster.plan import Peer, Suspicion
 from relay.placement.timing import HeartbeatTimer, Timing
 
 # The previous stage also sends heartbeats on a second connection, since one connection may stall by itself.

@@ -10,7 +10,7 @@ from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 from functools import partial
 
-from relay.control.plan import Peer
+from relay.cluster.plan import Peer
 from relay.placement.pings import LEAST_DETOUR_S, LONGEST_ROUND_TRIP_S
 
 PING_EVERY_S = 0.25

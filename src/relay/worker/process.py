@@ -20,12 +20,12 @@ from relay import backend
 from relay.backend import weight_cache
 from relay.backend.cores import cores
 from relay.backend.layers import set_threads
+from relay.cluster.joining.replica import open_replica
+from relay.cluster.plan import Member, Peer
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
-from relay.control.joining.replica import open_replica
 from relay.control.membership import Membership
 from relay.control.orders import STAY, OrdersFile
-from relay.control.plan import Member, Peer
 from relay.control.planner.footprint import footprint_of
 from relay.grammar.constraint import Clocks, Constraints
 from relay.grammar.lark.pool import GrammarPool

@@ -6,11 +6,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 
+from relay.cluster.plan import MAX_SITES, Member, Peer
 from relay.control import wire
 from relay.control.host import Host
 from relay.control.links import Links
 from relay.control.membership import Membership
-from relay.control.plan import MAX_SITES, Member, Peer
 from relay.transport.backoff import Backoff
 
 # Workers start together and keep each other busy, so where pings are quick we take the least of many.

@@ -12,15 +12,15 @@ from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast
 
 from relay.agent.steward import STALE_S
+from relay.cluster.duties import DutyTable
+from relay.cluster.joining.messages import Duties
+from relay.cluster.plan import Member, Peer
+from relay.cluster.roster import GATEWAY_SUFFIX, Roster, site_of
 from relay.control import keys
 from relay.control.changes.sight import Sight
 from relay.control.changes.steps import Steps
 from relay.control.etcd.bodies import EtcdError
-from relay.control.joining.duties import DutyTable
-from relay.control.joining.messages import Duties
-from relay.control.joining.roster import GATEWAY_SUFFIX, Roster, site_of
 from relay.control.orders import Orders, PoolOrder
-from relay.control.plan import Member, Peer
 from relay.control.planner.settings import Settings
 from relay.gateway.cores import Cores
 from relay.gateway.fronts import Fronts

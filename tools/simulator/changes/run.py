@@ -16,8 +16,8 @@ from typing import NamedTuple
 import structlog
 
 from relay.backend.interface import Sampling
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.roster import GATEWAY_SUFFIX, Gateway, Roster
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.roster import GATEWAY_SUFFIX, Gateway, Roster
 from relay.control.planner.settings import Settings
 from relay.gateway.interface import StreamError
 from relay.ring.messages import Job

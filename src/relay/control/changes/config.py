@@ -7,8 +7,8 @@ from typing import Annotated, Any
 import typer
 from msgspec import Struct
 
+from relay.cluster.settings import check_timeouts
 from relay.control.changes.commands import ModelName, PoolInfo
-from relay.control.joining.settings import check_timeouts
 from relay.errors import UserError
 from relay.fields import MAX_STAGES
 from relay.options import LiveOptions, MostRings, ServingOptions, check_site, listed

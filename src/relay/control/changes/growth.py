@@ -3,10 +3,9 @@
 from collections.abc import Iterable, Mapping, Sequence, Set
 from functools import reduce
 
-from relay.control.changes.sight import Sight
-from relay.control.joining.catalog import Catalog, Phase, suffix_of
-from relay.control.joining.cell_gateways import share_out
-from relay.control.joining.cells import (
+from relay.cluster.catalog import Catalog, Phase, suffix_of
+from relay.cluster.cell_gateways import share_out
+from relay.cluster.cells import (
     CELL_RINGS,
     Members,
     Shape,
@@ -17,8 +16,9 @@ from relay.control.joining.cells import (
     share_surplus,
     within_quota,
 )
-from relay.control.joining.roster import Roster, machine_of
-from relay.control.plan import View
+from relay.cluster.plan import View
+from relay.cluster.roster import Roster, machine_of
+from relay.control.changes.sight import Sight
 
 
 def admission(roster: Roster, machine: str, shape: Shape, newcomers: Sequence[str]) -> Catalog:

@@ -10,10 +10,10 @@ knows of. So it never outranks a command that it has missed, however cut off it 
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
+from relay.cluster.catalog import Catalog, Phase, Pool, give_same_tokens
+from relay.cluster.settings import DEFAULTS, MOST, Settings, check_timeouts, choice_of, noting
 from relay.control.changes.config import OF_POOL
 from relay.control.changes.recipes import recipe_of
-from relay.control.joining.catalog import Catalog, Phase, Pool, give_same_tokens
-from relay.control.joining.settings import DEFAULTS, MOST, Settings, check_timeouts, choice_of, noting
 from relay.options import LiveOptions, ServingOptions
 
 # These belong to one model. Whatever chooses a model sets them all.

@@ -13,11 +13,11 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from relay.cluster.catalog import Catalog
+from relay.cluster.joining.messages import Layout
+from relay.cluster.joining.replica import Replica
+from relay.cluster.settings import Settings, noting
 from relay.control.changes.config import OF_CLUSTER, OF_LAYOUT
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.messages import Layout
-from relay.control.joining.replica import Replica
-from relay.control.joining.settings import Settings, noting
 from relay.options import ServingOptions
 
 

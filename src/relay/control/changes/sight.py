@@ -4,10 +4,10 @@ from collections.abc import Collection, Mapping, Set
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.cells import Shape
-from relay.control.joining.roster import machine_of
-from relay.control.plan import Member, Plan, View
+from relay.cluster.catalog import Catalog
+from relay.cluster.cells import Shape
+from relay.cluster.plan import Member, Plan, View
+from relay.cluster.roster import machine_of
 from relay.control.planner.settings import Settings
 
 

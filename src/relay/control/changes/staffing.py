@@ -9,11 +9,11 @@ from enum import IntEnum
 from itertools import chain
 from typing import NamedTuple
 
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.cells import CELL_RINGS
+from relay.cluster.plan import Member
 from relay.control.changes.growth import bequest
 from relay.control.changes.sight import Sight
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.joining.cells import CELL_RINGS
-from relay.control.plan import Member
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import affordable_pages, fitting_order, offered_bytes, shortfall, split
 

@@ -16,6 +16,8 @@ long things have lasted. So any gateway can take over at any moment, and two tha
 from collections import defaultdict
 from typing import Literal, NamedTuple
 
+from relay.cluster.catalog import Catalog, Phase, Pool
+from relay.cluster.plan import Member
 from relay.control.changes.growth import bequest, opening
 from relay.control.changes.sight import Sight
 from relay.control.changes.staffing import (
@@ -27,8 +29,6 @@ from relay.control.changes.staffing import (
     release,
     staff,
 )
-from relay.control.joining.catalog import Catalog, Phase, Pool
-from relay.control.plan import Member
 from relay.control.stopwatch import Stopwatch
 
 Condition = Literal[

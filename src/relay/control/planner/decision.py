@@ -8,7 +8,7 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Plan, View, twin_of
+from relay.cluster.plan import Member, Plan, View, twin_of
 from relay.control.planner.geography import Geography, geography_of
 from relay.control.planner.liveness import Liveness
 from relay.control.planner.settings import Settings

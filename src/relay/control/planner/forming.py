@@ -8,7 +8,7 @@ from statistics import harmonic_mean
 
 from msgspec import structs
 
-from relay.control.plan import Member, Plan, View
+from relay.cluster.plan import Member, Plan, View
 from relay.control.planner.decision import Decision, eligible_workers
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import (

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import combinations, pairwise, permutations
 
-from relay.control.plan import Member
+from relay.cluster.plan import Member
 
 UNMEASURED_MS = 1000.0
 CLEARLY_SHORTER = 0.92

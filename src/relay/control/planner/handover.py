@@ -17,7 +17,7 @@ from collections.abc import Container, Iterator
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.control.plan import Member, Peer, Plan, StageSpec
+from relay.cluster.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.repair import has_failed_to_load, is_broken, is_ready, replacement, with_worker
 from relay.control.planner.sizing import ABOUT_AS_LARGE, affordable_pages, lacks_grammars, spec_for

@@ -8,7 +8,7 @@ import math
 from collections.abc import Iterator, Set
 from typing import NamedTuple
 
-from relay.control.plan import Peer, Plan, Suspicion, View, Why
+from relay.cluster.plan import Peer, Plan, Suspicion, View, Why
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
 from relay.placement.states import State

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from relay.control.plan import Member, Peer, Plan, Suspicion, View, Why
+from relay.cluster.plan import Member, Peer, Plan, Suspicion, View, Why
 from relay.control.planner.hindsight import Hindsight
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation

@@ -5,7 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from relay.control.plan import Plan, View
+from relay.cluster.plan import Plan, View
 from relay.control.plan_checks import PlanAudit
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring

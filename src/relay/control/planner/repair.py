@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Plan, Replaced, StageSpec
+from relay.cluster.plan import Member, Plan, Replaced, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import split_again
 from relay.control.planner.sizing import (

@@ -1,6 +1,6 @@
 """Lets the planner skip a decision while every ring is sound and nothing has changed."""
 
-from relay.control.plan import View
+from relay.cluster.plan import View
 from relay.placement.monitor import Observation
 
 # Some changes wait for a time that began with the last change, and none may be later than this share of that.

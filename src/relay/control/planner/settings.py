@@ -3,9 +3,9 @@
 from dataclasses import dataclass, field, fields
 from functools import cached_property
 
-from relay.control.plan import LEAST_HORIZON
+from relay.cluster.plan import LEAST_HORIZON
+from relay.cluster.protocols import SPOKEN, Protocols
 from relay.control.planner.footprint import LEAST_PAGES, Footprint
-from relay.control.protocols import SPOKEN, Protocols
 from relay.placement.timing import Timing
 
 # 67 million tokens, which only a tiny model fits. A larger table of pages would stall a step as it grew.

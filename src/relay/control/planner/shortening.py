@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Plan
+from relay.cluster.plan import Member, Plan
 from relay.control.planner.decision import Decision
 from relay.control.planner.handover import is_as_large, is_settled, lacks_a_worker
 from relay.control.planner.sizing import CLEARLY_SLOWER

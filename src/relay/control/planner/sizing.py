@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import astuple
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.control.plan import Member, StageSpec
+from relay.cluster.plan import Member, StageSpec
 from relay.control.planner.footprint import ROOMY_CAPACITY_PAGES
 from relay.control.planner.settings import Settings
 from relay.ring.messages import Cost

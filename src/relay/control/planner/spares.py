@@ -5,7 +5,7 @@ from itertools import product
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Peer, Plan, StageSpec
+from relay.cluster.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.repair import replacement
 from relay.control.planner.sizing import affordable_pages

@@ -10,7 +10,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Plan, StageSpec, twin_of
+from relay.cluster.plan import Member, Plan, StageSpec, twin_of
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import AWAIT_SITES_S
 from relay.control.planner.handover import is_as_large, is_settled

@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from relay.control.joining.roster import Roster, site_of
+from relay.cluster.roster import Roster, site_of
 
 COPIES = 3
 

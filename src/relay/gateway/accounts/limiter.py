@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from relay.control.joining.tenants import Tenant
+from relay.cluster.keys.tenants import Tenant
 
 BURST_S = 10.0  # A tenant saves up this long's tokens at most.
 MINUTES_SHARE = 1.05  # A request starts only if it and the last minute are within so many times the limit.

@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
-from relay.control.joining.tenants import Tenant
+from relay.cluster.keys.tenants import Tenant
 from relay.gateway.accounts.limiter import FORGET_S, Call, Denial, Limiter, Load, Ruling, Use
 from relay.gateway.errors import ApiError, bad_field
 from relay.gateway.protocol.messages import Start

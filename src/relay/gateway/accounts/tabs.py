@@ -15,8 +15,8 @@ from typing import NamedTuple
 import structlog
 from msgspec.structs import replace
 
-from relay.control.joining.roster import machine_of
-from relay.control.joining.tenants import Tenant
+from relay.cluster.keys.tenants import Tenant
+from relay.cluster.roster import machine_of
 from relay.gateway.accounts.book import RETRY_S, Book
 from relay.gateway.accounts.records import Part, RequestRecord
 from relay.gateway.accounts.spans import Spans, open_spans

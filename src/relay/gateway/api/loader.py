@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
 
-from relay.control.joining.replica import Replica
+from relay.cluster.joining.replica import Replica
 from relay.gateway.api.preprocessor import Preprocessor
 from relay.gateway.api.routes import open_preprocessor
 from relay.gateway.api.served_model import ServedModel

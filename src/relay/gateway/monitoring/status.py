@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, Literal
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from relay.control.plan import Member, Peer, Plan, Replaced, Suspicion, View
+from relay.cluster.plan import Member, Peer, Plan, Replaced, Suspicion, View
 from relay.gateway.monitoring.links import LinkSummary, list_links
 from relay.placement.states import POLICIES, State
 from relay.ring.messages import RingStatus

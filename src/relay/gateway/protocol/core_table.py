@@ -9,9 +9,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from relay.cluster.protocols import SPOKEN
 from relay.control.fingerprint import differences
 from relay.control.orders import PoolOrder
-from relay.control.protocols import SPOKEN
 from relay.gateway.protocol.messages import Standing
 from relay.options import ApiOptions, ServingOptions
 from relay.placement.pool_load import PoolLoad

@@ -11,7 +11,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from relay.backend.interface import Logprobs
-from relay.control.protocols import SPOKEN, Protocols
+from relay.cluster.protocols import SPOKEN, Protocols
 from relay.fields import Count, Id, Seconds, Text, Tokens
 from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.grants import Grant

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.roster import machine_of
+from relay.cluster.roster import machine_of
 from relay.errors import UserError
 from relay.system.disk import adopt
 from relay.system.processes import (

@@ -31,8 +31,8 @@ from relay.agent.network import Listeners
 from relay.agent.preflight import check_api, check_serving
 from relay.agent.serve_command import ServeCommand
 from relay.agent.state_folder import TOPOLOGY, StateFolder
-from relay.control.joining.messages import Layout
-from relay.control.joining.roster import Roster
+from relay.cluster.joining.messages import Layout
+from relay.cluster.roster import Roster
 from relay.errors import UserError, first_of
 from relay.migrations.folder import locked
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint

@@ -17,9 +17,9 @@ from typing import Annotated
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
-from relay.control.joining.key_lists import KeyLists
-from relay.control.joining.merging import canonical
-from relay.control.joining.tenants import Settings, Tenant, merge_settings
+from relay.cluster.keys.key_lists import KeyLists
+from relay.cluster.keys.tenants import Settings, Tenant, merge_settings
+from relay.cluster.merging import canonical
 
 OPERATOR = "operator"  # The tenant that may read /status and /metrics.
 MAX_KEYS = 200_000  # In use at once. Revoked ones do not count, so there is always a way back under it.

@@ -7,8 +7,8 @@ The choice is recorded and amended, since a hash would move several for each tha
 from collections import Counter
 from collections.abc import Collection, Mapping, Set
 
-from relay.control.joining.catalog import suffix_of
-from relay.control.joining.roster import Roster, site_of
+from relay.cluster.catalog import suffix_of
+from relay.cluster.roster import Roster, site_of
 
 LEAST_GATEWAYS = 2
 MOST_AMENDMENTS = 3  # For each gateway and cell. No case is known that needs so many.

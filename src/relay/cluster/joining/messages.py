@@ -8,12 +8,12 @@ import msgspec
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
-from relay.control.joining.catalog import TOKENS_DIGITS, PoolId, SpecId
-from relay.control.joining.catching_up import Standing
-from relay.control.joining.keyring import SHARD_DIGITS, Offer
-from relay.control.joining.manifest import File
-from relay.control.joining.roster import Roster
-from relay.control.protocols import EDITION, UNSTATED, Protocols
+from relay.cluster.catalog import TOKENS_DIGITS, PoolId, SpecId
+from relay.cluster.catching_up import Standing
+from relay.cluster.joining.manifest import File
+from relay.cluster.keys.keyring import SHARD_DIGITS, Offer
+from relay.cluster.protocols import EDITION, UNSTATED, Protocols
+from relay.cluster.roster import Roster
 from relay.options import SITE_PATTERN, LiveOptions, ServingOptions
 from relay.system.disk import NAME_PATTERN
 from relay.transport.tls import Role

@@ -11,9 +11,9 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from relay.control.joining.messages import ClusterSpec
-from relay.control.joining.roster import Roster, site_of
-from relay.control.plan import View
+from relay.cluster.joining.messages import ClusterSpec
+from relay.cluster.plan import View
+from relay.cluster.roster import Roster, site_of
 
 CELL_RINGS = 24
 MOST_FLAT_RINGS = 35  # `--rings` up to this makes one pool.

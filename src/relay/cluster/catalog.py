@@ -15,8 +15,8 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from relay.control.joining.merging import greatest
-from relay.control.joining.settings import Settings, noting
+from relay.cluster.merging import greatest
+from relay.cluster.settings import Settings, noting
 
 POOL_PATTERN = r"[0-9a-z.]{1,32}"
 PoolId = Annotated[str, Meta(pattern=rf"\A{POOL_PATTERN}\Z")]

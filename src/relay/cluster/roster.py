@@ -14,8 +14,8 @@ from itertools import chain
 from msgspec import Struct
 from msgspec.structs import replace
 
-from relay.control.joining.catalog import Catalog
-from relay.control.joining.merging import canonical, greatest
+from relay.cluster.catalog import Catalog
+from relay.cluster.merging import canonical, greatest
 
 GATEWAY_SUFFIX, FRONT_SUFFIX = "-gateway", "-front"
 

@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 
 from msgspec import Struct
 
-from relay.control.joining.keyring import (
+from relay.cluster.keys.keyring import (
     ID_DIGITS,
     MAX_KEYS,
     MAX_TENANT_CHARS,
@@ -19,8 +19,8 @@ from relay.control.joining.keyring import (
     id_of,
     is_tenant,
 )
-from relay.control.joining.roster import next_stamp
-from relay.control.joining.tenants import SetTenant, Settings, Tenant
+from relay.cluster.keys.tenants import SetTenant, Settings, Tenant
+from relay.cluster.roster import next_stamp
 from relay.errors import UserError
 
 MAX_NOTE_CHARS = 200

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec import Struct
 
-from relay.control.joining.merging import canonical
+from relay.cluster.merging import canonical
 
 CHECKSUM = "checksum"
 CHECKSUM_DIGITS = 16

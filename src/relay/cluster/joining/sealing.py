@@ -16,10 +16,10 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
-from relay.control.joining.keyring import HASH_BYTES, SHARDS_A_MESSAGE, Keyring
-from relay.control.joining.merging import canonical
-from relay.control.joining.messages import ROSTER, Sealed
-from relay.control.joining.roster import Roster
+from relay.cluster.joining.messages import ROSTER, Sealed
+from relay.cluster.keys.keyring import HASH_BYTES, SHARDS_A_MESSAGE, Keyring
+from relay.cluster.merging import canonical
+from relay.cluster.roster import Roster
 
 NONCE_BYTES = 12
 # Any holder of a token can add machines, and must not make this too large to hand back.

@@ -22,9 +22,9 @@ import msgspec
 import structlog
 from msgspec import Struct
 
-from relay.control.joining.client import NoAnswerError, NotFoundError, Registrars, first_to_answer
-from relay.control.joining.manifest import File, Piece, Progress
-from relay.control.joining.messages import ClusterSpec
+from relay.cluster.joining.client import NoAnswerError, NotFoundError, Registrars, first_to_answer
+from relay.cluster.joining.manifest import File, Piece, Progress
+from relay.cluster.joining.messages import ClusterSpec
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.model.gguf_file import supplement_of

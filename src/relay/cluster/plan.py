@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 from msgspec.structs import astuple
 
-from relay.control.protocols import SPOKEN, Protocols
+from relay.cluster.protocols import SPOKEN, Protocols
 from relay.fields import MAX_STAGES, Count, Id, Name, Seconds, Text
 from relay.ring.messages import Cost
 

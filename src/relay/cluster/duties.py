@@ -3,10 +3,10 @@
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 
-from relay.control.joining.catalog import Phase
-from relay.control.joining.cell_gateways import gateways_of
-from relay.control.joining.messages import Duties, PoolDuty, SpecSource
-from relay.control.joining.roster import Roster
+from relay.cluster.catalog import Phase
+from relay.cluster.cell_gateways import gateways_of
+from relay.cluster.joining.messages import Duties, PoolDuty, SpecSource
+from relay.cluster.roster import Roster
 
 
 class DutyTable:

@@ -10,7 +10,7 @@ from dataclasses import asdict
 
 from msgspec import Struct, field
 
-from relay.control.joining.merging import Stamped, greatest
+from relay.cluster.merging import Stamped, greatest
 from relay.errors import UserError
 from relay.options import LiveOptions
 

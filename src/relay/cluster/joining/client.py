@@ -13,8 +13,8 @@ from typing import TypeVar
 import httpx
 import msgspec
 
-from relay.control.joining.messages import News
-from relay.control.protocols import PROTOCOLS_HEADER, SPOKEN, Protocols
+from relay.cluster.joining.messages import News
+from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN, Protocols
 from relay.errors import UserError
 from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials

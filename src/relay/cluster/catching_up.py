@@ -11,7 +11,7 @@ another, from a worker or a token, is behind again until it has had that one's w
 
 from msgspec import Struct
 
-from relay.control.joining.roster import Roster
+from relay.cluster.roster import Roster
 
 LISTEN_ROUNDS = 4  # Of gossip. Every machine that is up calls at least twice in this time.
 PATIENCE_ROUNDS = 11  # For a worker on the roster. It may be gone for good, which must need no operator.

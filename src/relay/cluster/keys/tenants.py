@@ -9,7 +9,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from relay.control.joining.merging import Stamped, greatest
+from relay.cluster.merging import Stamped, greatest
 from relay.errors import UserError
 
 MIN_WEIGHT, MAX_WEIGHT = 0.001, 1000
