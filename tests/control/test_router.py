@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.placement.affinity import ranked
-from relay.placement.ring import Ring
+from relay.placement.record import Ring
 from relay.placement.router import Candidate, Route
 from relay.placement.timing import Timing
 from relay.ring.messages import Cost, Job, Load, RingStatus

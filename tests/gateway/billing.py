@@ -27,7 +27,7 @@ from relay.gateway.interface import Progress
 from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.messages import Report
 from relay.migrations.accounts.totals import ImportedUsage
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from tests.support.toy import TOY
 
 PATH = "/v1/completions"

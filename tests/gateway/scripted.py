@@ -22,7 +22,7 @@ from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.gateway.monitoring.shared_counts import SharedCounts
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 
 END = 0  # The toy's end-of-text.
 

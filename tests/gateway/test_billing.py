@@ -9,7 +9,7 @@ import pytest
 from relay.gateway.accounts.database import Database
 from relay.gateway.accounts.totals import LINE, Counts, day_of
 from relay.gateway.errors import ApiError
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from tests.gateway.billed import bill as bill
 from tests.gateway.billing import model, pages_for, usage
 from tests.gateway.scripted import ScriptedGateway

@@ -7,7 +7,7 @@ import pytest
 
 from relay.client import SILENCE_S, Client, RelayError
 from relay.gateway.errors import bad_field, error_for
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.placement.timing import Timing
 from tests.gateway.readings import connect
 

@@ -12,8 +12,9 @@ from relay.backend.interface import Sampling
 from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
-from relay.placement.record import Record, Terms
+from relay.placement.record import Record
 from relay.placement.router import Route
+from relay.placement.terms import Terms
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Admission, Commit, Commits, Cost, Job, Queued, Submit
 

@@ -6,8 +6,7 @@ from relay.backend.interface import Sampling
 from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.placement.isolation import Isolation
 from relay.placement.placements import Placements
-from relay.placement.record import Record
-from relay.placement.ring import Ring
+from relay.placement.record import Record, Ring
 from relay.placement.timing import Timing
 from relay.ring.messages import Commit, Cost, Job
 

@@ -2,7 +2,7 @@
 
 from random import Random
 
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from tests.simulator.load import cluster, ended_after_s, job
 from tools.simulator import Simulation
 from tools.simulator.client import Stream

@@ -4,7 +4,7 @@ from itertools import pairwise
 from random import Random
 
 from relay.backend.interface import Sampling
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import Profile

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.gateway.api.writers import KEEP_ALIVE_S
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job, RingStatus
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import Profile

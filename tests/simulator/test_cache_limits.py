@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.control.keys import drain_key
 from relay.placement.placer import MAX_RECORDS
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job
 from relay.testbed.profile import Profile
 from tools.simulator import Simulation

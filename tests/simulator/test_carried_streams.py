@@ -7,7 +7,7 @@ from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.control.membership import LEASE_S
 from relay.gateway.protocol.errands import HeldStream
 from relay.gateway.protocol.grants import Grant
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job
 from relay.testbed.profile import Profile
 from relay.worker.watchdog import Activity

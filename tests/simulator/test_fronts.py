@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from relay.backend.interface import Sampling
 from relay.control.membership import LEASE_S
 from relay.gateway.errors import ApiError
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from tools.simulator import Simulation

@@ -22,7 +22,7 @@ from relay.grammar.lark.grammars import (
 )
 from relay.grammar.spec import Grammar
 from relay.grammar.states import DeadEnd
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.traffic.schemas import draw_lenient_schema, draw_schema

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job
 from tests.simulator.fragile import FATAL_POSITION, FATAL_SEED, crash_and_restart, fragile_cluster
 from tests.simulator.stories import assert_exact_and_freed

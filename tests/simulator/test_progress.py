@@ -2,7 +2,7 @@
 
 import pytest
 
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.testbed.profile import Profile
 from tests.simulator.chats import chats, cluster, longest_wait_s, submit
 from tools.simulator import Simulation

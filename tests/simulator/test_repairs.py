@@ -7,7 +7,7 @@ import pytest
 
 from relay.errors import UserError
 from relay.gateway.api.admission import AdmissionControl
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.worker.watchdog import Activity
 from tests.simulator.load import cluster, job
 from tests.simulator.twins import slow_down

@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import ProtocolError
 from relay.worker.dispatcher import MAX_UNSENT_PAGE_BYTES
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed, isolate, pause

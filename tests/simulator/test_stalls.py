@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.model.draft_model import DraftModel
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Cost, Job, Verdicts
 from relay.speculation.drafters.draft_model import TrainedDrafter
 from relay.speculation.interface import Hints

@@ -8,7 +8,7 @@ from relay.grammar.engines import engines_of
 from relay.grammar.forms import json_form
 from relay.grammar.lark.grammars import regex_grammar
 from relay.grammar.spec import Grammar
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from tests.support.toy import TOKENIZER, TOY

@@ -11,7 +11,7 @@ from safetensors.numpy import load_file, save_file
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.model.checkpoint import open_checkpoint
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Batch, Job, Submit, Tally
 from relay.ring.sequence import Sequence
 from relay.store.copies import Pages

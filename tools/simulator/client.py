@@ -10,7 +10,7 @@ from relay.gateway import cores
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.rings import Reader
 from relay.grammar.trials import MAX_TRIAL_TOKENS
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job
 from tools.simulator.nodes import Front, Gateway
 from tools.simulator.virtual_time import Clock, SimulationError, raise_failure

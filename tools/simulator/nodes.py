@@ -27,7 +27,8 @@ from relay.model.config import Config
 from relay.options import LiveOptions
 from relay.placement.placements import Effect
 from relay.placement.placer import Placer
-from relay.placement.record import Reason, Record
+from relay.placement.record import Record
+from relay.placement.terms import Reason
 from relay.placement.timing import Timing
 from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 from relay.transport.connection import Callbacks, OnChange, OnFrame, Redialer

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import RingStatus
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile

@@ -34,7 +34,7 @@ from relay.gateway.protocol.messages import (
     ToFront,
 )
 from relay.gateway.wake_queue import WakeQueue
-from relay.placement.record import NEW, Reason, Terms
+from relay.placement.terms import NEW, Reason, Terms
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Job, ProtocolError
 from relay.transport.connection import Connection, Redialer

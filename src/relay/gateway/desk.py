@@ -31,7 +31,8 @@ from relay.gateway.rings import Rings
 from relay.grammar import forms
 from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES
 from relay.grammar.spec import Grammar
-from relay.placement.record import Reason, Record
+from relay.placement.record import Record
+from relay.placement.terms import Reason
 from relay.ring.checks import check_submit
 from relay.ring.messages import Job, ProtocolError, Submit
 

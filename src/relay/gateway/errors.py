@@ -8,7 +8,7 @@ from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
 from relay.gateway.interface import Problem
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 
 RETRY_AFTER_S = 1
 NOT_SERVING = "Not serving: "

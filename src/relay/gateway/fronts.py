@@ -45,7 +45,8 @@ from relay.gateway.protocol.messages import (
     Waited,
 )
 from relay.gateway.rings import Reader, Rings
-from relay.placement.record import Reason, Record, Terms
+from relay.placement.record import Record
+from relay.placement.terms import Reason, Terms
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Job, ProtocolError
 from relay.transport.connection import Connection

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from relay.cluster.plan import Peer
 from relay.placement.inquiry import ASK_AGAIN_S, Inquiry
-from relay.placement.ring import Ring
+from relay.placement.record import Ring
 from relay.ring.messages import Cached, Job, Lookup
 
 MAX_ASKED_TOKENS = 2**24  # In all that are open. Further requests begin without one.

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from relay.backend.interface import Logprobs
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import TraceEvent
 
 ADMIN_PREFIX = "/admin/"

@@ -24,9 +24,10 @@ from relay.gateway.interface import DRAINING, PlacementCounts, Problem, Progress
 from relay.gateway.protocol.messages import Standing
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
-from relay.placement.record import NEW, Reason, Record, Terms
+from relay.placement.record import Record
 from relay.placement.router import Route
 from relay.placement.states import State
+from relay.placement.terms import NEW, Reason, Terms
 from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
 from relay.ring.checks import check_commits
 from relay.ring.messages import Cached, Commits, Job, LinkReport, ProtocolError, RingStatus

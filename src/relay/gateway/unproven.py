@@ -9,7 +9,7 @@ from collections import OrderedDict
 from relay.gateway.api.fairness import Ledger, Turns
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.messages import Keys
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 
 # So many begin in two passes of the event loop. That is more than it accepts, so hang-ups cannot pile up.
 BEGIN_AT_ONCE = 96

@@ -11,8 +11,7 @@ import math
 from collections.abc import Iterable, Iterator, Sequence, Set
 from typing import NamedTuple
 
-from relay.placement.record import Record
-from relay.placement.ring import Lane, Ring
+from relay.placement.record import Lane, Record, Ring
 from relay.placement.speed_floor import SpeedFloor
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.fair_queue import FairQueue

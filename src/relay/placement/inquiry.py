@@ -13,7 +13,7 @@ from typing import Literal
 from relay.backend.interface import PAGE_SLOTS
 from relay.cluster.plan import Peer
 from relay.placement.affinity import opening_tokens, ranked
-from relay.placement.ring import Ring
+from relay.placement.record import Ring
 from relay.placement.router import PREFILL_WEIGHT
 from relay.ring.messages import Job, Lookup
 from relay.ring.sequence import extend_keys

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from relay.cluster.plan import Peer, Plan, Suspicion, View
 from relay.placement.backups import inherited
 from relay.placement.pings import Contact, detour_s, lateness_s
-from relay.placement.ring import Ring
+from relay.placement.record import Ring
 from relay.placement.states import POLICIES, Policy, Seen, State
 from relay.placement.stragglers import remote_stages
 from relay.placement.timing import Timing

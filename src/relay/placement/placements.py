@@ -11,8 +11,7 @@ from msgspec.structs import replace
 
 from relay.cluster.plan import Peer
 from relay.fields import MAX_SECONDS
-from relay.placement.record import Placement, Record
-from relay.placement.ring import Lane, Ring
+from relay.placement.record import Lane, Placement, Record, Ring
 from relay.placement.states import Purpose
 from relay.ring.messages import Cancel, Commit, Submit
 

@@ -22,11 +22,11 @@ from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
 from relay.placement.pool_load import PoolLoad
 from relay.placement.queue_bound import QueueBound
-from relay.placement.record import NEW, Deadline, Placement, Reason, Record, Terms
+from relay.placement.record import Deadline, Lane, Placement, Record, Ring
 from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, rank, refuge
-from relay.placement.ring import Lane, Ring
 from relay.placement.router import Route
 from relay.placement.states import POLICIES, Purpose, State
+from relay.placement.terms import NEW, Reason, Terms
 from relay.placement.timing import LEAST_QUEUE_S, Timing
 from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 

@@ -6,8 +6,7 @@ from statistics import median
 from msgspec import Struct
 
 from relay.fields import Count, Id, Seconds
-from relay.placement.record import Record
-from relay.placement.ring import Ring
+from relay.placement.record import Record, Ring
 
 
 class PoolLoad(Struct, frozen=True, array_like=True):

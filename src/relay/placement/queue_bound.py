@@ -13,8 +13,7 @@ from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import get_args
 
-from relay.placement.record import Record
-from relay.placement.ring import Lane, Ring
+from relay.placement.record import Lane, Record, Ring
 from relay.placement.timing import HEARTBEAT_S, Timing
 
 

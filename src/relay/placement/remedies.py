@@ -11,8 +11,7 @@ from typing import NamedTuple
 
 from relay.placement.isolation import CLEARING_TOKENS
 from relay.placement.monitor import Monitor
-from relay.placement.record import Placement, Record
-from relay.placement.ring import Lane, Ring
+from relay.placement.record import Lane, Placement, Record, Ring
 from relay.placement.states import POLICIES, State
 
 UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 8  # Twins are evened out once they differ by the sum of these two.

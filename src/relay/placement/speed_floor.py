@@ -7,8 +7,7 @@ share its tokens, so the median's lead over the floor says how many more would f
 from collections import deque
 from statistics import median
 
-from relay.placement.record import Placement
-from relay.placement.ring import Ring
+from relay.placement.record import Placement, Ring
 from relay.placement.timing import Timing
 
 MEASURE_S = 1.0

@@ -11,7 +11,7 @@ from relay.gateway.api.parsing import room_for_output
 from relay.gateway.cores import Cells
 from relay.gateway.errors import ApiError, error_for
 from relay.grammar.trials import MAX_TRIAL_TOKENS
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
 MAX_OPEN_CHOICES = 2048

@@ -12,7 +12,7 @@ from relay.gateway.api.writers import KEEP_ALIVE_S
 from relay.gateway.cores import Stream
 from relay.gateway.errors import bad_field
 from relay.gateway.interface import StreamError
-from relay.placement.record import Reason, Terms
+from relay.placement.terms import Reason, Terms
 from relay.ring.messages import Job
 
 NOT_ITS_TOKENS = "has tokens that this model would not have written for this request and seed; start again"

@@ -30,7 +30,7 @@ from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.monitoring.request_metrics import ChoiceTimer, RequestMetrics
 from relay.gateway.protocol.messages import Keys
-from relay.placement.record import Reason, Terms
+from relay.placement.terms import Reason, Terms
 
 CHECK_BEFORE_STATUS_S = 20.0  # Proxies give up after 30.
 

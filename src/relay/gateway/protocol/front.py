@@ -34,7 +34,7 @@ from relay.gateway.protocol.messages import (
     Waited,
 )
 from relay.placement.affinity import conversation_of
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import ProtocolError
 
 MAX_LOSSES = 8  # Of links, with no token between. Perhaps the request is what ends each core.

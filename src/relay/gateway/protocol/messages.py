@@ -17,7 +17,7 @@ from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.grants import Grant
 from relay.options import SITE_PATTERN
 from relay.placement.pool_load import PoolLoad
-from relay.placement.record import Reason
+from relay.placement.terms import Reason
 from relay.ring.messages import Job, TraceEvent
 
 PART_BYTES = 256 * 2**10  # A longer body goes in several messages, so that tokens can pass between them.
