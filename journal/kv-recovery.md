@@ -61,7 +61,7 @@ s. Holding a cluster to four cores, and printing each stage's cost, showed why:
 | killing the third stage; four cores of a busy machine, one run each | the first stage's estimate of a row | its busy share at first | the last prompt leaves after |
 |---|---|---|---|
 | before | 93 to 121 µs | 0.2 to 0.4 | 24 s |
-| with the estimate capped by the time that rows have lately taken (`ring/load_meter.py`) | 41 to 52 µs | 0.3 to 0.5 | 11.5 s |
+| with the estimate capped by the time that rows have lately taken (`ring/meters/load_meter.py`) | 41 to 52 µs | 0.3 to 0.5 | 11.5 s |
 
 Replay was to blame. While another stage is being refilled, the first stage only replays prompt rows, so its meter saw
 nothing but decode rows, one for each sequence. On a slow processor those cost three times as much as a prompt's rows,

@@ -10,8 +10,8 @@
 
 | guard | whom it watches | what it does |
 |---|---|---|
-| `ring/ledger.py` | The average stream: time saved by right drafts, less all the time that speculation took, plus 2% of its life | Bounds a step's drafts and the drafter's reading by those funds. When they are spent, all of speculation stops. |
-| `ring/floor.py` | The slowest 1%: each stream's lead over speculation off | Adds a charge to the price while they are behind. Reading is then bounded by the poorest stream's funds. |
+| `ring/drafting/speculation_budget.py` | The average stream: time saved by right drafts, less all the time that speculation took, plus 2% of its life | Bounds a step's drafts and the drafter's reading by those funds. When they are spent, all of speculation stops. |
+| `ring/drafting/slowdown_guard.py` | The slowest 1%: each stream's lead over speculation off | Adds a charge to the price while they are behind. Reading is then bounded by the poorest stream's funds. |
 
 ## What it costs
 

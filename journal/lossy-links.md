@@ -161,7 +161,7 @@ These figures of sharing are from a busy machine.
 The first stage drafts less when a link has a queue. It measured the queue as the delay above the least seen, so it
 mistook a change to a longer route for a queue, and unlearned that at only 1 ms a second. But a *jump* in delay that is
 greater than a batch's own time on the wire cannot be a queue of our making. Now such a jump is discounted at once, and
-if it lasts a second it becomes the new least (`ring/link_meter.py`). A rise that creeps in is accepted after it has
+if it lasts a second it becomes the new least (`ring/meters/link_meter.py`). A rise that creeps in is accepted after it has
 stayed level for two seconds.
 
 Our first version simply forgot any long queue within seconds. Behind a starved link it forgot a real one, and a trip

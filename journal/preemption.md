@@ -8,7 +8,7 @@ out.
 **The choice.** The first stage alone grants pages, a little ahead of each sequence's text, and sends no row beyond a
 grant. Every stage has the same capacity, so the later ones never run out. When the grants do, the newest sequence of
 the tenant that holds the most is preempted, and later recomputed, with the same tokens. Later stages need no protocol
-for this: to them a preempted sequence simply ends, and its successor is a new one (`ring/kv_budget.py`).
+for this: to them a preempted sequence simply ends, and its successor is a new one (`ring/scheduling/kv_budget.py`).
 
 ## Smaller choices
 

@@ -54,7 +54,7 @@ Both keep to the cost model. No step's output leaves sooner than its modelled ti
 step before it ended (`tests/ring/test_time_floor.py`). Encoding and encryption still happen after that time, as they
 would have to on an accelerator, and overlap the next step. With no modelled cost, neither change does anything.
 
-**Memory is touched ahead** (`backend/prefault.py`). The first write to a huge page took 4.4 to 6.6 ms in a virtual
+**Memory is touched ahead** (`backend/cache/prefault.py`). The first write to a huge page took 4.4 to 6.6 ms in a virtual
 machine. Each stage of a fresh ring fills about ten a second, and during each the step's other threads idled. A background
 thread now stays 8 to 16 MB ahead. We had not suspected this at all, and real models gain from it too.
 

@@ -8,7 +8,7 @@ named them or the trees on some 50 lines, under conditions for off and for a led
 speed-up could not tell which of the three was the cause. Deleting a guard was no way out: without the ledger 2 of 13 random rings fell to 0.67 and 0.90 of off, and without the floor 10
 of the 12 tests of the slowest stream failed.
 
-**The choice.** `ring/speculator.py` has the calls, and is also off. `ring/tree_speculator.py` has the trees, the policy and the three guards. The scheduler went from 594 lines to
+**The choice.** `ring/drafting/speculator.py` has the calls, and is also off. `ring/drafting/tree_speculator.py` has the trees, the policy and the three guards. The scheduler went from 594 lines to
 436, but the two new files have more than it lost: the gain is in where things are, and not in size.
 
 The aim was five calls: `open`, `close`, `plan`, `on_step` and `on_commit`. It came to 18. The guards measure the ring at particular moments, such as when the stage is free, when the drafter has run and when a batch

@@ -84,7 +84,7 @@ That gives attention's part of the layers' time, and products are the rest. Send
 **The runs with the most tokens a second did the least work.** The one with 143 ran the fewest rows, and left 73 requests unstarted. The one with 95 started them all.
 While prompts are queued, tokens a second show mostly how the ring split its time. We do not know why that split differs between runs. On such a machine, compare rows a second.
 
-**These prompts count as long.** One of 200 tokens takes a stage more than the 0.25 s of `ring/long_prompts.py`. So they go a layer at a time, and the layers' calls have only 60 to 74 rows on average.
+**These prompts count as long.** One of 200 tokens takes a stage more than the 0.25 s of `ring/scheduling/long_prompts.py`. So they go a layer at a time, and the layers' calls have only 60 to 74 rows on average.
 
 ## What to do first
 

@@ -11,7 +11,7 @@ from pathlib import Path
 def install():
     from relay.backend.layers import LayerRange
     from relay.ring.messages import Batch
-    from relay.ring.token_budget import TokenBudget
+    from relay.ring.scheduling.token_budget import TokenBudget
     from relay.worker.engine import Engine
 
     path = Path(os.environ["STAGE_TIMELINE"], f"{socket.gethostname()}-{os.getpid()}.jsonl")

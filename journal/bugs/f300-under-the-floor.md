@@ -19,7 +19,7 @@ See also [F6](f6-reading-is-not-priced.md), [F9](f9-late-first-tokens-on-thin.md
 ## Fix
 
 - A batch over twice as large as any before is never taken for a longer route. A slope of over three standard errors is believed.
-- `ring/draft_delay.py` counts the drafts that cross each link with a token.
+- `ring/drafting/draft_delay.py` counts the drafts that cross each link with a token.
 - The floor works out the slowest stream's *reserve*: what is left of 4% of its whole answer. The ledger's funds never exceed it, and speculation rests when the last trip's cost does.
 
 | the slowest stream, over off | before | now |

@@ -12,7 +12,7 @@ Nothing bounded how much drafts lengthen a trip.
 
 ## Fix
 
-`ring/floor.py` keeps each stream's lead over speculation off, from an estimate of what drafts add to a trip (`ring/draft_delay.py`). A stream may lose
+`ring/drafting/slowdown_guard.py` keeps each stream's lead over speculation off, from an estimate of what drafts add to a trip (`ring/drafting/draft_delay.py`). A stream may lose
 2.5% of each token's time, and 1.5% of its whole answer's. As the slowest 1% use that up, a charge is added to the price of drafts. A stream that is
 behind does not pay it until its own drafts have failed. So the cap binds only while some stream is near the floor.
 

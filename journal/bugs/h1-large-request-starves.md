@@ -15,7 +15,7 @@ its only deadline.
 ## Fix
 
 The queue for pages is at the first stage, since only that sees every gateway. A gateway says how long a request has waited for pages. After 5 s the first stage
-answers `waiting`, and keeps it with the preempted. The rules are in `ring/page_waiters.py`.
+answers `waiting`, and keeps it with the preempted. The rules are in `ring/scheduling/page_waiters.py`.
 
 Simply holding back all newcomers would stop every chat while a large request waited for another large one to end. So a claim shuts others out only
 once they alone are in its way, and for at most 15 s, after which they are preempted. A claimant that has started is protected for a turn.

@@ -12,7 +12,7 @@ A word that was no id of the cluster's was revoked as a key. The words after the
 
 ## Fix
 
-`cli/piped_keys.py` takes a second word only if it is that key's tenant or a plain word, and refuses any other line before it revokes anything. A word that looks like an id, but is none of the cluster's, may also be a short key. So it is revoked as one, and the command fails and says what to give instead.
+`cli/common/piped_keys.py` takes a second word only if it is that key's tenant or a plain word, and refuses any other line before it revokes anything. A word that looks like an id, but is none of the cluster's, may also be a short key. So it is revoked as one, and the command fails and says what to give instead.
 
 ## Test
 

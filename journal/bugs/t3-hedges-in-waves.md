@@ -27,7 +27,7 @@ and the ring's queue explain is hedged (`Ring.passed_over`).
 A token is overdue by the steps that the waiting work can cause. Hedges go longest gap first and prompts last, within the share of three
 timeouts that the twin had spare before they came. A full twin still gets none. A worker reads messages for 20 ms, or as long as its last step took, and then steps.
 A placement wins only with a new token. And a first stage sends no drafts while streams are resuming on it at over 80 a second
-(`ring/token_budget.py`), since each draft would delay a stream that is late already.
+(`ring/scheduling/token_budget.py`), since each draft would delay a stream that is late already.
 
 With seed 61, the audit's `twins` saw at most 0.82 s, and `twins-300` 0.97 s on cores that were 95% busy. What sending no drafts gains was not measured by itself.
 

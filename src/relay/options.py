@@ -1,7 +1,7 @@
 """The options that several commands share, each defined once, as a field of a group.
 
-A command takes a whole group (`relay.cli.groups`), and hands it on to the processes that it starts with
-`arguments`. So a new option is one new field here, and the code that reads it.
+A command takes a whole group (`relay.cli.common.groups`), and hands it on to the processes that it starts
+with `arguments`. So a new option is one new field here, and the code that reads it.
 """
 
 import re

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.cli.piped_keys import Piped, read_piped
+from relay.cli.common.piped_keys import Piped, read_piped
 from relay.cluster.keys.key_commands import KeyInfo
 from relay.cluster.keys.keyring import digest_of, id_of
 from relay.errors import UserError

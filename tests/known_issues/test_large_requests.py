@@ -4,8 +4,8 @@ from itertools import pairwise
 
 import pytest
 
-from relay.ring.kv_budget import TURN_S
-from relay.ring.page_waiters import OVERDUE_S
+from relay.ring.scheduling.kv_budget import TURN_S
+from relay.ring.scheduling.page_waiters import OVERDUE_S
 from tests.known_issues.marks import known_issue
 from tests.simulator import load
 from tests.simulator.chats import chats, cluster, longest_wait_s, submit

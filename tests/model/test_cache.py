@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from relay.backend.cache.pages import PagePool
 from relay.backend.drafter_slots import slot_words
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.layers import LayerRange, kernel_rows
-from relay.backend.pages import PagePool
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
 
 TOKENS = some_tokens(60)

@@ -203,7 +203,7 @@ def test_a_shared_opening_is_kept_once_a_second_text_has_parted_from_it(kind):
 
 
 def test_so_it_is_by_a_hybrid_with_no_room_for_older_snapshots(monkeypatch):
-    monkeypatch.setattr("relay.backend.hybrid_cache.IDLE_SHARE", 0)
+    monkeypatch.setattr("relay.backend.cache.hybrid_cache.IDLE_SHARE", 0)
     model, opening = small(32_768), some_tokens(3_000)
 
     found = [read(model, opening + some_tokens(6_000, seed))[0] for seed in (1, 2, 3)]

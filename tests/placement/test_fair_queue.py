@@ -5,7 +5,7 @@ from collections import Counter
 from hypothesis import given
 from hypothesis import strategies as st
 
-from relay.ring.fair_queue import FairQueue
+from relay.ring.scheduling.fair_queue import FairQueue
 
 
 def queue_of(**weights: float) -> FairQueue:

@@ -4,9 +4,9 @@ from random import Random
 import pytest
 from pytest import approx
 
-from relay.ring.cost_meter import CostMeter
-from relay.ring.link_meter import LinkMeter
 from relay.ring.messages import Cost
+from relay.ring.meters.cost_meter import CostMeter
+from relay.ring.meters.link_meter import LinkMeter
 
 
 def test_a_wrong_prior_is_unlearned_and_the_slope_outlasts_a_steady_load():

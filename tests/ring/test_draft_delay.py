@@ -2,9 +2,9 @@
 
 import pytest
 
-from relay.ring.draft_delay import Carried, DraftDelay
+from relay.ring.drafting.draft_delay import Carried, DraftDelay
 from relay.ring.messages import Cost, Load
-from relay.ring.token_budget import TokenBudget
+from relay.ring.scheduling.token_budget import TokenBudget
 
 COST, STAGES, WIRE_S = Cost(0.005, 0.003), 4, 0.16
 

@@ -3,8 +3,8 @@
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.ring.kv_budget import KvBudget
 from relay.ring.messages import Job, Submit, Tally
+from relay.ring.scheduling.kv_budget import KvBudget
 from relay.ring.sequence import Sequence
 
 

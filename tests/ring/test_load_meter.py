@@ -2,8 +2,8 @@ import numpy as np
 from pytest import approx
 
 from relay.backend.interface import Rows
-from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Cost
+from relay.ring.meters.load_meter import LoadMeter
 from relay.ring.stage_cache import StepOutput
 from relay.speculation.row_weight import NEAR_SLOTS
 

@@ -1,9 +1,9 @@
 """Who has the next claim on a full KV cache."""
 
 from relay.backend.interface import Sampling
-from relay.ring.kv_budget import KvBudget
 from relay.ring.messages import Job, Submit, Tally
-from relay.ring.page_waiters import PageWaiters
+from relay.ring.scheduling.kv_budget import KvBudget
+from relay.ring.scheduling.page_waiters import PageWaiters
 from relay.ring.sequence import Sequence
 
 

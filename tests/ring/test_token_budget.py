@@ -4,8 +4,8 @@ from relay.backend.interface import Sampling
 from relay.backend.layers import LayerRange
 from relay.ring.messages import Cost, Job, Load, Submit
 from relay.ring.scheduler import Scheduler
+from relay.ring.scheduling.token_budget import TokenBudget
 from relay.ring.stage_cache import StageCache
-from relay.ring.token_budget import TokenBudget
 from relay.speculation.config import SpeculationConfig
 from tools.simulator.models import timeless_constraints, toy_checkpoint
 

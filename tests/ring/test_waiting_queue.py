@@ -1,7 +1,7 @@
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job, Submit, Tally
+from relay.ring.scheduling.waiting_queue import WaitingQueue
 from relay.ring.sequence import Sequence
-from relay.ring.waiting_queue import WaitingQueue
 from relay.speculation.tree.forest import Drafts
 
 

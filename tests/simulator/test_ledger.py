@@ -11,7 +11,7 @@ from relay.backend.interface import Sampling
 from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ServingOptions
-from relay.ring.floor import Floor
+from relay.ring.drafting.slowdown_guard import Floor
 from relay.ring.interface import Respond
 from relay.ring.messages import Commits, Cost, Job, Submit
 from relay.speculation.config import SpeculationConfig

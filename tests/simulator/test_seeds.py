@@ -126,7 +126,7 @@ def plant(folder: Path, file: str, right: str, wrong: str) -> None:
 
 
 def test_a_lone_stage_that_would_never_draft_is_not_excused_for_being_full(tmp_path):
-    plant(tmp_path, "ring/token_budget.py", "return max(price, least, _MIN_PRICE)", "return 1e9")
+    plant(tmp_path, "ring/scheduling/token_budget.py", "return max(price, least, _MIN_PRICE)", "return 1e9")
 
     report = python(
         "-c", "from tools.simulator.seeds import try_seed; print(try_seed(5324))", source=tmp_path

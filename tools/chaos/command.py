@@ -6,8 +6,8 @@ from typing import Annotated
 
 from typer import Exit, Option, echo
 
-from relay.cli import load_options
-from relay.cli.groups import with_groups
+from relay.cli.common import load_options
+from relay.cli.common.groups import with_groups
 from relay.errors import UserError
 from relay.testbed.cluster.options import ClusterOptions, Options
 

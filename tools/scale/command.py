@@ -13,7 +13,7 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from relay.cli.groups import with_groups
+from relay.cli.common.groups import with_groups
 from relay.errors import UserError
 from relay.options import NodeOptions, check_site, listed
 from relay.system.processes import temporary_folder, wait_until

@@ -6,14 +6,15 @@ from functools import cached_property
 import numpy as np
 
 from relay.backend import wire_rows
+from relay.backend.cache.hybrid_cache import HybridCache
+from relay.backend.cache.kv_cache import PagedCache
+from relay.backend.cache.window_cache import WindowCache
 from relay.backend.feedback import encode_taps
 from relay.backend.footprint import efficient_rows, max_sequences, number_bytes, row_bytes
 from relay.backend.formats import Bytes
-from relay.backend.hybrid_cache import HybridCache
 from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Logprobs, Rows
 from relay.backend.kernels.forward import Step, forward, new_scratch
 from relay.backend.kernels.thread_pool import set_threads, threads
-from relay.backend.kv_cache import PagedCache
 from relay.backend.memory import keep_scratch_between_steps
 from relay.backend.recurrent_plan import NO_RECURRENCE
 from relay.backend.rotary import rotary
@@ -21,7 +22,6 @@ from relay.backend.sampler import Sampler
 from relay.backend.tensors import Table, embedding_scale
 from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.backend.weights import load_weights
-from relay.backend.window_cache import WindowCache
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import EMBEDDING, Config
 

@@ -8,9 +8,9 @@ from typing import Annotated
 
 from typer import Exit, Option
 
-from relay.cli import load_options
-from relay.cli.client_options import tidied
-from relay.cli.groups import with_groups
+from relay.cli.common import load_options
+from relay.cli.common.client_options import tidied
+from relay.cli.common.groups import with_groups
 from relay.errors import UserError
 from relay.testbed.cluster.options import ClusterOptions, Options
 

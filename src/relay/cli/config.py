@@ -6,10 +6,10 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from relay.cli.admin import Cluster
-from relay.cli.groups import with_groups
+from relay.cli.common.admin import Cluster
+from relay.cli.common.groups import with_groups
+from relay.cli.common.tables import AsJson, json_text, table
 from relay.cli.model import Yes, await_service, with_consent
-from relay.cli.tables import AsJson, json_text, table
 from relay.control.changes.config import ConfigChange, SetConfig, Setting, Value, typed
 from relay.errors import UserError
 

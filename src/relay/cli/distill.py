@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from relay import options
-from relay.cli.client_options import ApiKey, tidied
+from relay.cli.common.client_options import ApiKey, tidied
 from relay.cli.status import fetch_status
 from relay.errors import UserError
 from relay.system.disk import check_replaceable, is_in_a_fetched_model

@@ -5,8 +5,8 @@ from typing import Annotated
 import typer
 from typer import Argument
 
-from relay.cli.admin import Cluster
-from relay.cli.groups import with_groups
+from relay.cli.common.admin import Cluster
+from relay.cli.common.groups import with_groups
 
 
 @with_groups

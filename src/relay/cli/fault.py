@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from relay.cli.client_options import DEFAULT_URL, Url
+from relay.cli.common.client_options import DEFAULT_URL, Url
 from relay.testbed.fault_commands import FaultClient
 
 fault = typer.Typer(no_args_is_help=True, help="Kill, pause, cut and heal the nodes of a local cluster.")

@@ -6,8 +6,8 @@ from typing import Annotated
 from typer import Option
 
 from relay import options
-from relay.cli import node_options as node
-from relay.cli.groups import with_groups
+from relay.cli.common import node_options as node
+from relay.cli.common.groups import with_groups
 
 
 @with_groups

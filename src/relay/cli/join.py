@@ -10,7 +10,7 @@ import typer
 from typer import Argument, Option
 
 from relay import options
-from relay.cli.groups import with_groups
+from relay.cli.common.groups import with_groups
 from relay.errors import UserError
 from relay.system.terminal import open_terminal
 from relay.transport.tls import Role
@@ -143,7 +143,7 @@ def remove(
     ] = False,
 ) -> None:
     """Shut a machine out of the cluster for good. A spare takes its stage."""
-    from relay.cli.admin import remove_machine
+    from relay.cli.common.admin import remove_machine
 
     if not node.isprintable():
         raise UserError("a machine's name is printable text")

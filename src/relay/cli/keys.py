@@ -8,10 +8,10 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from relay.cli.admin import Cluster
-from relay.cli.groups import with_groups
-from relay.cli.piped_keys import Piped, read_piped
-from relay.cli.tables import AsJson, json_text, table
+from relay.cli.common.admin import Cluster
+from relay.cli.common.groups import with_groups
+from relay.cli.common.piped_keys import Piped, read_piped
+from relay.cli.common.tables import AsJson, json_text, table
 from relay.cluster.keys.key_commands import (
     CreatedKey,
     CreateKey,

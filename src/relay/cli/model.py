@@ -11,9 +11,9 @@ from msgspec import Struct, structs
 from typer import Argument, Option
 
 from relay import options
-from relay.cli.admin import Cluster, RefusalError, Reply
-from relay.cli.groups import with_groups
-from relay.cli.tables import AsJson, json_text, table
+from relay.cli.common.admin import Cluster, RefusalError, Reply
+from relay.cli.common.groups import with_groups
+from relay.cli.common.tables import AsJson, json_text, table
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel
 from relay.errors import UserError
 

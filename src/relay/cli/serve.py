@@ -7,7 +7,7 @@ from typing import Annotated
 from typer import Argument, Option
 
 from relay import options
-from relay.cli.groups import with_groups
+from relay.cli.common.groups import with_groups
 from relay.errors import UserError
 from relay.system.terminal import open_terminal
 

@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Annotated
 
 from typer import Option
 
-from relay.cli.client_options import DEFAULT_URL, ApiKey, Url
+from relay.cli.common.client_options import DEFAULT_URL, ApiKey, Url
 from relay.errors import UserError
 
 if TYPE_CHECKING:

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, cast
 
 from typer import Argument, Option, secho
 
-from relay.cli.client_options import DEFAULT_URL, ApiKey, Urls
+from relay.cli.common.client_options import DEFAULT_URL, ApiKey, Urls
 from relay.errors import UserError
 from relay.system.user_files import decoded
 

@@ -6,9 +6,9 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from relay.cli.admin import Cluster
-from relay.cli.groups import with_groups
-from relay.cli.tables import AsJson, json_text, table
+from relay.cli.common.admin import Cluster
+from relay.cli.common.groups import with_groups
+from relay.cli.common.tables import AsJson, json_text, table
 from relay.cluster.keys.key_commands import check_tenant
 from relay.cluster.keys.tenants import SetTenant, Tenant
 

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from typer import Option
 
-from relay.cli.groups import with_groups
+from relay.cli.common.groups import with_groups
 from relay.system.terminal import open_terminal
 from relay.testbed.cluster.options import Options
 

@@ -9,8 +9,8 @@ import msgspec
 from msgspec.structs import replace
 
 from relay.gateway.protocol.messages import PART_BYTES, Answer, Ask, Close, Start, ToCore, ToFront
-from relay.ring.fair_queue import FairQueue
 from relay.ring.messages import ProtocolError
+from relay.ring.scheduling.fair_queue import FairQueue
 from relay.transport.connection import Connection
 
 MAX_WAITING_BYTES = 256 * 2**20  # On a link that shares no `Backlog`.

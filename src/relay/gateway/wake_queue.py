@@ -7,7 +7,7 @@ their request, or a first token, go first, by turns of tenants. But streams are 
 from collections import OrderedDict
 from collections.abc import Callable
 
-from relay.ring.fair_queue import FairQueue
+from relay.ring.scheduling.fair_queue import FairQueue
 
 Wake = Callable[[], None]
 

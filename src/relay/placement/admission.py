@@ -14,9 +14,9 @@ from typing import NamedTuple
 from relay.placement.record import Lane, Record, Ring
 from relay.placement.speed_floor import SpeedFloor
 from relay.placement.timing import HEARTBEAT_S, Timing
-from relay.ring.fair_queue import FairQueue
-from relay.ring.long_prompts import LONG_S
-from relay.ring.page_waiters import OVERDUE_S
+from relay.ring.scheduling.fair_queue import FairQueue
+from relay.ring.scheduling.long_prompts import LONG_S
+from relay.ring.scheduling.page_waiters import OVERDUE_S
 
 _SMALL_TOKENS = 128  # Among tenants that have had nothing, a prompt shorter than this passes longer ones.
 _CHAT_TOKENS = 256  # No shorter prompt leaves the short lane, however slow the ring.

@@ -21,7 +21,7 @@ from relay.placement.stragglers import Stragglers
 from relay.placement.terms import Reason
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Commit, Job, Load, RingStatus, TraceEvent
-from relay.ring.token_budget import WAITING_STEPS
+from relay.ring.scheduling.token_budget import WAITING_STEPS
 from relay.speculation.row_weight import NEAR_SLOTS
 
 # What a placement is charged to. Long prompts have a lane of their own, so that no chat waits behind them.

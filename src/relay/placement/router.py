@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.placement.affinity import ranked
-from relay.ring.kv_budget import LEAN_SLOTS
 from relay.ring.messages import Job, RingStatus
+from relay.ring.scheduling.kv_budget import LEAN_SLOTS
 from relay.speculation.row_weight import NEAR_SLOTS, row_weight
 
 # A prefill counts for more than its own time: it slows every stream on its ring, and may get only a fifth.

@@ -7,8 +7,8 @@ import math
 from dataclasses import dataclass
 
 from relay.options import LiveOptions
-from relay.ring.kv_budget import TURN_S
-from relay.ring.page_waiters import DRAIN_S, OVERDUE_S
+from relay.ring.scheduling.kv_budget import TURN_S
+from relay.ring.scheduling.page_waiters import DRAIN_S, OVERDUE_S
 
 HEARTBEAT_S = 0.1
 LONGEST_HICCUP_S = 0.5

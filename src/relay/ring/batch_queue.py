@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Layers
 from relay.ring.checks import check_batch
-from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Batch, Gap, ProtocolError, Verdicts
+from relay.ring.meters.load_meter import LoadMeter
 from relay.ring.sequence_state import SequenceState
 from relay.ring.sizes import MAX_STEP_BYTES, message_bytes
 from relay.ring.stage_cache import StageCache

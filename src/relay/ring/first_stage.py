@@ -15,12 +15,12 @@ from relay.grammar.constraint import Constraints
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.interface import Announce, Effect, Forward, GatewayId, Respond, Step
 from relay.ring.lanes import Lanes
-from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Admission, Batch, Cost, ProtocolError, Queued, RingStatus, Submit, Verdicts
+from relay.ring.meters.load_meter import LoadMeter
+from relay.ring.meters.timer import Stopwatch, timeless
 from relay.ring.model_runner import ModelRunner, StepResult
 from relay.ring.scheduler import Scheduler, StepPlan
 from relay.ring.stage_cache import StageCache
-from relay.ring.timer import Stopwatch, timeless
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.interface import Drafter
 from relay.speculation.verifier import Scoring

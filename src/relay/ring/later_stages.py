@@ -15,8 +15,8 @@ from relay.ring.batch_queue import BatchQueue, MergedBatches
 from relay.ring.feedback import feed_back, with_taps
 from relay.ring.interface import Effect, Forward, Step
 from relay.ring.lanes import Lanes
-from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Batch, Cost, Gap, Load, Verdicts
+from relay.ring.meters.load_meter import LoadMeter
 from relay.ring.stage_cache import StageCache, StepOutput, StepRows
 from relay.speculation.verifier import Verification, Verifier
 

@@ -21,9 +21,9 @@ from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS, pages_for
 from relay.grammar.constraint import Constraints
+from relay.ring.drafting.speculator import NO_DRAFTS, Drafting
+from relay.ring.drafting.tree_speculator import RingView, speculator_for
 from relay.ring.interface import GatewayId, Respond
-from relay.ring.kv_budget import KvBudget
-from relay.ring.long_prompts import LongPrompts, share_a_page
 from relay.ring.messages import (
     Abort,
     Admission,
@@ -38,14 +38,14 @@ from relay.ring.messages import (
     Tally,
     Verdicts,
 )
-from relay.ring.page_waiters import PageWaiters
+from relay.ring.meters.timer import Stopwatch, timeless
+from relay.ring.scheduling.kv_budget import KvBudget
+from relay.ring.scheduling.long_prompts import LongPrompts, share_a_page
+from relay.ring.scheduling.page_waiters import PageWaiters
+from relay.ring.scheduling.token_budget import TokenBudget
+from relay.ring.scheduling.waiting_queue import WaitingQueue
 from relay.ring.sequence import Sequence
-from relay.ring.speculator import NO_DRAFTS, Drafting
 from relay.ring.stage_cache import StageCache
-from relay.ring.timer import Stopwatch, timeless
-from relay.ring.token_budget import TokenBudget
-from relay.ring.tree_speculator import RingView, speculator_for
-from relay.ring.waiting_queue import WaitingQueue
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.row_weight import NEAR_SLOTS, row_weight
 from relay.speculation.windows import Halt, Verdict, Window

@@ -10,7 +10,7 @@ from itertools import filterfalse
 
 from msgspec.structs import replace
 
-from relay.backend.attachments import PIECE_KEY
+from relay.backend.cache.attachments import PIECE_KEY
 from relay.backend.interface import PAGE_SLOTS, Layers
 from relay.store.copies import MAX_CHAINS_A_MESSAGE, Backup, Copies, KeyChain, Keys, Pages, Receipt, Text
 from relay.store.files import FileIndex, Stored, Update

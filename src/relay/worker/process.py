@@ -35,7 +35,7 @@ from relay.options import ServingOptions
 from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Cost
-from relay.ring.timer import Stopwatch, timeless
+from relay.ring.meters.timer import Stopwatch, timeless
 from relay.speculation.config import SpeculationConfig
 from relay.system.logs import pulse, report
 from relay.worker.assignment import Assignment, Assignments, Footprints, Shard

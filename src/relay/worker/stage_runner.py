@@ -17,9 +17,9 @@ from relay.ring.first_stage import FirstStage
 from relay.ring.interface import Effect, GatewayId, Respond, Stage
 from relay.ring.later_stages import LastStage, MiddleStage
 from relay.ring.messages import Admission, Batch, Cached, Cancel, Lookup, Submit, Verdicts
+from relay.ring.meters.timer import Stopwatch, timeless
 from relay.ring.single_stage import SingleStage
 from relay.ring.stage_cache import StageCache
-from relay.ring.timer import Stopwatch, timeless
 from relay.speculation.config import SpeculationConfig
 from relay.store.copies import Pages
 from relay.store.files import DiskAnswer, FileIndex, Found, Listed

@@ -11,7 +11,8 @@ from pathlib import Path
 import numpy as np
 
 import relay
-from relay.backend import prefault, probe
+from relay.backend import probe
+from relay.backend.cache import prefault
 from relay.backend.cores import cores
 from relay.backend.feedback import decode_taps, encode_taps
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling

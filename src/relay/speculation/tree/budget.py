@@ -1,9 +1,9 @@
 """The draft budget, which all requests share: a draft token is sent if its expected gain exceeds the price.
 
 The *price* is the number of tokens that one more row costs all other streams by delaying them.
-`relay.ring.token_budget` derives it from the ring's load. So a predictable request drafts deep, a hard one
-stays shallow, and a close call sends both candidates, with no setting for any of these. As the price rises
-the drafter is run on fewer rows, and finally not at all.
+`relay.ring.scheduling.token_budget` derives it from the ring's load. So a predictable request drafts deep, a
+hard one stays shallow, and a close call sends both candidates, with no setting for any of these. As the price
+rises the drafter is run on fewer rows, and finally not at all.
 """
 
 import math

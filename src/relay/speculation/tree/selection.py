@@ -62,7 +62,8 @@ class Terms(NamedTuple):
     fixed_rows: float = 0.0  # A step's fixed cost, in rows.
     has_drafter: bool = False  # The drafter will probably be run on this step's rows.
     rules: Rules = Rules()
-    floor_share: float = 0.0  # The share of the price that is the floor's charge: see `relay.ring.floor`.
+    # The share of the price that is the floor's charge: see `relay.ring.drafting.slowdown_guard`.
+    floor_share: float = 0.0
     mean_weight: float = 1.0  # Of the streams' tenants, counting each stream.
 
 

@@ -1,7 +1,7 @@
 """Names what makes a draft expensive, for `relay status`. It reads the token budget, and decides nothing."""
 
 from relay.ring.messages import DraftLimit
-from relay.ring.token_budget import TokenBudget
+from relay.ring.scheduling.token_budget import TokenBudget
 
 _NEGLIGIBLE_PRICE = 0.05  # A draft that is less likely than this adds next to nothing to a stream's speed.
 

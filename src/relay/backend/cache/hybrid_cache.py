@@ -15,7 +15,8 @@ from itertools import count
 
 import numpy as np
 
-from relay.backend.attachments import Attachments
+from relay.backend.cache.attachments import Attachments
+from relay.backend.cache.kv_cache import PagedCache
 from relay.backend.footprint import (
     MAX_SEQUENCES,
     STATES_A_SEQUENCE,
@@ -25,7 +26,6 @@ from relay.backend.footprint import (
     state_sizes,
 )
 from relay.backend.interface import PAGE_SLOTS, Floats, Rows
-from relay.backend.kv_cache import PagedCache
 from relay.backend.memory import reserve
 from relay.backend.recurrent_plan import COPY, INPUT, TARGET, Recurrence, RowTree
 

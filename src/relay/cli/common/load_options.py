@@ -5,7 +5,7 @@ from typing import Annotated
 
 from typer import Option
 
-from relay.cli.client_options import checked_key
+from relay.cli.common.client_options import checked_key
 
 WORKLOAD_HELP = "A .jsonl or .jsonl.gz file; or steady, fresh, repetitive, storm, starve, burst or long."
 

@@ -13,8 +13,8 @@ from bisect import bisect_left
 from collections import deque
 from statistics import median_low
 
-from relay.ring.cost_meter import Rate
 from relay.ring.messages import Cost, Load
+from relay.ring.meters.cost_meter import Rate
 from relay.ring.sizes import BATCH_BYTES, MAX_STEP_BYTES
 from relay.speculation.row_weight import row_weight
 

@@ -10,8 +10,8 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import NamedTuple
 
-from relay.ring.fair_queue import FairQueue
-from relay.ring.long_prompts import LongPrompts
+from relay.ring.scheduling.fair_queue import FairQueue
+from relay.ring.scheduling.long_prompts import LongPrompts
 from relay.ring.sequence import Sequence
 from relay.speculation.row_weight import row_weight
 

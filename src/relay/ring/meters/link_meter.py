@@ -10,7 +10,7 @@ batch far larger than any before, so such a batch is never taken for a jump.
 import math
 from dataclasses import dataclass, field
 
-from relay.ring.cost_meter import LinkCostMeter, RecentRows
+from relay.ring.meters.cost_meter import LinkCostMeter, RecentRows
 
 _CLOCK_DRIFT = 1e-3
 _MAX_OVER_RECENT = 2  # Part of a batch's time on the wire may hide in the least delay.

@@ -19,11 +19,11 @@ from dataclasses import dataclass
 from statistics import median_low
 from typing import NamedTuple
 
-from relay.ring.cost_meter import Rate
 from relay.ring.messages import Cost
+from relay.ring.meters.cost_meter import Rate
+from relay.ring.meters.timer import Stopwatch, Timer
+from relay.ring.scheduling.token_budget import TokenBudget
 from relay.ring.sequence import Sequence
-from relay.ring.timer import Stopwatch, Timer
-from relay.ring.token_budget import TokenBudget
 from relay.speculation.interface import Drafter
 from relay.speculation.windows import Window
 

@@ -11,10 +11,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from relay.backend.attachments import Attachments
+from relay.backend.cache.attachments import Attachments
+from relay.backend.cache.kv_cache import POISON, PagedCache, poison_heads
 from relay.backend.footprint import REWRITTEN_SLOTS, page_heads, window_capacity
 from relay.backend.interface import PAGE_SLOTS
-from relay.backend.kv_cache import POISON, PagedCache, poison_heads
 from relay.backend.memory import reserve
 
 

@@ -10,8 +10,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relay.backend.cache.pages import PagePool
 from relay.backend.formats import Bytes
-from relay.backend.pages import PagePool
 
 PIECE_KEY = re.compile(rb"(.*)/piece ([0-9]{1,9})", re.DOTALL)
 

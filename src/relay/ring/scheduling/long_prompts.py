@@ -18,8 +18,8 @@ from dataclasses import dataclass
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.ring.messages import PromptProgress
+from relay.ring.scheduling.token_budget import TokenBudget
 from relay.ring.sequence import Sequence
-from relay.ring.token_budget import TokenBudget
 
 LONG_S = 0.25  # A prompt is long if it takes a stage more than this.
 _LENDING_S = 3.0  # A quicker prompt is better waited for, than be preempted by in mid-answer.

@@ -15,15 +15,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend import wire_rows
-from relay.backend.attachments import Attachments
+from relay.backend.cache.attachments import Attachments
+from relay.backend.cache.pages import PagePool
+from relay.backend.cache.prefault import prefault_after
 from relay.backend.drafter_slots import sketch_slot_words, slot_words
 from relay.backend.footprint import head_bytes, number_bytes, page_heads, row_bytes, slot_bytes
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.slots import KEYS, VALUES, Slots, compact
 from relay.backend.memory import has_memory_to_spare, reserve
-from relay.backend.pages import PagePool
-from relay.backend.prefault import prefault_after
 from relay.model.config import Config
 
 POISON = 0xFF  # Repeated, it is a NaN in every type.

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 from typer import Option
 
-from relay.cli.client_options import tidied
+from relay.cli.common.client_options import tidied
 from relay.errors import UserError
 
 if TYPE_CHECKING:

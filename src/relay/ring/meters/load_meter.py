@@ -6,9 +6,9 @@ from statistics import median_low
 import numpy as np
 
 from relay.fields import MAX_SECONDS
-from relay.ring.cost_meter import ContextMeter, CostMeter, Rate, RecentRows
-from relay.ring.link_meter import LinkMeter
 from relay.ring.messages import Cost, Load, Work
+from relay.ring.meters.cost_meter import ContextMeter, CostMeter, Rate, RecentRows
+from relay.ring.meters.link_meter import LinkMeter
 from relay.ring.stage_cache import StageCache, StepOutput
 from relay.speculation.row_weight import NEAR_SLOTS
 from relay.speculation.verifier import Scoring

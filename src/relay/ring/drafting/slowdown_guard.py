@@ -15,9 +15,9 @@ import heapq
 import math
 from dataclasses import dataclass
 
-from relay.ring.draft_delay import DraftDelay
+from relay.ring.drafting.draft_delay import DraftDelay
+from relay.ring.scheduling.token_budget import TokenBudget
 from relay.ring.sequence import Sequence
-from relay.ring.token_budget import TokenBudget
 from relay.speculation.tree.forest import Forest
 
 # The promise is 0.95. The rest is for drafts that have left before their delay shows.

@@ -10,9 +10,9 @@ What must always hold: once drafts have stopped, they are blamed for nothing, wh
 import math
 from typing import NamedTuple
 
-from relay.ring.cost_meter import Rate
 from relay.ring.messages import Cost, Load
-from relay.ring.token_budget import TokenBudget
+from relay.ring.meters.cost_meter import Rate
+from relay.ring.scheduling.token_budget import TokenBudget
 
 _SPAN_S = 0.5
 _FALLING_BLEND, _RISING_BLEND = 0.1, 0.003  # Drafts also cost time that nobody reports, as if on the wire.

@@ -22,7 +22,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from relay.backend.footprint import MAX_SEQUENCES
-from relay.ring.kv_budget import MUCH_SMALLER, KvBudget
+from relay.ring.scheduling.kv_budget import MUCH_SMALLER, KvBudget
 
 if TYPE_CHECKING:  # It needs Numba, which a front does without.
     from relay.ring.sequence import Sequence

@@ -13,18 +13,18 @@ from functools import partial
 from typing import NamedTuple
 
 from relay.grammar.constraint import Constraint, Constraints
-from relay.ring.draft_delay import Carried
-from relay.ring.draft_limit import largest_part_of_price
-from relay.ring.floor import Floor
-from relay.ring.kv_budget import KvBudget
-from relay.ring.ledger import Ledger, Passes
-from relay.ring.long_prompts import LongPrompts
+from relay.ring.drafting.draft_delay import Carried
+from relay.ring.drafting.draft_limit import largest_part_of_price
+from relay.ring.drafting.slowdown_guard import Floor
+from relay.ring.drafting.speculation_budget import Ledger, Passes
+from relay.ring.drafting.speculator import NO_DRAFTING, Drafting, RunDrafter, Speculator
 from relay.ring.messages import Cost, DraftLimit, Verdicts
+from relay.ring.meters.timer import Stopwatch
+from relay.ring.scheduling.kv_budget import KvBudget
+from relay.ring.scheduling.long_prompts import LongPrompts
+from relay.ring.scheduling.token_budget import TokenBudget
+from relay.ring.scheduling.waiting_queue import WaitingQueue
 from relay.ring.sequence import Sequence
-from relay.ring.speculator import NO_DRAFTING, Drafting, RunDrafter, Speculator
-from relay.ring.timer import Stopwatch
-from relay.ring.token_budget import TokenBudget
-from relay.ring.waiting_queue import WaitingQueue
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.interface import Candidates, Drafter, Path
 from relay.speculation.prompt_lookup.history import History

@@ -1,0 +1,1 @@
+"""What a stage measures of itself and of its link."""
