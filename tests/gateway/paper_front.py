@@ -9,10 +9,11 @@ import pytest
 
 from relay.control.orders import Orders, OrdersFile, PoolOrder
 from relay.gateway.api import models
-from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
+from relay.gateway.protocol.core_table import Home, Spec
 from relay.gateway.protocol.errands import HeldStream
 from relay.gateway.protocol.front import Front
 from relay.gateway.protocol.messages import Standing
+from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.timing import HEARTBEAT_S
 from tests.gateway.paper_cells import conversation
 

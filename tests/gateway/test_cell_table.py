@@ -4,10 +4,11 @@ import pytest
 
 from relay.control.orders import PoolOrder
 from relay.gateway.protocol.bills import Label
-from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
+from relay.gateway.protocol.core_table import Home, Spec
 from relay.gateway.protocol.errands import Bill, HeldStream, Item, Question
 from relay.gateway.protocol.front import MAX_CELLS_TRIED, Front
 from relay.gateway.protocol.messages import Accepted, Ask, Ended, Refusal, Standing, Update
+from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.terms import Reason
 from relay.placement.timing import HEARTBEAT_S
 from tests.gateway.paper_cells import PaperCells, conversation

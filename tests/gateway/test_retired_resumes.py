@@ -11,10 +11,11 @@ from relay.backend.interface import Sampling
 from relay.control.orders import Orders, OrdersFile, PoolOrder
 from relay.gateway.api.addressee import Addressee
 from relay.gateway.api.models import Models
-from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
+from relay.gateway.protocol.core_table import Home, Spec
 from relay.gateway.protocol.errands import HeldStream
 from relay.gateway.protocol.front import Front
 from relay.gateway.protocol.messages import Standing
+from relay.gateway.protocol.timing import FrontTiming
 from relay.ring.messages import Job
 
 

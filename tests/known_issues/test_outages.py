@@ -5,10 +5,11 @@ from msgspec.structs import replace
 from relay.cluster.catalog import Phase
 from relay.control.orders import PoolOrder
 from relay.control.planner.sizing import fitting_order
-from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
+from relay.gateway.protocol.core_table import Home, Spec
 from relay.gateway.protocol.errands import HeldStream
 from relay.gateway.protocol.front import Front
 from relay.gateway.protocol.messages import Standing
+from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.timing import HEARTBEAT_S
 from tests.control.planning import tight_fit
 from tests.control.pool_world import TICK_S, World, needs

@@ -11,8 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from relay.gateway.cores import Cells
-from relay.gateway.protocol.core_table import FrontTiming
 from relay.gateway.protocol.messages import Ask
+from relay.gateway.protocol.timing import FrontTiming
 from tests.simulator.cells import STRUCK, cluster, home_of, job_of, speed, strike
 from tools.simulator import Simulation
 from tools.simulator.faults import flood_through

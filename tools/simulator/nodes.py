@@ -18,9 +18,10 @@ from relay.gateway.cores import Cores
 from relay.gateway.errors import not_serving
 from relay.gateway.fronts import Fronts
 from relay.gateway.protocol.bills import Line
-from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
+from relay.gateway.protocol.core_table import Home, Spec
 from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Report, Standing, Start
+from relay.gateway.protocol.timing import FrontTiming
 from relay.gateway.rings import Rings
 from relay.gateway.switchboard import Switchboard
 from relay.model.config import Config

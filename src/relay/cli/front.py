@@ -37,8 +37,9 @@ def front(
     from relay.gateway.monitoring.request_metrics import FrontMetrics
     from relay.gateway.monitoring.shared_counts import SharedCounts
     from relay.gateway.own_key import own_key
-    from relay.gateway.protocol.core_table import FrontTiming, Home
+    from relay.gateway.protocol.core_table import Home
     from relay.gateway.protocol.messages import Hello
+    from relay.gateway.protocol.timing import FrontTiming
     from relay.gateway.server import open_listener, serve
     from relay.gateway.siblings import run_siblings
     from relay.system import logs

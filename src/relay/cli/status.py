@@ -126,7 +126,7 @@ def _pool_table(cluster: "Status") -> "Table":
 
 
 def _print_pool(console: "Console", cluster: "Status") -> None:
-    from relay.gateway.monitoring.links import WHY_TCP
+    from relay.gateway.monitoring.status import WHY_TCP
 
     console.print(_ring_table(cluster))
     console.print(_draft_limits(cluster), end="", soft_wrap=True)

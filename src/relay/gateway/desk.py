@@ -16,10 +16,7 @@ from msgspec.structs import replace
 
 from relay.gateway.accounts.limits import Hold, Limits
 from relay.gateway.accounts.tabs import Accounts, Caller, MeteredStream
-from relay.gateway.api.admission import MAX_OPEN_CHOICES, MAX_OPEN_PROMPT_TOKENS
-from relay.gateway.api.bodies import MAX_BIASED_TOKENS, MAX_CHOICES, MAX_NAME_CHARS
 from relay.gateway.api.fairness import Ledger, Turns
-from relay.gateway.api.parsing import MAX_PROMPT_LOGPROBS
 from relay.gateway.api.process_pool import ProcessPool, TooCostly
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import Problem, StreamError
@@ -27,6 +24,14 @@ from relay.gateway.keys import ApiKeys
 from relay.gateway.protocol.bills import Line
 from relay.gateway.protocol.grants import Carried, Grant, digest_of_job
 from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Report, Standing, Start
+from relay.gateway.request_limits import (
+    MAX_BIASED_TOKENS,
+    MAX_CHOICES,
+    MAX_NAME_CHARS,
+    MAX_OPEN_CHOICES,
+    MAX_OPEN_PROMPT_TOKENS,
+    MAX_PROMPT_LOGPROBS,
+)
 from relay.gateway.rings import Rings
 from relay.grammar import forms
 from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES

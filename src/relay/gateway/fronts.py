@@ -22,7 +22,6 @@ from relay.gateway.channel import FROM_FRONT, Backlog, Channel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES, StreamError
 from relay.gateway.protocol.bills import Line
-from relay.gateway.protocol.core_table import FrontTiming
 from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import (
     Accepted,
@@ -44,6 +43,7 @@ from relay.gateway.protocol.messages import (
     Update,
     Waited,
 )
+from relay.gateway.protocol.timing import FrontTiming
 from relay.gateway.rings import Reader, Rings
 from relay.placement.record import Record
 from relay.placement.terms import Reason, Terms

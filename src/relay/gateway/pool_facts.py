@@ -71,7 +71,7 @@ def planning_for(replica: Replica, checkpoint: Checkpoint, fingerprint: str = ""
 
 
 def _facts_of(replica: Replica) -> PoolFacts:
-    from relay.gateway.api.served_model import fingerprint_of
+    from relay.gateway.model_fingerprint import fingerprint_of
 
     serving = replica.serving
     checkpoint, context = replica.open().quantized(serving.quantize), serving.max_model_len

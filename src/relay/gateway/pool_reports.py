@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
 
-from relay.gateway.monitoring.status import PoolSummary, Status, describe, merged
+from relay.gateway.monitoring.pool_status import describe
+from relay.gateway.monitoring.status import PoolSummary, Status, merged
 from relay.gateway.pools import OpenPool, Pools
 
 

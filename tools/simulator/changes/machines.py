@@ -27,8 +27,9 @@ from relay.gateway.fronts import Fronts
 from relay.gateway.monitoring.ring_metrics import RingMetrics
 from relay.gateway.pool_facts import PoolFacts
 from relay.gateway.pools import GatewaySettings, OpenPool, Pools
-from relay.gateway.protocol.core_table import FrontTiming, Home, Spec
+from relay.gateway.protocol.core_table import Home, Spec
 from relay.gateway.protocol.messages import Hello
+from relay.gateway.protocol.timing import FrontTiming
 from relay.gateway.rings import Rings
 from relay.gateway.switchboard import Switchboard
 from relay.model.checkpoint import Checkpoint

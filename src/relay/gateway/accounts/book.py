@@ -29,7 +29,7 @@ from relay.gateway.accounts.pages import Page
 from relay.gateway.accounts.records import Part
 from relay.gateway.accounts.tail import Tail
 from relay.gateway.accounts.totals import LINE, Counts, Entry, Row
-from relay.gateway.protocol.core_table import FrontTiming
+from relay.gateway.protocol.timing import FrontTiming
 
 GATHER_S = 0.1  # For changes that nobody is waiting for.
 SYNC_EVERY_S = 0.2

@@ -10,12 +10,10 @@ from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import room_for_output
 from relay.gateway.cores import Cells
 from relay.gateway.errors import ApiError, error_for
+from relay.gateway.request_limits import MAX_OPEN_CHOICES, MAX_OPEN_PROMPT_TOKENS
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.placement.terms import Reason
 
-# For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
-MAX_OPEN_CHOICES = 2048
-MAX_OPEN_PROMPT_TOKENS = 2**21
 # For what open requests keep besides their tokens, such as fields to echo. A tenant alone may have half.
 ALL_KEPT_BYTES = 64 * 2**20
 FREE_KEPT_BYTES = 16 * 2**10  # A request that keeps no more is bounded by the other shares.

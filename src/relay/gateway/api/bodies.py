@@ -11,15 +11,22 @@ from pydantic import BeforeValidator, Field, model_validator
 
 from relay.gateway.api.content import Content, MessageContent, cannot_see, flatten, thought_in
 from relay.gateway.api.fields import THINKING_BUDGETS, Body, LenientBody, PastBody
+from relay.gateway.request_limits import (
+    MAX_BIASED_TOKENS,
+    MAX_CHOICES,
+    MAX_NAME_CHARS,
+    Penalty,
+    Probability,
+    RepetitionPenalty,
+    Temperature,
+    TopK,
+)
 from relay.grammar.calls.values import decoded
 from relay.ring.checks import MAX_LOGPROBS
 
 TIER_PRIORITIES = {"priority": -1, "flex": 1}  # Any other `service_tier` is 0.
-MAX_CHOICES = 64  # For one request, over all its prompts.
 MAX_STOPS = 16
 MAX_STOP_CHARS = 256
-MAX_BIASED_TOKENS = 1024
-MAX_NAME_CHARS = 256
 MAX_TOOLS = 512
 
 CUSTOM_INPUT = "input"  # A custom tool is shown to the model as a function with this one parameter.
@@ -35,7 +42,6 @@ Name = Annotated[str, Field(max_length=MAX_NAME_CHARS)]
 ToolName = Annotated[str, Field(pattern=r"^[A-Za-z0-9_.:/-]{1,128}$")]
 Stop = Annotated[str, Field(max_length=MAX_STOP_CHARS)]
 Stops = Annotated[list[Stop], Field(max_length=MAX_STOPS)]
-Penalty = Annotated[float, Field(ge=-2, le=2)]
 LogprobCount = Annotated[int, Field(ge=0, le=MAX_LOGPROBS)]
 TokenLimit = Annotated[int, Field(ge=1)]
 Biases = dict[Annotated[str, Field(pattern=r"^[0-9]{1,9}$")], Annotated[float, Field(ge=-100, le=100)]]
@@ -304,13 +310,13 @@ class SamplingBody(ModelBody):
     stream: bool = False
 
     seed: Annotated[int, Field(ge=-(2**63), lt=2**64)] | None = None
-    temperature: Annotated[float, Field(ge=0, le=100)] = 1.0
-    top_p: Annotated[float, Field(ge=0, le=1)] = 1.0  # The likeliest token is always kept.
-    top_k: Annotated[int, Field(ge=-1, lt=2**31)] = 0  # As in vLLM, 0 and -1 mean every token.
-    min_p: Annotated[float, Field(ge=0, le=1)] = 0.0
+    temperature: Temperature = 1.0
+    top_p: Probability = 1.0  # The likeliest token is always kept.
+    top_k: TopK = 0  # As in vLLM, 0 and -1 mean every token.
+    min_p: Probability = 0.0
     presence_penalty: Penalty = 0.0
     frequency_penalty: Penalty = 0.0
-    repetition_penalty: Annotated[float, Field(ge=0.01, le=100)] = 1.0
+    repetition_penalty: RepetitionPenalty = 1.0
     logit_bias: Annotated[Biases, Field(max_length=MAX_BIASED_TOKENS)] = {}
     allowed_token_ids: Annotated[TokenIds, Field(min_length=1, max_length=MAX_BIASED_TOKENS)] | None = None
     min_tokens: Annotated[int, Field(ge=0)] = 0

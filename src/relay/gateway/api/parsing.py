@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from relay.backend.interface import Sampling
 from relay.fields import offsets_within
-from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody
+from relay.gateway.api.bodies import GenerationBody
 from relay.gateway.api.content import flatten
 from relay.gateway.api.detokenizer import StopCriteria
 from relay.gateway.api.fingerprints import cut_in_fingerprint, fingerprint_with_cut
@@ -16,10 +16,10 @@ from relay.gateway.api.parsed_request import ParsedRequest, Prompt, ReplyOptions
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import OutputConstraint
 from relay.gateway.errors import bad_field, context_exceeded
+from relay.gateway.request_limits import MAX_CHOICES, MAX_PROMPT_LOGPROBS
 from relay.grammar.states import GrammarError
 from relay.ring.messages import Job
 
-MAX_PROMPT_LOGPROBS = 2**16  # For one prompt, top logprobs included. They reach the gateway in one message.
 DRAWN_SEED_BITS = 53  # Any more, and a JavaScript client would send back another seed to resume with.
 
 

@@ -2,18 +2,25 @@
 
 from collections.abc import Mapping
 from fnmatch import fnmatch
-from typing import Annotated, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
+import pydantic
 
 from relay.errors import UserError
-from relay.gateway.api.bodies import JsonObject, SamplingBody
-from relay.gateway.errors import ApiError
+from relay.gateway.request_limits import Penalty, Probability, RepetitionPenalty, Temperature, TopK
 from relay.model.checkpoint import Checkpoint
 from relay.system.user_files import parse_json
 
 OPTION = "--override-generation-config"
-SETTINGS = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty", "presence_penalty")
+SETTINGS: dict[str, Any] = {
+    "temperature": Temperature,
+    "top_p": Probability,
+    "top_k": TopK,
+    "min_p": Probability,
+    "repetition_penalty": RepetitionPenalty,
+    "presence_penalty": Penalty,
+}
 _KINDS: dict[str, object] = {
     **dict.fromkeys(SETTINGS, float),
     "top_k": int,
@@ -26,16 +33,16 @@ _OFF_AT_ONE = ("num_beam*", "num_return_sequences", "typical_p", "*_penalty")
 
 
 class Defaults(NamedTuple):
-    sampling: JsonObject  # By the names that both the API and `Sampling` use.
+    sampling: dict[str, Any]  # By the names that both the API and `Sampling` use.
     max_tokens: int | None
     ignored: list[str]  # What else the model's files ask for, in words.
 
     @property
-    def settings(self) -> JsonObject:
+    def settings(self) -> dict[str, Any]:
         return self.sampling | ({"max_tokens": self.max_tokens} if self.max_tokens else {})
 
 
-def sampling_defaults(checkpoint: Checkpoint, override: str | None = None) -> JsonObject:
+def sampling_defaults(checkpoint: Checkpoint, override: str | None = None) -> dict[str, Any]:
     return generation_defaults(checkpoint, override).sampling
 
 
@@ -59,7 +66,7 @@ def generation_defaults(checkpoint: Checkpoint, override: str | None = None) -> 
     return Defaults(sampling, settings.get("max_new_tokens"), ignored)
 
 
-def _read(fields: Mapping[str, object]) -> tuple[JsonObject, dict[str, str]]:
+def _read(fields: Mapping[str, object]) -> tuple[dict[str, Any], dict[str, str]]:
     """The settings, and in words each field that is none. A null sets nothing."""
     settings, others = {}, {}
     for name, value in fields.items():
@@ -68,7 +75,7 @@ def _read(fields: Mapping[str, object]) -> tuple[JsonObject, dict[str, str]]:
         elif value is not None:
             try:
                 settings[name] = _checked(name, value)
-            except (ApiError, msgspec.ValidationError):
+            except (pydantic.ValidationError, msgspec.ValidationError):
                 others[name] = f"the value {value!r} for {name}"
     return settings, others
 
@@ -76,7 +83,7 @@ def _read(fields: Mapping[str, object]) -> tuple[JsonObject, dict[str, str]]:
 def _checked(name: str, written: object) -> object:
     value = msgspec.convert(written, _KINDS[name], strict=False)  # As people type them: "0.7", or 40.0.
     if name in SETTINGS:
-        SamplingBody.of({name: value})
+        pydantic.TypeAdapter(SETTINGS[name]).validate_python(value)
     return max(value, 0) if name == "top_k" else value
 
 

@@ -5,12 +5,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from relay.control.fingerprint import differences, front_fingerprint, system_fingerprint
+from relay.control.fingerprint import differences, system_fingerprint
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.prompt_encoder import PromptEncoder
 from relay.gateway.api.sampling_defaults import generation_defaults
 from relay.gateway.api.special_tokens import SpecialTokens
 from relay.gateway.errors import ApiError, bad_field, context_exceeded, model_not_found
+from relay.gateway.model_fingerprint import fingerprint_of
 from relay.grammar.engines import engines_of
 from relay.grammar.lark.grammars import grammars_of
 from relay.model.chat_templates import DEFAULT, TOOL_USE, templates_in
@@ -20,16 +21,6 @@ from relay.model.token_table import token_table_of
 
 MIN_TOKENIZED_LIMIT = 2**16
 COUNTED_CHARS = 2**14
-
-
-def fingerprint_of(
-    checkpoint: Checkpoint, template: Path | None, context: int | None, sampling_override: str | None
-) -> str:
-    sources = templates_in(template) if template else checkpoint.chat_templates
-    both = "\0".join(sources.get(name, "") for name in (DEFAULT, TOOL_USE)).rstrip("\0") or None
-    return front_fingerprint(
-        checkpoint, both, generation_defaults(checkpoint, sampling_override).settings, context
-    )
 
 
 @dataclass(eq=False, repr=False)

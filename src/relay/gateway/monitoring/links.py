@@ -1,22 +1,15 @@
 """Each link's loss, repairs and round trip: the rings' links, and this gateway's to each first stage."""
 
 from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
-from msgspec import Struct
 from msgspec.structs import asdict
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-if TYPE_CHECKING:
-    from relay.gateway.rings import Rings
+from relay.gateway.monitoring.status import LinkSummary
+from relay.gateway.rings import Rings
 
-Figures = dict[str, Any]  # A `LinkReport`, with every field named.
 GATEWAY = "this gateway"
-WHY_TCP = {
-    "unwanted": "--tcp-only was given, or the cluster is so large that gateways use TCP",
-    "unavailable": "the sender has no UDP socket: it is not on Linux, or it dials through a proxy",
-    "unanswered": "no datagram is answered; open that node's port for UDP, with an MTU of 1,280 or more",
-}
 
 _METRICS: tuple[tuple[Callable[..., Any], str, str, str], ...] = (
     (GaugeMetricFamily, "round_trip_seconds", "round_trip_s", "A link's round trip, with its queue."),
@@ -29,17 +22,7 @@ _METRICS: tuple[tuple[Callable[..., Any], str, str, str], ...] = (
 )
 
 
-class LinkSummary(Struct, frozen=True):
-    """One direction."""
-
-    ring: int
-    source: str
-    target: str
-    figures: Figures
-    pool: str | None = None
-
-
-def list_links(cluster: "Rings") -> Iterator[LinkSummary]:
+def list_links(cluster: Rings) -> Iterator[LinkSummary]:
     for ring, plan in sorted(cluster.view.plans.items()):
         if not (workers := [spec.worker for spec in plan.stages]):
             continue
@@ -52,7 +35,7 @@ def list_links(cluster: "Rings") -> Iterator[LinkSummary]:
                 yield LinkSummary(ring, source.name, target.name, asdict(load.link))
 
 
-def link_metrics(cluster: "Rings", model_name: str) -> Iterator[Metric]:
+def link_metrics(cluster: Rings, model_name: str) -> Iterator[Metric]:
     links = list(list_links(cluster))
     for kind, name, field, meaning in _METRICS:
         family = kind(f"relay:link_{name}", meaning, labels=["model_name", "ring", "source", "target"])

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from relay.control.fingerprint import differ_only_in_arithmetic
 from relay.gateway.protocol.cell_table import CellTable, Wish, core_to_ask, prefill_s
-from relay.gateway.protocol.core_table import Core, CoreTable, FrontTiming, Home, Spec
+from relay.gateway.protocol.core_table import Core, CoreTable, Home, Spec
 from relay.gateway.protocol.errands import Errand, HeldStream, Question
 from relay.gateway.protocol.messages import (
     Accepted,
@@ -33,6 +33,7 @@ from relay.gateway.protocol.messages import (
     Update,
     Waited,
 )
+from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.affinity import conversation_of
 from relay.placement.terms import Reason
 from relay.ring.messages import ProtocolError

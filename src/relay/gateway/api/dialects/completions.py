@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from pydantic import Field
 
 from relay.gateway.api import fim
-from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody, LogprobCount, TokenIds
+from relay.gateway.api.bodies import GenerationBody, LogprobCount, TokenIds
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.dialects.chunks import ChunkedReply, top_logprobs
 from relay.gateway.api.parsed_request import ParsedRequest
@@ -17,6 +17,7 @@ from relay.gateway.api.replies import Json
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import constraint_of
 from relay.gateway.errors import bad_field
+from relay.gateway.request_limits import MAX_CHOICES
 
 MAX_HIDDEN_STATES = 512  # In one request. Each takes kilobytes, and waits here until it is read.
 

@@ -11,7 +11,6 @@ from pydantic import Field, model_validator
 
 from relay.gateway.api.blocks import Block
 from relay.gateway.api.bodies import (
-    MAX_NAME_CHARS,
     MAX_TOOLS,
     Conversation,
     JsonObject,
@@ -49,6 +48,7 @@ from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.rewording import END_REMINDER, REMINDER
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
+from relay.gateway.request_limits import MAX_NAME_CHARS
 
 # Claude Code's first system block is for Anthropic's accounts. It varies, so no prompt would stay cached.
 _BILLING_NOTE = "x-anthropic-billing-header:"
