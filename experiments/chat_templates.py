@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from relay.errors import UserError
-from relay.gateway.api.bodies import Conversation, JsonObject
-from relay.gateway.api.conversation import render
-from relay.gateway.api.served_model import ServedModel
+from relay.front.body.bodies import Conversation, JsonObject
+from relay.front.prompt.conversation import render
+from relay.front.prompt.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.model.checkpoint import open_checkpoint
 

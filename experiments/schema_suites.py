@@ -14,8 +14,8 @@ from collections import Counter
 from pathlib import Path
 from random import Random
 
-from relay.gateway.api.tools.checks import flaw_under_schema, schema_question
-from relay.gateway.api.tools.schemas import flaw_in_schema
+from relay.front.tools.checks import flaw_under_schema, schema_question
+from relay.front.tools.schemas import flaw_in_schema
 from relay.grammar.states import State, TooCostly, read
 from relay.grammar.work import UNITS_PER_TOKEN, bounded
 from tests.grammar.documents import declaring, driven, keys_in, spelled, start

@@ -62,4 +62,4 @@ So a flood costs a link 3 ms more than it did. At this rate the kernel's queue o
 cost a handshake, and its silence then counted against the peer, so that the next live dial was refused. It now shares the door's `Acceptor`, and shakes hands only for a dial that is still there.
 
 **A front's plain HTTP port is unchanged.** It takes 32 connections a pass, in order. At 3.3 ms a request those fill 0.1 s, so its queue grows only while the front is out of processor, and
-accepting more would only lengthen the passes that carry tokens. The cure there is to refuse new requests cheaply. We did not measure it. Its tables (`gateway/connections.py`) already forget a closed connection.
+accepting more would only lengthen the passes that carry tokens. The cure there is to refuse new requests cheaply. We did not measure it. Its tables (`front/http/connections.py`) already forget a closed connection.

@@ -1,6 +1,6 @@
 # One table of fields, and a history that is never refused
 
-**Conclusion.** A request's own settings are strict, and its history is lenient. A setting is honoured, ignored and named, or refused with what to do, by one table (`gateway/api/fields.py`).
+**Conclusion.** A request's own settings are strict, and its history is lenient. A setting is honoured, ignored and named, or refused with what to do, by one table (`front/body/fields.py`).
 Any block or item in a history is put into words. A test walks the request types of OpenAI's and Anthropic's packages, so a field that they add is noticed at their next upgrade.
 
 ## The problem

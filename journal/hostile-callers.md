@@ -23,10 +23,10 @@ of these faults leaves every answer right. Nobody timed a bystander. Each class 
 |---|---|---|---|
 | Work for each token | Each field has a bound: 16 stop strings, 256 characters, 64 choices. | Bounds multiply. The search began again at every token: 16 × 255 comparisons, for each of 64 choices. | The search for each string resumes where it stopped . A test counts comparisons. |
 | Work at the end | The reply is "just JSON". | 64 × 1,500 × 21 objects were built in one go. | Pieces are encoded as they come, and the body is only joined. |
-| Before the first route | Uvicorn limits headers. | It does with `h11`. We had chosen `httptools`, for speed, which has no limit. | Our own limits in `gateway/connections.py`, tested on raw sockets. |
+| Before the first route | Uvicorn limits headers. | It does with `h11`. We had chosen `httptools`, for speed, which has no limit. | Our own limits in `front/http/connections.py`, tested on raw sockets. |
 | Hanging up | The next ASGI message after a body is the disconnect. We had a test. | Not if a second request is pipelined: uvicorn then stops reading. Our test client was polite. | A connection has one request at a time. |
-| Reading bodies | Bodies are limited to 64 MiB and two threads. | A limit that all share is the very thing that an attacker fills. | A share for each tenant (`gateway/api/fairness.py`). |
-| Browsers | Loopback means trusted. | A browser is on loopback too. | A check of `Origin` and `Host`, in `gateway/browsers.py`. |
+| Reading bodies | Bodies are limited to 64 MiB and two threads. | A limit that all share is the very thing that an attacker fills. | A share for each tenant (`gateway/fairness.py`). |
+| Browsers | Loopback means trusted. | A browser is on loopback too. | A check of `Origin` and `Host`, in `front/http/browsers.py`. |
 
 Our fuzzer could not have found them either. It set `max_tokens` to 2, so that it would finish.
 

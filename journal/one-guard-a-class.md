@@ -73,7 +73,7 @@ may hold more than are still free.
 
 We reworded a conversation only if its template raised an error, but many templates just leave things out.
 
-**The guard** is to ask the template (`gateway/api/conversation.py`). Each wording is first rendered with a mark on every
+**The guard** is to ask the template (`front/prompt/conversation.py`). Each wording is first rendered with a mark on every
 message, call and tool, and the first that keeps all the marks is used. Looking for the messages' own text would not do:
 templates trim and escape it, and two messages may be the same.
 

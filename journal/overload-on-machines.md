@@ -109,7 +109,7 @@ Such a seed must now pass both runs.
 
 ## What is left
 
-`placement/` and `gateway/rings.py` are no smaller. We found no rule there without a test that fails without it. Deleting two
+`placement/` and `coordinator/rings.py` are no smaller. We found no rule there without a test that fails without it. Deleting two
 interfaces that had one implementation, and other duplicates, saved 113 lines, and the changes above cost 55. `Timing` still has 13
 fields, and there are still seven detectors. One timer has gone, for reporting a load, and one has come, for mirroring.
 

@@ -29,7 +29,7 @@ Only the last was built. The others were dropped on paper.
 - **Append every late note, under every template.** It is the least code. But most templates show a note in place, with a system message's authority, and their prompts would stop being those of `transformers`.
 - **Keep the search, and render the conversation without its last message too,** to see what moved. That doubles each try, and the answer still depends on the conversation, so it can change a turn later.
 - **Search for one wording that fits one long probe.** The old wordings coupled their changes: giving a note to the user also merged all neighbours, and splitting parallel calls also moved the text beside them. A template would get changes that it does not need.
-- **Independent fixes, each with probes of its own** (`_PROBES` in `gateway/api/rewording.py`). A fix is needed if a probe fails without it and passes with it. A probe that ends in a note must also leave the text before it alone.
+- **Independent fixes, each with probes of its own** (`_PROBES` in `front/prompt/rewording.py`). A fix is needed if a probe fails without it and passes with it. A probe that ends in a note must also leave the text before it alone.
 
 The order of the probes matters. Mistral's demand that turns alternate is waived last: once it is, two users' turns in a row pass, and the model would see a form that it was not trained on.
 A result without its call has no probe, since its fix also takes results that merely lack an id. It stays a last resort, for the conversation that needs it.

@@ -15,7 +15,19 @@ from relay.cluster.protocols import SPOKEN
 from relay.options import LiveOptions, ServingOptions
 
 SOURCE = Path(relay.__file__).parent
-EDITED = ("agent", "control", "gateway", "placement", "ring", "store", "options.py")
+EDITED = (
+    "accounts",
+    "agent",
+    "cluster",
+    "control",
+    "coordinator",
+    "front",
+    "gateway",
+    "placement",
+    "ring",
+    "store",
+    "options.py",
+)
 
 
 def later_build(folder: Path, *, gives_other_tokens: bool = False) -> dict[str, str]:
@@ -28,7 +40,7 @@ def later_build(folder: Path, *, gives_other_tokens: bool = False) -> dict[str, 
             (root / each.name).symlink_to(each)  # With its compiled kernels.
     for path in (each for each in root.rglob("*.py") if not each.is_symlink()):
         _add_fields(path, ".".join(path.relative_to(folder).with_suffix("").parts))
-    with (root / "control" / "protocols.py").open("a") as file:
+    with (root / "cluster" / "protocols.py").open("a") as file:
         file.write(f"\nSPOKEN = Protocols({SPOKEN.newest}, {SPOKEN.newest + 1})\n")
         file.write(f"EDITION += {int(gives_other_tokens)}\n")
     return {"PYTHONPATH": str(folder)}

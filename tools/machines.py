@@ -18,7 +18,7 @@ import psutil
 
 from relay.agent.state_folder import StateFolder
 from relay.errors import UserError
-from relay.gateway.monitoring.status import Node
+from relay.gateway.status import Node
 from relay.options import flags
 from relay.system.processes import (
     LOOPBACK,

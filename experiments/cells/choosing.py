@@ -6,7 +6,7 @@ python -m experiments.cells.choosing
 import math
 from unittest.mock import patch
 
-from relay.gateway.protocol import cell_table, front
+from relay.front.streams import cell_table, dispatcher
 from tests.gateway.paper_cells import PaperCells, conversation
 
 STREAMS, FRONTS, SHORT, LONG = 12_800, 21, 400, 2000
@@ -14,7 +14,7 @@ OPTIONS = {  # The tokens below which a stream passes a crowded cell, and the st
     "the hash alone": (0, math.inf),
     "all pass a crowded cell": (math.inf, math.inf),
     "short prompts do": (cell_table.CHEAP_TOKENS, math.inf),
-    "short or popular ones do": (cell_table.CHEAP_TOKENS, front.POPULAR_STREAMS),
+    "short or popular ones do": (cell_table.CHEAP_TOKENS, dispatcher.POPULAR_STREAMS),
 }
 
 
@@ -35,6 +35,6 @@ if __name__ == "__main__":
     for name, (tokens, streams) in OPTIONS.items():
         with (
             patch.object(cell_table, "CHEAP_TOKENS", tokens),
-            patch.object(front, "POPULAR_STREAMS", streams),
+            patch.object(dispatcher, "POPULAR_STREAMS", streams),
         ):
             print(f"| {name} | {measure(0, 24)} | {measure(1, 24)} | {measure(0, 12)} |")

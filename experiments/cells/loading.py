@@ -10,8 +10,8 @@ from pathlib import Path
 
 import uvloop
 
-from relay.gateway.api.routes import open_preprocessor
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.routes import open_preprocessor
 from relay.gateway.event_loop import settle_memory, watch_lag
 from relay.model.checkpoint import open_checkpoint
 

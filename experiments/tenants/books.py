@@ -10,9 +10,9 @@ from contextlib import contextmanager
 from datetime import date, timedelta
 from pathlib import Path
 
-from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.spare import Spare
-from relay.gateway.accounts.totals import LINE, Counts, Heading, Row, Scope, total
+from relay.accounts.database import Database
+from relay.accounts.spare import Spare
+from relay.accounts.totals import LINE, Counts, Heading, Row, Scope, total
 
 COUNTS = Counts(1, 900, 800, 200)
 

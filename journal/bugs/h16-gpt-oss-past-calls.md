@@ -12,7 +12,7 @@ For each call, the template looks through every later message for a reply. The e
 
 ## Fix
 
-That loop is given only the last reply, or one message if no reply follows, which tells it the same (`gateway/api/chat_template.py`). It is changed only where
+That loop is given only the last reply, or one message if no reply follows, which tells it the same (`front/prompt/chat_template.py`). It is changed only where
 its whole text matches, so any other template runs as it is written. A limit that grows with the square of the turns was rejected: it would let one request hold a helper for minutes.
 
 ## Test

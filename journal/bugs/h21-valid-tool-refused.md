@@ -39,7 +39,7 @@ And in tags, `additionalProperties` switched off all guidance. Now the named par
 The cost is that a small model may now add parameters that the schema allows: SmolLM2 did in 2 calls of 12, which then need more tokens.
 
 **Restored.** Leaving a whole tool unguided had narrowed the promise that only the keyword is passed over. Now the keywords of a schema that does not compile are put back in halves, and those
-that break it stay out (`gateway/api/tools/lenient.py`). In tags, the named parameters are always guided. A grammar that is too long first loses its descriptions.
+that break it stay out (`front/tools/lenient.py`). In tags, the named parameters are always guided. A grammar that is too long first loses its descriptions.
 The test is `test_what_a_grammar_cannot_enforce_costs_a_forced_call_no_other_guidance`. It costs one more compilation for each schema, and up to 48 for one that fails.
 After those, the keywords that have not been tried stay out too, which takes about five bad ones in a large schema. A schema whose very types and properties do not compile is not guided.
 

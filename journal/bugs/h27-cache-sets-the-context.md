@@ -15,7 +15,7 @@ Requests are parsed in helper processes, which know only the model's context.
 
 A resumed stream whose length is exactly that of the largest cache ends with `length`. A completion's limit is checked again at admission.
 
-`-1` is applied a second time at admission, which knows the cache (`gateway/api/truncation.py`). The cache's size changes with a failover, so the same request
+`-1` is applied a second time at admission, which knows the cache (`front/request/truncation.py`). The cache's size changes with a failover, so the same request
 could have another prompt, and a `resume` would join two streams with no sign of it. So a reply whose prompt was cut to the cache has that size after its `system_fingerprint`,
 an error's `committed` has the fingerprint whenever `-1` was asked for, and a `resume` is cut as its fingerprint says. For one without a fingerprint, see [W75](w75-resume-of-a-cut-prompt.md).
 

@@ -12,7 +12,7 @@ The guide had its own parser, and the validator read the same text partly as Rus
 
 ## Fix
 
-One parse gives the guide's terms and a spelling for the validator, with explicit ranges (`grammar/schema/pattern_syntax.py`). The respelling by regular expressions is gone. A large count is spelled so that it is not compiled into copies. Each pointer is written anew, escaped, from where its target lies (`gateway/api/tools/schema_edits.py`).
+One parse gives the guide's terms and a spelling for the validator, with explicit ranges (`grammar/schema/pattern_syntax.py`). The respelling by regular expressions is gone. A large count is spelled so that it is not compiled into copies. Each pointer is written anew, escaped, from where its target lies (`front/tools/schema_edits.py`).
 
 Ranges of surrogates and a bound of `Infinity`, which [H67](h67-schemas-newly-refused.md) had left, are served too.
 

@@ -13,7 +13,7 @@ SmolLM2-1.7B, asked for several things, got `invalid_tool_call` for five of six 
 ## Fix
 
 Each reader knows its format's *slips*: a list or several calls in one tag, and a list of parameters whose closing tag is left out. After a slip all is held back.
-It is delivered only if nothing but whole calls comes before the model's own end of turn (`gateway/api/tools/parts.py`). [Tool calls](../tool-calls.md) says which slips were left out, and why.
+It is delivered only if nothing but whole calls comes before the model's own end of turn (`front/tools/parts.py`). [Tool calls](../tool-calls.md) says which slips were left out, and why.
 
 ## Test
 

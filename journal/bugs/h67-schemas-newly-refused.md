@@ -12,7 +12,7 @@ Every guided schema must now be one that the validator takes, and it takes neith
 
 ## Fix
 
-A schema that is not valid as it stands is reworded, with the same meaning (`gateway/api/tools/older_schemas.py`).
+A schema that is not valid as it stands is reworded, with the same meaning (`front/tools/older_schemas.py`).
 
 ## Test
 

@@ -12,7 +12,7 @@ A resumed stream that gains no token counted as finished only if its committed t
 
 ## Fix
 
-So does one that was accepted, and then filled it with tokens on trial (`gateway/rings.py`).
+So does one that was accepted, and then filled it with tokens on trial (`coordinator/rings.py`).
 
 ## Test
 

@@ -12,7 +12,7 @@ Each total, and each pass, read all the lines of unfinished choices at once. The
 
 ## Fix
 
-Requests that nothing resumes or retries are added up one at a time (`gateway/accounts/lines.py`). The same 100,000 take under 1 MB, and a pass takes 6 s, where it took 11. The pass that closes a day still holds the names of that day's lines.
+Requests that nothing resumes or retries are added up one at a time (`accounts/lines.py`). The same 100,000 take under 1 MB, and a pass takes 6 s, where it took 11. The pass that closes a day still holds the names of that day's lines.
 
 Resumes are read in groups, each with the requests that share a prompt and seed with it, by an index of their own. On 200 random books, the totals are those of the earlier reader.
 

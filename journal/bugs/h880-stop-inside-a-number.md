@@ -12,7 +12,7 @@ Since [W65](w65-stop-skips-the-check.md), an answer that a stop ends is checked 
 
 ## Fix
 
-If the check fails, and the stop fell within the number, the answer is incomplete, as a call that a stop cuts is (`gateway/api/choice.py`). It does not end `stop`, since a client would take `3` for a valid answer.
+If the check fails, and the stop fell within the number, the answer is incomplete, as a call that a stop cuts is (`front/reply/choice.py`). It does not end `stop`, since a client would take `3` for a valid answer.
 
 ## Test
 

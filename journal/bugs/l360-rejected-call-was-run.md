@@ -12,7 +12,7 @@ Only a call's end waited for its checks. Its arguments had all been streamed, an
 
 ## Fix
 
-A brace that may close the arguments waits with the end (`gateway/api/choice.py`). A call that fails, or is cut, never gets it. The real opencode then left the file alone.
+A brace that may close the arguments waits with the end (`front/reply/choice.py`). A call that fails, or is cut, never gets it. The real opencode then left the file alone.
 
 ## Test
 

@@ -13,7 +13,7 @@ The first word of any line that did not begin with `#` was a key, and all the re
 
 ## Fix
 
-`gateway/keys_file.py` takes a `#` word for a remark, and refuses by its number any line that is not plainly `KEY` or `KEY TENANT`. The migration drops a stored key that has no letter or digit,
+`coordinator/keys/keys_file.py` takes a `#` word for a remark, and refuses by its number any line that is not plainly `KEY` or `KEY TENANT`. The migration drops a stored key that has no letter or digit,
 along with its tenant, which is the real key in the clear. It also cuts remarks from stored tenants.
 
 ## Test

@@ -12,7 +12,7 @@ A gateway's process learned of keys only from its own agent. But it keeps its le
 
 ## Fix
 
-An agent answers its gateway at least once a second. After 1.5 s of silence `gateway/access.py` also asks two other gateways' agents, and merges their keys and their demand for one.
+An agent answers its gateway at least once a second. After 1.5 s of silence `coordinator/keys/access.py` also asks two other gateways' agents, and merges their keys and their demand for one.
 
 ## Test
 

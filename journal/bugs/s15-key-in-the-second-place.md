@@ -13,7 +13,7 @@ Any two plain words were a key and a tenant, but for a list of first words such 
 
 ## Fix
 
-`gateway/keys_file.py` refuses a line whose first word looks like a name while its second looks generated, and a key in `[]` or `<>`. A gateway's terminal names the lines of keys that are short enough to guess, as `import` did.
+`coordinator/keys/keys_file.py` refuses a line whose first word looks like a name while its second looks generated, and a key in `[]` or `<>`. A gateway's terminal names the lines of keys that are short enough to guess, as `import` did.
 
 ## Test
 

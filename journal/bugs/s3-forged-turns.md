@@ -15,7 +15,7 @@ joined it to others.
 ## Fix
 
 The template now sees the client's text unchanged, so it still finds `</think>` in a past reply. Its own literals, the roles,
-and the words that Relay adds in its place are `Authored` strings (`gateway/api/authorship.py`). Each has a shadow, in which
+and the words that Relay adds in its place are `Authored` strings (`front/prompt/authorship.py`). Each has a shadow, in which
 the client's characters are blank, and joins, filters and string methods carry that along. Escaping happens once, on the
 finished prompt: a control token that is not whole in the shadow is spelled as text. An operation that cannot be followed
 gives text that is all the client's, so it can lose a token but never forge one.

@@ -12,7 +12,7 @@ Shares begin once a key is judged. Before that, each pass of the event loop bega
 
 ## Fix
 
-A front remembers which keys a core has lately taken. Requests with any other begin a few dozen to a pass, their addresses take turns, and only so many may wait (`gateway/unproven.py`). A core still judges every key.
+A front remembers which keys a core has lately taken. Requests with any other begin a few dozen to a pass, their addresses take turns, and only so many may wait (`front/http/unproven.py`). A core still judges every key.
 A later review found that a `/health` with the challenge of an operator's own commands was answered before that wait, from any address. It now takes its turn too.
 
 What is left cannot be told from the flood. A key's first request, and a `/health` with no key, wait with those of their own address: behind a proxy, that is everyone's. And a new connection waits in the kernel's queue, before any of its bytes can be read. Each held about 4,000, or 2 s. Only a firewall or a proxy, which sees the real addresses first, can do more.

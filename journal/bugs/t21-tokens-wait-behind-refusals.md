@@ -17,7 +17,7 @@ readers in one pass, so once any had to wait, the flood added them faster than t
 
 ## Fix
 
-Streams that have begun are sure of half of each pass's wakes. Readers with no token yet are woken by turns of tenants, and each tenant's oldest first (`gateway/wake_queue.py`).
+Streams that have begun are sure of half of each pass's wakes. Readers with no token yet are woken by turns of tenants, and each tenant's oldest first (`front/streams/wake_queue.py`).
 In two runs on the same cores the longest gap was 0.6 and 0.7 s, and the slowest first token 1.6 and 1.9 s.
 
 That leaves little slack for first tokens there. A request's choices still start in one pass, which this attack stretches to between 0.2 and 0.5 s. It was not run on eight cores.

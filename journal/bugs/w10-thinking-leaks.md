@@ -15,7 +15,7 @@ opened a thought.
 
 ## Fix
 
-`_reasoning` in `gateway/api/conversation.py` reads only the prompt and the message being continued. The request's wish
+`_reasoning` in `front/prompt/conversation.py` reads only the prompt and the message being continued. The request's wish
 decides one thing: a grammar that forces a reply leaves no room for a thought that nobody asked for, as before. The
 grammar for optional strict calls forces nothing, so it does leave room. It also held calls inside a thought to their
 schema, because its free text swallowed the opening tag. That tag is now matched first.

@@ -12,7 +12,7 @@ Only a `system_fingerprint` said which model a stream had begun on, and it is op
 
 ## Fix
 
-Once a name has had other tokens, such a `resume` is first generated again from its start, with its tokens as drafts, and is refused if they differ (`gateway/api/replay.py`).
+Once a name has had other tokens, such a `resume` is first generated again from its start, with its tokens as drafts, and is refused if they differ (`front/reply/replay.py`).
 Refusing them all would have been simpler, but would have broken documented clients for good, after one replacement. A spec's id now begins with a digest of what decides its tokens, so a mere setting costs nothing.
 
 ## Test

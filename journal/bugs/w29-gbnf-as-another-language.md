@@ -13,7 +13,7 @@ It also drops an escape's leading zeros, and copies classes into a syntax in whi
 
 ## Fix
 
-Relay reads GBNF itself (`gateway/api/gbnf/`). A grammar that does not recur is one lexeme, which is exact. In one that does, each regular part begins as a lexeme. Any that could run past
+Relay reads GBNF itself (`front/gbnf/`). A grammar that does not recur is one lexeme, which is exact. In one that does, each regular part begins as a lexeme. Any that could run past
 the end of itself or of a rival, into what may come next, is split into its parts, until none can. Single characters for everything would be simpler, but then
 every mask within a JSON string takes a step of the parser for each token of the vocabulary.
 

@@ -12,7 +12,7 @@ The parser takes spellings that are not guided, and the check had neither rule. 
 
 ## Fix
 
-The check uses the guide's own table of formats, and its own rule for parameters (`gateway/api/tools/schemas.py`). The patterns follow their RFCs more closely. A `$schema` that is older than a keyword no longer switches that off, which [W66](w66-older-draft-checks-less.md) had left.
+The check uses the guide's own table of formats, and its own rule for parameters (`front/tools/schemas.py`). The patterns follow their RFCs more closely. A `$schema` that is older than a keyword no longer switches that off, which [W66](w66-older-draft-checks-less.md) had left.
 
 ## Test
 

@@ -12,7 +12,7 @@ Neither the guide nor the validator knew OpenAPI's word, and an unknown keyword 
 
 ## Fix
 
-It is put into JSON Schema's words before either sees it, beside a type, an `enum`, a `$ref` or a union (`gateway/api/tools/older_schemas.py`). The formats with tags use it too, where a null had arrived as the string `null`.
+It is put into JSON Schema's words before either sees it, beside a type, an `enum`, a `$ref` or a union (`front/tools/older_schemas.py`). The formats with tags use it too, where a null had arrived as the string `null`.
 
 ## Test
 

@@ -14,7 +14,7 @@ A result's `output` hid its other fields. A continued prompt is cut where the co
 
 - A built-in tool's result shows its status and its other fields. Any other status of failure, and a name that is not shown, is named in `X-Relay-Ignored`.
 - Continuing a message with calls gets a 400.
-- A schema's names, listed values, descriptions and limits are marked too (`gateway/api/schema_marks.py`). If the template drops one, the whole schema is added to that tool's description. So the model keeps the layout that it was trained on.
+- A schema's names, listed values, descriptions and limits are marked too (`front/prompt/schema_marks.py`). If the template drops one, the whole schema is added to that tool's description. So the model keeps the layout that it was trained on.
 
 ## Test
 

@@ -12,7 +12,7 @@ Most templates show no ids. Results were sorted only within one unbroken run.
 
 ## Fix
 
-Each result is put directly after its call, and one that is missing before it is said to be missing (`gateway/api/tool_results.py`). One that comes among a later reply's results is the user's, under its tool's name. The other two parts are shown.
+Each result is put directly after its call, and one that is missing before it is said to be missing (`front/prompt/tool_results.py`). One that comes among a later reply's results is the user's, under its tool's name. The other two parts are shown.
 
 ## Test
 

@@ -12,7 +12,7 @@ All up to `</think>` was reasoning, and so was all of an output that had none.
 
 ## Fix
 
-From a call's opening mark on, a second reader follows the thought (`gateway/api/tools/parser.py`). The calls since the last prose are held back. They are made if the model's own end of turn
+From a call's opening mark on, a second reader follows the thought (`front/tools/parser.py`). The calls since the last prose are held back. They are made if the model's own end of turn
 comes next, and are otherwise sent as reasoning, so [W10](w10-thinking-leaks.md) stays mended. If any call in such a thought is faulty, the request ends with `invalid_tool_call`,
 since the last call may then lie inside that one's value.
 

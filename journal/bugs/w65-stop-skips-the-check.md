@@ -12,7 +12,7 @@ The check ran only after the model's own end of turn, since a stop usually cuts 
 
 ## Fix
 
-Every `stop` is checked. After one of the request's own stops, text that is not whole JSON passes as before (`gateway/api/choice.py`).
+Every `stop` is checked. After one of the request's own stops, text that is not whole JSON passes as before (`front/reply/choice.py`).
 
 ## Test
 

@@ -12,7 +12,7 @@ The validator tried one draft after another until the schema was valid. An older
 
 ## Fix
 
-Flags on bounds become numbers (`gateway/api/tools/older_schemas.py`), and draft 2019-09, which has both the tuples and the newer keywords, is tried before draft 7. A schema that no one draft would check whole gets a 400.
+Flags on bounds become numbers (`front/tools/older_schemas.py`), and draft 2019-09, which has both the tuples and the newer keywords, is tried before draft 7. A schema that no one draft would check whole gets a 400.
 
 ## Test
 

@@ -15,7 +15,7 @@ The table of fields let anything be ignored if a header named it.
 
 | field | now |
 |---|---|
-| Responses' `top_logprobs` and `include` | Honoured. `gateway/api/text_tokens.py` finds the tokens of the text among thoughts and calls. |
+| Responses' `top_logprobs` and `include` | Honoured. `front/reply/text_tokens.py` finds the tokens of the text among thoughts and calls. |
 | A budget of 0, and both kinds of `clear_thinking` | Honoured. |
 | Compaction, and `clear_tool_uses` | Served below their triggers, where they change nothing. Above, `context_length_exceeded`. |
 | `reasoning_format`, `separate_reasoning`, `reasoning_split` | Refused if they want the thought inside the text. |

@@ -9,13 +9,13 @@ from types import SimpleNamespace
 
 import msgspec
 
+from relay.accounts.database import Database
+from relay.accounts.totals import LINE, Counts, Heading, Row
 from relay.agent.accounts import Accountant, UsageQuery
 from relay.agent.book_copies import LOST_S
 from relay.agent.other_gateways import OtherGateways
 from relay.cluster.joining.client import NoAnswerError
 from relay.cluster.roster import Gateway, Roster
-from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.totals import LINE, Counts, Heading, Row
 from relay.gateway.errors import ApiError
 from tests.gateway.billing import total, write
 

@@ -9,14 +9,14 @@ from random import Random
 
 import pytest
 
+from relay.accounts import write_log
+from relay.accounts.database import FILE, Database, those_set_aside
+from relay.accounts.holders import holders_of, may_be_all_holders
+from relay.accounts.pages import PAGE_ROWS, Books, Page
+from relay.accounts.totals import LINE, Counts, Row
 from relay.agent.accounts import UsageQuery
 from relay.agent.accounts_folder import AccountsFolder
 from relay.cluster.roster import Gateway, Roster, site_of
-from relay.gateway.accounts import write_log
-from relay.gateway.accounts.database import FILE, Database, those_set_aside
-from relay.gateway.accounts.holders import holders_of, may_be_all_holders
-from relay.gateway.accounts.pages import PAGE_ROWS, Books, Page
-from relay.gateway.accounts.totals import LINE, Counts, Row
 from relay.gateway.errors import ApiError
 from tests.agent.book_agents import DAY, Agents
 from tests.gateway.billing import copy_some, total, write

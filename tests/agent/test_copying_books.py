@@ -5,11 +5,11 @@ from collections import Counter
 
 import pytest
 
+from relay.accounts.book import Book
+from relay.accounts.courier import Courier
+from relay.accounts.pages import Books
+from relay.accounts.totals import Counts, Row
 from relay.agent.accounts import UsageQuery
-from relay.gateway.accounts.book import Book
-from relay.gateway.accounts.courier import Courier
-from relay.gateway.accounts.pages import Books
-from relay.gateway.accounts.totals import Counts, Row
 from relay.gateway.errors import ApiError
 from tests.agent.book_agents import DAY, Agents
 
@@ -84,7 +84,7 @@ def test_a_total_names_the_gateways_that_it_lacks(tmp_path):
 
 
 def test_what_a_core_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
-    monkeypatch.setattr("relay.gateway.accounts.courier.COPY_EVERY_S", 3600)
+    monkeypatch.setattr("relay.accounts.courier.COPY_EVERY_S", 3600)
     monkeypatch.setattr(Book, "is_failing", True)
 
     async def story() -> None:
@@ -114,8 +114,8 @@ def test_what_a_core_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
 
 
 def test_a_courier_keeps_to_its_books_holders_unless_both_are_lost(tmp_path, monkeypatch):
-    monkeypatch.setattr("relay.gateway.accounts.courier.COPY_EVERY_S", 0.01)
-    monkeypatch.setattr("relay.gateway.accounts.courier.RETRY_S", 0.01)
+    monkeypatch.setattr("relay.accounts.courier.COPY_EVERY_S", 0.01)
+    monkeypatch.setattr("relay.accounts.courier.RETRY_S", 0.01)
 
     async def story() -> None:
         book, lost, called = Book(tmp_path, "own"), {"first"}, Counter[str]()

@@ -16,8 +16,8 @@ from relay.control.plan_checks import flaw
 from relay.control.planner.liveness import Observation
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
+from relay.coordinator.diagnosis import diagnose
 from relay.errors import UserError
-from relay.gateway.diagnosis import diagnose
 from relay.transport.tls import Holder
 
 SPARE, SECRET = Holder("perth-12345", "worker"), b"secret"

@@ -11,9 +11,9 @@ import httpx
 import psutil
 import pytest
 
+from relay.accounts.database import FILE, Database
+from relay.accounts.holders import owner_of
 from relay.cluster.roster import site_of
-from relay.gateway.accounts.database import FILE, Database
-from relay.gateway.accounts.holders import owner_of
 from tests.agent.machines import is_whole, power_off
 from tests.agent.machines import machines as machines
 from tests.gateway.readings import connect, metric

@@ -17,9 +17,9 @@ import psutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from relay.accounts.database import Database
+from relay.accounts.totals import Scope
 from relay.cluster.keys.keyring import digest_of, id_of
-from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.totals import Scope
 from tests.agent.machines import is_whole, list_each_other, power_off, status_for
 from tests.processes import has_ended
 from tools.machines import Machine, Machines

@@ -12,7 +12,7 @@ from relay.control.fingerprint import (
     with_arithmetic,
     worker_fingerprint,
 )
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
 from relay.model.checkpoint import TOY, open_checkpoint
 
 

@@ -13,7 +13,7 @@ from relay.cluster.plan import View
 from relay.cluster.protocols import Protocols
 from relay.cluster.roster import Roster
 from relay.control import wire
-from relay.gateway.diagnosis import diagnose
+from relay.coordinator.diagnosis import diagnose
 from relay.grammar.spec import Grammar
 from relay.ring.messages import Batch, Job, ProtocolError, RingStatus, Submit
 from relay.speculation.windows import SequenceHeader, Window

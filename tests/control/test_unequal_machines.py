@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from relay.cluster.plan import View
 from relay.control.planner.footprint import End, Footprint
 from relay.control.planner.sizing import can_hold, fitting_order, split
-from relay.gateway.diagnosis import diagnose
+from relay.coordinator.diagnosis import diagnose
 from relay.placement.timing import Timing
 from relay.worker.assignment import Assignments
 from tests.control.planning import FIRST, SITES, Cluster, tight_fit

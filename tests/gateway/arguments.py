@@ -2,7 +2,7 @@
 
 import json
 
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
 from relay.grammar.calls.formats import MARKS, CallFormat
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar

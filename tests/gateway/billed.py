@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 import pytest
 
-from relay.gateway.accounts.totals import Counts
+from relay.accounts.totals import Counts
 from tests.gateway.billing import Gateways, gateways
 
 

@@ -12,16 +12,16 @@ from random import Random
 from msgspec.structs import replace
 from starlette.datastructures import Headers
 
-from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.outbox import Outbox
-from relay.gateway.accounts.pages import Page
-from relay.gateway.accounts.tabs import Accounts, Caller
-from relay.gateway.accounts.totals import Counts, Row, Scope, Usage, is_imported
-from relay.gateway.accounts.totals import total as total_of
-from relay.gateway.api.choice import make_choices
-from relay.gateway.api.receipts import Receipt
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.served_model import ServedModel
+from relay.accounts.database import Database
+from relay.accounts.pages import Page
+from relay.accounts.tabs import Accounts, Caller
+from relay.accounts.totals import Counts, Row, Scope, Usage, is_imported
+from relay.accounts.totals import total as total_of
+from relay.front.outbox import Outbox
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.choice import make_choices
+from relay.front.reply.receipts import Receipt
+from relay.front.routes import ROUTES
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress
 from relay.gateway.protocol.bills import Label, Line, Summary

@@ -5,10 +5,10 @@ from functools import cache
 
 import pytest
 
-from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.parser import OutputParser
-from relay.gateway.api.tools.parts import Call
-from relay.gateway.api.tools.syntax import Syntax
+from relay.front.prompt.served_model import ServedModel
+from relay.front.tools.parser import OutputParser
+from relay.front.tools.parts import Call
+from relay.front.tools.syntax import Syntax
 from relay.grammar.calls.formats import MARKS, CallFormat
 from tests.gateway.conversations import CHECKPOINT, allows, parse
 from tests.gateway.families import FOLDER, FORMATS

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from relay.gateway.api.admission import AdmissionControl
-from relay.gateway.api.dialects.chat import ChatBody, parse_chat
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.served_model import ServedModel
+from relay.front.dialects.chat import ChatBody, parse_chat
+from relay.front.prompt.served_model import ServedModel
+from relay.front.request.admission import AdmissionControl
+from relay.front.routes import ROUTES
 from relay.grammar import forms
 from relay.grammar.spec import Grammar
 from relay.grammar.states import read

@@ -10,8 +10,8 @@ from relay.backend.interface import Sampling
 from relay.cluster.joining.messages import Access
 from relay.cluster.keys.keyring import Keyring, digest_of
 from relay.cluster.plan import View
-from relay.gateway.desk import ModelLimits, RealDesk
-from relay.gateway.keys import ApiKeys
+from relay.coordinator.desk import ModelLimits, RealDesk
+from relay.coordinator.keys.api_keys import ApiKeys
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.messages import Hello, Start
 from relay.options import ApiOptions

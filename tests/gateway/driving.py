@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
 from relay.grammar.interface import TrialDropped
 from relay.grammar.spec import Grammar
 from relay.grammar.states import DeadEnd

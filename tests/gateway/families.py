@@ -6,11 +6,11 @@ from pathlib import Path
 
 import pytest
 
-from relay.gateway.api.blocks import Blocks
-from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.parser import OutputParser
-from relay.gateway.api.tools.parts import joined
-from relay.gateway.api.tools.syntax import Syntax
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.blocks import Blocks
+from relay.front.tools.parser import OutputParser
+from relay.front.tools.parts import joined
+from relay.front.tools.syntax import Syntax
 from relay.grammar.calls.formats import CallFormat
 from tests.gateway.conversations import CHECKPOINT
 

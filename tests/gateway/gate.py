@@ -7,8 +7,8 @@ from unittest.mock import Mock
 from starlette.responses import Response
 from starlette.types import Message
 
+from relay.front.http.key_gate import KeyGate
 from relay.gateway.errors import ApiError
-from relay.gateway.key_gate import KeyGate
 from relay.gateway.own_key import CHALLENGE_HEADER
 from relay.gateway.protocol.messages import NOBODY, Keys
 

@@ -2,7 +2,7 @@
 
 from functools import cache
 
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
 from tests.gateway.conversations import CHECKPOINT, parse
 
 SQL = 'root ::= "SELECT" ws (id | "(" root ")") ws "FROM" ws id\nid ::= [a-zA-Z_]+\nws ::= " "*'

@@ -6,9 +6,9 @@ from random import Random
 
 from relay.backend.interface import Sampling
 from relay.control.orders import PoolOrder
-from relay.gateway.protocol.core_table import Home, Spec
-from relay.gateway.protocol.errands import HeldStream
-from relay.gateway.protocol.front import Front
+from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.dispatcher import Front
+from relay.front.streams.errands import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.pool_load import PoolLoad

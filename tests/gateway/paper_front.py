@@ -8,10 +8,10 @@ from unittest.mock import Mock
 import pytest
 
 from relay.control.orders import Orders, OrdersFile, PoolOrder
-from relay.gateway.api import models
-from relay.gateway.protocol.core_table import Home, Spec
-from relay.gateway.protocol.errands import HeldStream
-from relay.gateway.protocol.front import Front
+from relay.front.models import registry
+from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.dispatcher import Front
+from relay.front.streams.errands import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.timing import HEARTBEAT_S
@@ -28,7 +28,7 @@ class PaperFront:
         self.cores_name = "old"  # The pool that has the model's name, by the cores' orders.
         self._specs = {pool: Spec(f"weights={pool}", 2**31) for pool in POOLS}
         self._orders = OrdersFile(folder / "orders.json")
-        self._models = models.Models(self._orders, Mock(), self, Mock())
+        self._models = registry.Models(self._orders, Mock(), self, Mock())
         self._models._open = {pool: SimpleNamespace(spec=spec) for pool, spec in self._specs.items()}
 
     def time(self) -> float:
@@ -83,7 +83,7 @@ def pool_of(stream: HeldStream) -> str | None:
 @pytest.fixture
 def cut_off(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> PaperFront:
     """It was serving the old pool."""
-    monkeypatch.setattr(models, "time", front := PaperFront(tmp_path))
+    monkeypatch.setattr(registry, "time", front := PaperFront(tmp_path))
     front.run_for(3, named="old")
     front.run_for(11, is_cut_off=True)
     return front

@@ -10,18 +10,18 @@ import httpx2
 import openai
 
 from relay.backend.interface import Logprobs
-from relay.gateway.api.admission import AdmissionControl
-from relay.gateway.api.choice import make_choices
-from relay.gateway.api.receipts import Receipts
-from relay.gateway.api.request_handler import RequestHandler
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.checks import flaw_under_schema
-from relay.gateway.api.truncation import fitted
+from relay.front.monitoring.request_metrics import RequestMetrics
+from relay.front.monitoring.shared_counts import SharedCounts
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.choice import make_choices
+from relay.front.reply.receipts import Receipts
+from relay.front.request.admission import AdmissionControl
+from relay.front.request.truncation import fitted
+from relay.front.request_handler import RequestHandler
+from relay.front.routes import ROUTES
+from relay.front.tools.checks import flaw_under_schema
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress, StreamError
-from relay.gateway.monitoring.request_metrics import RequestMetrics
-from relay.gateway.monitoring.shared_counts import SharedCounts
 from relay.placement.terms import Reason
 
 END = 0  # The toy's end-of-text.

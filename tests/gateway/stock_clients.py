@@ -16,8 +16,8 @@ import anthropic
 import openai
 
 from relay.backend.reference import decode, whole_model
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.routes import ROUTES
 from relay.model.checkpoint import open_checkpoint
 from tests.gateway.readings import TIMEOUT_S, TOKENIZER
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from relay.gateway.protocol.absences import PATIENCE_S, Absences
+from relay.front.streams.absences import PATIENCE_S, Absences
 from relay.placement.terms import Reason
 from tests.gateway.paper_front import PaperFront, pool_of
 from tests.gateway.paper_front import cut_off as cut_off

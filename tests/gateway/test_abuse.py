@@ -11,13 +11,14 @@ import httpx
 import psutil
 import pytest
 
-from relay.gateway.api import process_pool
-from relay.gateway.api.detokenizer import Detokenizer, StopCriteria
-from relay.gateway.api.fairness import Ledger
-from relay.gateway.api.preprocessor import ALL_BODIES_BYTES
-from relay.gateway.api.send_buffer import ALL_REPLIES_BYTES, SendBuffer
-from relay.gateway.connections import MAX_HEAD_S
+from relay.front.http.connections import MAX_HEAD_S
+from relay.front.reply.detokenizer import Detokenizer
+from relay.front.reply.send_buffer import ALL_REPLIES_BYTES, SendBuffer
+from relay.front.request.preprocessor import ALL_BODIES_BYTES
+from relay.front.request.stop_criteria import StopCriteria
+from relay.gateway import process_pool
 from relay.gateway.errors import ApiError
+from relay.gateway.fairness import Ledger
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, Reading, connect, metric, reference, request
 from tests.processes import have_ended
 from tools.attacks.catalogue import MIB, head, post

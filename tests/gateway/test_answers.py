@@ -9,13 +9,13 @@ import anthropic
 import openai
 import pytest
 
-from relay.gateway.api.admission import AdmissionControl
-from relay.gateway.api.open_model import OpenModel
-from relay.gateway.api.routes import ROUTES, open_preprocessor
-from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.checks import schema_question
-from relay.gateway.api.truncation import fitted
-from relay.gateway.cores import Cores
+from relay.front.cores import Cores
+from relay.front.models.open_model import OpenModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.request.admission import AdmissionControl
+from relay.front.request.truncation import fitted
+from relay.front.routes import ROUTES, open_preprocessor
+from relay.front.tools.checks import schema_question
 from relay.gateway.errors import ApiError
 from tests.gateway.conversations import CHECKPOINT, HELLO, allows, check_room_in_a_cache_of_64, parse
 from tests.gateway.scripted import ScriptedGateway
@@ -91,7 +91,7 @@ def test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed
 @pytest.mark.long
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_a_check_that_passes_its_limits_does_not_say_that_it_can_be_resumed(gateway, monkeypatch):
-    monkeypatch.setattr("relay.gateway.api.process_pool.PATIENCE", 100)  # A starved helper is not silent.
+    monkeypatch.setattr("relay.gateway.process_pool.PATIENCE", 100)  # A starved helper is not silent.
     doubling = {str(n): {"allOf": [{"$ref": f"#/$defs/{n + 1}"}] * 2} for n in range(50)}
     schema = {"$ref": "#/$defs/0", "$defs": doubling | {"50": {"type": "integer"}}}
     model = opened(gateway.model, open_preprocessor(lambda: gateway.model))

@@ -9,7 +9,7 @@ import sys
 import openai
 import pytest
 
-from relay.gateway.api.preprocessor import MIN_BODY_LIMIT_BYTES
+from relay.front.request.preprocessor import MIN_BODY_LIMIT_BYTES
 from tests.gateway.readings import (
     HALF_CHARACTERS,
     PROMPT,

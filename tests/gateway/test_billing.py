@@ -6,8 +6,8 @@ from random import Random
 
 import pytest
 
-from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.totals import LINE, Counts, day_of
+from relay.accounts.database import Database
+from relay.accounts.totals import LINE, Counts, day_of
 from relay.gateway.errors import ApiError
 from relay.placement.terms import Reason
 from tests.gateway.billed import bill as bill

@@ -7,9 +7,9 @@ import msgspec
 import openai
 import pytest
 
-from relay.gateway.api.bodies import CUSTOM_PARAMETERS
-from relay.gateway.api.tools.parser import OutputParser
-from relay.gateway.api.tools.syntax import Syntax
+from relay.front.body.bodies import CUSTOM_PARAMETERS
+from relay.front.tools.parser import OutputParser
+from relay.front.tools.syntax import Syntax
 from relay.gateway.errors import ApiError
 from relay.grammar.calls.formats import MARKS, CallFormat
 from relay.grammar.spec import Grammar

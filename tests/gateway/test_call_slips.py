@@ -5,9 +5,9 @@ from itertools import product
 
 import pytest
 
-from relay.gateway.api.tools.checks import flaw_in_form
-from relay.gateway.api.tools.parser import OutputParser
-from relay.gateway.api.tools.syntax import Syntax
+from relay.front.tools.checks import flaw_in_form
+from relay.front.tools.parser import OutputParser
+from relay.front.tools.syntax import Syntax
 from relay.grammar.calls.formats import END_MESSAGE, MARKS, MESSAGE, CallFormat
 from relay.grammar.calls.parameters import parameter_types
 from tests.gateway.calls import BARE, CALLS, SLIPS, TAGGED, XML, tool, written

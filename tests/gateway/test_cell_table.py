@@ -3,10 +3,10 @@
 import pytest
 
 from relay.control.orders import PoolOrder
+from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.dispatcher import MAX_CELLS_TRIED, Front
+from relay.front.streams.errands import Bill, HeldStream, Item, Question
 from relay.gateway.protocol.bills import Label
-from relay.gateway.protocol.core_table import Home, Spec
-from relay.gateway.protocol.errands import Bill, HeldStream, Item, Question
-from relay.gateway.protocol.front import MAX_CELLS_TRIED, Front
 from relay.gateway.protocol.messages import Accepted, Ask, Ended, Refusal, Standing, Update
 from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.terms import Reason

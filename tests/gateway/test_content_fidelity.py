@@ -5,8 +5,8 @@ from contextlib import suppress
 
 import pytest
 
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.routes import ROUTES
 from relay.gateway.errors import ApiError
 from relay.grammar.calls.formats import CallFormat
 from relay.grammar.forms import MAX_FORM_BYTES

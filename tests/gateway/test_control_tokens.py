@@ -11,9 +11,9 @@ from hypothesis import strategies as st
 from tokenizers import AddedToken, Tokenizer
 
 from experiments.chat_templates import conversations
-from relay.gateway.api.bodies import Conversation
-from relay.gateway.api.conversation import render
-from relay.gateway.api.served_model import ServedModel
+from relay.front.body.bodies import Conversation
+from relay.front.prompt.conversation import render
+from relay.front.prompt.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.gateway.conversations import EVERYWHERE, ORDINARY

@@ -12,12 +12,12 @@ from transformers import AutoTokenizer
 from experiments.chat_templates import check
 from relay.backend.reference import decode, whole_model
 from relay.errors import UserError
-from relay.gateway.api.blocks import Blocks
-from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.api.choice import make_choices
-from relay.gateway.api.dialects.messages import MessagesBody, parse_message
-from relay.gateway.api.dialects.responses import ResponsesBody, parse_response
-from relay.gateway.api.served_model import ServedModel
+from relay.front.dialects.messages import MessagesBody, parse_message
+from relay.front.dialects.responses import ResponsesBody, parse_response
+from relay.front.prompt.chat_template import ChatTemplate
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.blocks import Blocks
+from relay.front.reply.choice import make_choices
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress
 from relay.model.checkpoint import TOY, open_checkpoint

@@ -6,8 +6,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 from tokenizers import Tokenizer, decoders, models
 
-from relay.gateway.api.detokenizer import Detokenizer, StopCriteria
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.detokenizer import Detokenizer
+from relay.front.request.stop_criteria import StopCriteria
 from relay.model.checkpoint import open_checkpoint
 from relay.model.token_bytes import token_bytes_of
 

@@ -15,7 +15,7 @@ import openai
 import pytest
 from pydantic import BaseModel, Field
 
-from relay.gateway.api.writers import KEEP_ALIVE_S
+from relay.front.reply.writers import KEEP_ALIVE_S
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar
 from relay.testbed.cluster.local import local_cluster

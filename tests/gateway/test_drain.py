@@ -10,7 +10,7 @@ import httpx
 import psutil
 import pytest
 
-from relay.gateway.server import LAST_WRITES_S
+from relay.front.server import LAST_WRITES_S
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, metric

@@ -7,7 +7,7 @@ from tokenizers import Tokenizer
 
 from relay.cluster.protocols import EDITION
 from relay.control.fingerprint import worker_fingerprint
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.gateway.conversations import EVERYWHERE, HELLO, ORDINARY, called, parse
 from tests.gateway.families import FOLDER, FORMATS

@@ -12,9 +12,9 @@ from tokenizers import Tokenizer
 
 from experiments.chat_templates import check
 from relay.backend.reference import decode, whole_model
-from relay.gateway.api.blocks import Blocks
-from relay.gateway.api.choice import make_choices
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.blocks import Blocks
+from relay.front.reply.choice import make_choices
 from relay.gateway.interface import Progress
 from relay.grammar.calls.formats import CallFormat
 from relay.model.checkpoint import TOY, open_checkpoint

@@ -5,7 +5,7 @@ import schemathesis
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from relay.gateway.api.routes import ROUTES
+from relay.front.routes import ROUTES
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
 
 pytestmark = pytest.mark.long

@@ -12,9 +12,9 @@ import uvicorn
 from starlette.responses import Response
 from uvicorn.server import ServerState
 
+from relay.front.http.connections import BoundedConnection
+from relay.front.reply.receipts import Receipt
 from relay.gateway import event_loop
-from relay.gateway.api.receipts import Receipt
-from relay.gateway.connections import BoundedConnection
 from tests.gateway.billing import PATH, model
 from tests.gateway.scripted import ScriptedGateway
 

@@ -7,7 +7,7 @@ from itertools import product
 import pytest
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 
-from relay.gateway.api.gbnf.lark import to_lark
+from relay.front.gbnf.lark import to_lark
 from relay.gateway.errors import ApiError
 from tests.gateway.conversations import allows
 from tests.gateway.gbnf import SQL, grammar_of, model

@@ -7,9 +7,9 @@ from os.path import commonprefix
 
 import pytest
 
-from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.api.rewording import fit, in_own_style
-from relay.gateway.api.routes import ROUTES
+from relay.front.prompt.chat_template import ChatTemplate
+from relay.front.prompt.rewording import fit, in_own_style
+from relay.front.routes import ROUTES
 from relay.model.checkpoint import open_checkpoint
 from tests.gateway.conversations import HELLO
 from tests.gateway.families import FOLDER, FORMATS, TOOLS, model_of

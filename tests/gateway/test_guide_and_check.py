@@ -7,7 +7,7 @@ from random import Random
 import jsonschema_rs
 import pytest
 
-from relay.gateway.api.tools.schemas import Validator, held_schema
+from relay.front.tools.schemas import Validator, held_schema
 from relay.grammar.schema.pattern_syntax import for_validator
 from tests.grammar.documents import driven, start, takes
 

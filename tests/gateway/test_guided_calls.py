@@ -8,8 +8,8 @@ import jsonschema_rs
 import numpy as np
 import pytest
 
-from relay.gateway.api.tools.checks import flaw_in_form
-from relay.gateway.api.tools.parser import OutputParser
+from relay.front.tools.checks import flaw_in_form
+from relay.front.tools.parser import OutputParser
 from relay.grammar import forms
 from relay.grammar.calls.formats import MARKS, CallFormat
 from relay.grammar.states import DeadEnd, read

@@ -5,7 +5,7 @@ import tracemalloc
 
 import pytest
 
-from relay.gateway.api.fields import read_json
+from relay.front.body.fields import read_json
 
 
 @pytest.mark.parametrize(

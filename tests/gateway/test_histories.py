@@ -8,8 +8,8 @@ from itertools import zip_longest
 import anthropic
 import pytest
 
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.routes import ROUTES
 from relay.gateway.errors import ApiError
 from tests.gateway.calls import tool
 from tests.gateway.conversations import CHECKPOINT, HELLO, parse, prompt

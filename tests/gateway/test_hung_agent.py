@@ -11,7 +11,7 @@ import pytest
 from relay.agent.enrolment import note_gateways
 from relay.cluster.joining.messages import Access
 from relay.cluster.keys.keyring import Keyring, digest_of
-from relay.gateway.access import AgentsWord
+from relay.coordinator.keys.access import AgentsWord
 from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials
 

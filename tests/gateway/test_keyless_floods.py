@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.gateway.unproven import BEGIN_AT_ONCE, MAX_WAITING
+from relay.front.http.unproven import BEGIN_AT_ONCE, MAX_WAITING
 from tests.gateway.gate import FLOOD, KEY, Gate
 
 pytestmark = pytest.mark.untimed

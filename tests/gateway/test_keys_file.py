@@ -12,13 +12,13 @@ from structlog.testing import capture_logs
 
 from relay.cluster.joining.messages import Access
 from relay.cluster.keys.keyring import Issue, Keyring, digest_of, id_of
+from relay.coordinator.keys.access import AgentsWord
+from relay.coordinator.keys.api_keys import ApiKeys
+from relay.coordinator.keys.keys_file import read_keys
+from relay.coordinator.keys.notices import KeyNotices
 from relay.errors import UserError
-from relay.gateway.access import AgentsWord
-from relay.gateway.api.key_headers import keys_in
+from relay.front.http.key_headers import keys_in
 from relay.gateway.errors import ApiError
-from relay.gateway.key_notices import KeyNotices
-from relay.gateway.keys import ApiKeys
-from relay.gateway.keys_file import read_keys
 from relay.options import ApiOptions
 from relay.transport.tls import Credentials
 

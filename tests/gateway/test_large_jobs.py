@@ -6,14 +6,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from relay.accounts.limits import Limits
+from relay.accounts.tabs import Accounts
 from relay.backend.interface import Sampling
 from relay.cluster.keys.tenants import Tenant
-from relay.gateway.accounts.limits import Limits
-from relay.gateway.accounts.tabs import Accounts
+from relay.coordinator.desk import ModelLimits, RealDesk
+from relay.coordinator.keys.api_keys import ApiKeys
 from relay.gateway.channel import FROM_CORE, FROM_FRONT, MAX_WAITING_BYTES, Channel
-from relay.gateway.desk import ModelLimits, RealDesk
 from relay.gateway.interface import StreamError
-from relay.gateway.keys import ApiKeys
 from relay.gateway.protocol.messages import Close, Hello, Identify, Start, ToCore
 from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES
 from relay.grammar.spec import Grammar

@@ -9,10 +9,10 @@ from aiohttp.test_utils import RawTestServer
 
 from relay.cli.status import status as print_status
 from relay.control.orders import PoolOrder
+from relay.front.monitoring.gathering import gather_status
 from relay.gateway.errors import ApiError
-from relay.gateway.monitoring.gathering import gather_status
-from relay.gateway.monitoring.status import Node, PoolSummary, RingSummary, Status
 from relay.gateway.protocol.messages import Answer, Ask
+from relay.gateway.status import Node, PoolSummary, RingSummary, Status
 
 CELLS = ["a", *(f"a.{number}" for number in range(1, 7))]
 

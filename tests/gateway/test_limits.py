@@ -11,10 +11,10 @@ import pytest
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.errors import UserError
-from relay.gateway.api.admission import ALL_KEPT_BYTES
-from relay.gateway.api.writers import KEEP_ALIVE_S
+from relay.front.reply.writers import KEEP_ALIVE_S
+from relay.front.request.admission import ALL_KEPT_BYTES
+from relay.front.server import open_listener
 from relay.gateway.request_limits import MAX_OPEN_CHOICES
-from relay.gateway.server import open_listener
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from tests.gateway.readings import HALF_CHARACTERS, TOKENIZER, Reading, connect, metric, reference, request

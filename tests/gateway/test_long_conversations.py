@@ -4,8 +4,8 @@ from itertools import product
 
 import pytest
 
-from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.chat_template import ChatTemplate
+from relay.front.prompt.served_model import ServedModel
 from tests.gateway.conversations import CHECKPOINT, prompt
 from tests.gateway.families import ALL, FOLDER, GPT_OSS, TOOLS
 from tests.support.profiling import calls_made_by

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from relay.cluster.plan import Member, Peer, Plan, StageSpec, Suspicion, View
-from relay.gateway.monitoring.pool_status import list_nodes
-from relay.gateway.monitoring.ring_metrics import RingTotals, waiting_by_ring
+from relay.coordinator.monitoring.pool_status import list_nodes
+from relay.coordinator.monitoring.ring_metrics import RingTotals, waiting_by_ring
 from relay.ring.messages import Cost, RingStatus, Tally
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options

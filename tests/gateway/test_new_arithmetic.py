@@ -7,11 +7,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from relay.control.orders import Orders, OrdersFile, PoolOrder
-from relay.gateway.api import models
-from relay.gateway.api.served_model import ModelFacts
-from relay.gateway.protocol.core_table import Home, Spec
-from relay.gateway.protocol.errands import HeldStream
-from relay.gateway.protocol.front import Front
+from relay.front.models import registry
+from relay.front.prompt.served_model import ModelFacts
+from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.dispatcher import Front
+from relay.front.streams.errands import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from tests.gateway.paper_cells import conversation
@@ -49,7 +49,7 @@ def test_only_once_no_core_and_no_stream_has_the_old(fingerprints, tokens, is_ou
 
 
 def test_the_model_is_then_opened_afresh(tmp_path, monkeypatch) -> None:
-    monkeypatch.setattr(models, "FIRST_PAUSE_S", 0.01)
+    monkeypatch.setattr(registry, "FIRST_PAUSE_S", 0.01)
     front, orders, clock = Front(Home(FrontTiming())), OrdersFile(tmp_path / "orders.json"), [0]
     orders.write(Orders(pools=(POOL,)))
     cores = Mock(front=front, preparing=Counter())
@@ -59,7 +59,7 @@ def test_the_model_is_then_opened_afresh(tmp_path, monkeypatch) -> None:
     preprocessor = Mock(loaded=AsyncMock(return_value=facts))
 
     async def run() -> None:
-        running = asyncio.create_task(models.Models(orders, lambda _: preprocessor, cores, Mock()).run())
+        running = asyncio.create_task(registry.Models(orders, lambda _: preprocessor, cores, Mock()).run())
         for fingerprint in BEFORE, AFTER:
             while not any(x.usable and x.spec.fingerprint == fingerprint for x in front.table.linked):
                 await asyncio.sleep(0.01)

@@ -5,8 +5,8 @@ import math
 
 import pytest
 
-from relay.gateway.api.tools.checks import flaw_under_schema, schema_question
-from relay.gateway.api.tools.schemas import held_schema
+from relay.front.tools.checks import flaw_under_schema, schema_question
+from relay.front.tools.schemas import held_schema
 from relay.gateway.errors import ApiError
 from relay.grammar.schema import Schema
 from relay.grammar.states import read

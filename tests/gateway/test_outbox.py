@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import replace
 from structlog.testing import capture_logs
 
-from relay.gateway.accounts.courier import Courier
-from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.outbox import Outbox
-from relay.gateway.accounts.pages import Books
-from relay.gateway.accounts.totals import Counts
+from relay.accounts.courier import Courier
+from relay.accounts.database import Database
+from relay.accounts.pages import Books
+from relay.accounts.totals import Counts
+from relay.front.outbox import Outbox
+from relay.front.streams.errands import Bill
 from relay.gateway.errors import ApiError
-from relay.gateway.protocol.errands import Bill
 from tests.gateway.billing import ACME, accounts_in, report_of, total
 
 pytestmark = pytest.mark.untimed

@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from relay.cli.status import fetch_status
+from relay.coordinator.keys.api_keys import ApiKeys
 from relay.errors import UserError
-from relay.gateway.keys import ApiKeys
 from relay.gateway.own_key import CHALLENGE_HEADER, PROOF_HEADER, own_key, proof_of
 from relay.options import ApiOptions
 from relay.system.processes import LOOPBACK

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from relay.gateway.accounts import pacing
-from relay.gateway.accounts.pacing import ROWS_A_TURN, in_background, paced
+from relay.accounts import pacing
+from relay.accounts.pacing import ROWS_A_TURN, in_background, paced
 
 pytestmark = pytest.mark.untimed
 

@@ -8,13 +8,13 @@ import pytest
 from tokenizers import Tokenizer
 from transformers import AutoTokenizer
 
-from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.api.choice import make_choices
-from relay.gateway.api.dialects.chat import ChatBody, parse_chat
-from relay.gateway.api.dialects.completions import CompletionBody, CompletionReply, parse_completion
-from relay.gateway.api.parsed_request import ParsedRequest
-from relay.gateway.api.predicted_outputs import count_accepted
-from relay.gateway.api.served_model import ServedModel
+from relay.front.dialects.chat import ChatBody, parse_chat
+from relay.front.dialects.completions import CompletionBody, CompletionReply, parse_completion
+from relay.front.prompt.chat_template import ChatTemplate
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.choice import make_choices
+from relay.front.reply.predicted_outputs import count_accepted
+from relay.front.request.parsed_request import ParsedRequest
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress
 from relay.model.checkpoint import TOY, open_checkpoint

@@ -11,11 +11,11 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 from tokenizers import AddedToken, Tokenizer, models, normalizers, pre_tokenizers, processors
 
-from relay.gateway.api.prompt_encoder import PromptEncoder
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.shared_cache import SharedCache
-from relay.gateway.api.special_tokens import SpecialTokens
+from relay.front.prompt.prompt_encoder import PromptEncoder
+from relay.front.prompt.served_model import ServedModel
+from relay.front.prompt.shared_cache import SharedCache
+from relay.front.prompt.special_tokens import SpecialTokens
+from relay.front.routes import ROUTES
 from relay.gateway.errors import ApiError
 from relay.model.checkpoint import open_checkpoint
 from relay.model.gguf_tokenizer import CONTROL, GPT2_SPLITS, NORMAL, SPACE, SPLITS, build_tokenizer

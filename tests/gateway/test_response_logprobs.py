@@ -59,7 +59,7 @@ def test_they_are_the_texts_whether_whole_streamed_or_resumed(served, parts):
 
 
 def test_a_stream_that_keeps_too_many_ends_with_an_error(served, monkeypatch):
-    monkeypatch.setattr("relay.gateway.api.send_buffer.ALL_REPLIES_BYTES", 2**18)
+    monkeypatch.setattr("relay.front.reply.send_buffer.ALL_REPLIES_BYTES", 2**18)
     gateway = ScriptedGateway(served(TEMPLATE))
     gateway.tokens = [*gateway.model.encode("a") * 400, 0]
 

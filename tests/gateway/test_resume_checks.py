@@ -2,8 +2,8 @@
 
 import pytest
 
-from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.writers import EventWriter
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.writers import EventWriter
 from tests.gateway.calls import TAGGED, tool, written
 from tests.gateway.calls import gateway_for as gateway_for
 from tests.gateway.conversations import CHECKPOINT
@@ -89,7 +89,7 @@ def test_a_long_check_goes_on_after_the_200_and_can_still_refuse(gateway):
 
 
 def test_a_long_check_sends_empty_chunks_that_vouch_for_nothing(gateway, monkeypatch):
-    monkeypatch.setattr("relay.gateway.api.writers.KEEP_ALIVE_S", 0)
+    monkeypatch.setattr("relay.front.reply.writers.KEEP_ALIVE_S", 0)
     gateway.age_s = 60
 
     reply = gateway.http.post(CHAT, json=BODY | {"stream": True, "resume": {"token_ids": [7, 9]}})

@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
 from tests.gateway.conversations import CHECKPOINT, HELLO
 from tests.gateway.scripted import ScriptedGateway
 from tests.gateway.templates import QWEN

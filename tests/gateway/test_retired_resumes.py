@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.control.orders import Orders, OrdersFile, PoolOrder
-from relay.gateway.api.addressee import Addressee
-from relay.gateway.api.models import Models
-from relay.gateway.protocol.core_table import Home, Spec
-from relay.gateway.protocol.errands import HeldStream
-from relay.gateway.protocol.front import Front
+from relay.front.body.addressee import Addressee
+from relay.front.models.registry import Models
+from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.dispatcher import Front
+from relay.front.streams.errands import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from relay.ring.messages import Job

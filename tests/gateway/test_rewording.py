@@ -2,7 +2,7 @@
 
 import pytest
 
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
 from relay.grammar.calls.formats import CallFormat
 from tests.gateway.conversations import CHECKPOINT, parse, prompt
 from tests.gateway.conversations import served as served

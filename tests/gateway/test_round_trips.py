@@ -13,7 +13,7 @@ import pytest
 from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
-from relay.gateway.api.tools.syntax import Syntax
+from relay.front.tools.syntax import Syntax
 from relay.grammar.calls.formats import MARKS, CallFormat
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar

@@ -9,9 +9,9 @@ from typer.testing import CliRunner
 
 from relay.cli import build_app
 from relay.errors import UserError
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.sampling_defaults import generation_defaults
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.routes import ROUTES
+from relay.gateway.sampling_defaults import generation_defaults
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.grammar.spec import Grammar
 from tests.gateway.conversations import CHECKPOINT, allows, parse

@@ -17,8 +17,8 @@ from openai.types.chat import completion_create_params as chat
 from openai.types.responses import input_token_count_params as input_tokens
 from openai.types.responses import response_create_params as responses
 
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.routes import ROUTES
 from relay.gateway.errors import ApiError
 from tests.gateway.conversations import CHECKPOINT, HELLO
 

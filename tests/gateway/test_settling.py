@@ -5,11 +5,11 @@ import json
 
 import pytest
 
-from relay.gateway.accounts.outbox import SETTLE_S, Outbox
-from relay.gateway.api.writers import KEEP_ALIVE_S
+from relay.front.outbox import SETTLE_S, Outbox
+from relay.front.reply.writers import KEEP_ALIVE_S
+from relay.front.streams.dispatcher import Send
+from relay.front.streams.errands import Bill, HeldStream, Item
 from relay.gateway.protocol.bills import Label
-from relay.gateway.protocol.errands import Bill, HeldStream, Item
-from relay.gateway.protocol.front import Send
 from relay.gateway.protocol.messages import Accepted, Told
 from tests.gateway.billing import PATH, model, report_of
 from tests.gateway.paper_cells import PaperCells, conversation

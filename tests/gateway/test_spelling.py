@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
-from relay.gateway.api.bodies import Conversation
-from relay.gateway.api.conversation import render
-from relay.gateway.api.served_model import ServedModel
+from relay.front.body.bodies import Conversation
+from relay.front.prompt.conversation import render
+from relay.front.prompt.served_model import ServedModel
 from relay.model.checkpoint import TOY, open_checkpoint
 
 

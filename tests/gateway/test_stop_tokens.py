@@ -3,10 +3,10 @@
 import pytest
 from tokenizers import Tokenizer
 
-from relay.gateway.api.choice import make_choices
-from relay.gateway.api.detokenizer import Detokenizer
-from relay.gateway.api.dialects.completions import CompletionBody, parse_completion
-from relay.gateway.api.served_model import ServedModel
+from relay.front.dialects.completions import CompletionBody, parse_completion
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.choice import make_choices
+from relay.front.reply.detokenizer import Detokenizer
 from relay.model.checkpoint import TOY, open_checkpoint
 from tools.random_model import write_random_checkpoint
 

@@ -12,12 +12,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from relay.backend.interface import Sampling
-from relay.cluster.keys.key_commands import set_tenants
-from relay.cluster.keys.keyring import Keyring
-from relay.cluster.keys.tenants import SetTenant, Tenant
-from relay.errors import UserError
-from relay.gateway.accounts.limiter import (
+from relay.accounts.limiter import (
     FORGET_S,
     KEPT_S,
     RETRY_WITHIN_S,
@@ -28,7 +23,12 @@ from relay.gateway.accounts.limiter import (
     Ruling,
     Use,
 )
-from relay.gateway.accounts.limits import Hold, Limits, over_limit
+from relay.accounts.limits import Hold, Limits, over_limit
+from relay.backend.interface import Sampling
+from relay.cluster.keys.key_commands import set_tenants
+from relay.cluster.keys.keyring import Keyring
+from relay.cluster.keys.tenants import SetTenant, Tenant
+from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.grants import Grant
@@ -559,7 +559,7 @@ def worst_minute(monkeypatch, change: Callable[[Arbiter, float], None], tokens_p
                     sent.append(hold.pace.let_through(len(made), clock.now_s))
 
     clock, sent = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s), list[int]()
-    monkeypatch.setattr("relay.gateway.accounts.limits.time", clock)
+    monkeypatch.setattr("relay.accounts.limits.time", clock)
     arbiter = Timed(tokens_per_minute=60_000)
     asyncio.run(story())
     assert sent[-1] > 4 * min(60_000, 59 * tokens_per_s)

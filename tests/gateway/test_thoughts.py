@@ -2,7 +2,7 @@
 
 import pytest
 
-from relay.gateway.api.dialects.messages import MessagesBody, parse_message
+from relay.front.dialects.messages import MessagesBody, parse_message
 from tests.gateway.conversations import HELLO, STRICT, allows, parse
 from tests.gateway.families import TOOLS, blocks_of, model_of
 

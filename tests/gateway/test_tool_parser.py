@@ -6,9 +6,9 @@ import pytest
 from hypothesis import example, given
 from hypothesis import strategies as st
 
-from relay.gateway.api.blocks import Blocks
-from relay.gateway.api.tools.parser import OutputParser
-from relay.gateway.api.tools.syntax import Syntax
+from relay.front.reply.blocks import Blocks
+from relay.front.tools.parser import OutputParser
+from relay.front.tools.syntax import Syntax
 from relay.grammar.calls.formats import CallFormat
 from relay.grammar.calls.parameters import parameter_types
 from tests.gateway.families import SCHEMA, deltas

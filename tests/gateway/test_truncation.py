@@ -2,7 +2,7 @@
 
 import pytest
 
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
 from tests.gateway.conversations import CHECKPOINT
 from tests.gateway.scripted import ScriptedGateway
 

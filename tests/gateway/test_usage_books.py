@@ -11,13 +11,13 @@ from threading import Timer
 
 import pytest
 
-from relay.gateway.accounts.book import Book
-from relay.gateway.accounts.database import FILE, Database
-from relay.gateway.accounts.pages import PAGE_ROWS
-from relay.gateway.accounts.records import Part
-from relay.gateway.accounts.schema import MAX_RECORDS
-from relay.gateway.accounts.tabs import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, Tab
-from relay.gateway.accounts.totals import Counts, Heading, Row, Usage
+from relay.accounts.book import Book
+from relay.accounts.database import FILE, Database
+from relay.accounts.pages import PAGE_ROWS
+from relay.accounts.records import Part
+from relay.accounts.schema import MAX_RECORDS
+from relay.accounts.tabs import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, Tab
+from relay.accounts.totals import Counts, Heading, Row, Usage
 from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.messages import Report
 from tests.gateway.billing import (
@@ -92,7 +92,7 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
 
 
 def test_a_new_file_opens_though_another_process_is_just_making_it(tmp_path, monkeypatch):
-    monkeypatch.setattr("relay.gateway.accounts.database.LOCK_TIMEOUT_S", 600)
+    monkeypatch.setattr("relay.accounts.database.LOCK_TIMEOUT_S", 600)
     maker = sqlite3.connect(tmp_path / FILE, check_same_thread=False)
     maker.execute("BEGIN IMMEDIATE")
     Timer(0.3, maker.close).start()
@@ -142,7 +142,7 @@ def test_an_old_disk_catches_up_and_takes_nothing_back(other, tmp_path):
 def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_once(
     one, other, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr("relay.gateway.accounts.book.PATIENCE_S", 600)  # A busy machine is no stalled disk.
+    monkeypatch.setattr("relay.accounts.book.PATIENCE_S", 600)  # A busy machine is no stalled disk.
     monkeypatch.setattr(Book, "saved", partialmethod(Book.saved, 600))
 
     async def tell(core: Accounts, tenant: str, key: str | None = None):

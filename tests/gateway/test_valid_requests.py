@@ -6,8 +6,8 @@ import pytest
 from openai.types.chat import ChatCompletion
 from openai.types.responses import Response
 
-from relay.gateway.api.routes import ROUTES
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.routes import ROUTES
 from relay.gateway.errors import ApiError
 from tests.gateway.conversations import CHECKPOINT, HELLO, prompt
 from tests.gateway.conversations import served as served

@@ -10,11 +10,11 @@ from string import ascii_lowercase
 import pytest
 
 from relay.backend.interface import Logprobs, Sampling
-from relay.gateway.api.choice import Piece, make_choices
-from relay.gateway.api.preprocessor import Label
-from relay.gateway.api.routes import ROUTES, open_preprocessor
-from relay.gateway.api.send_buffer import ALL_REPLIES_BYTES
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.choice import Piece, make_choices
+from relay.front.reply.send_buffer import ALL_REPLIES_BYTES
+from relay.front.request.preprocessor import Label
+from relay.front.routes import ROUTES, open_preprocessor
 from relay.gateway.errors import ApiError
 from relay.grammar.forms import json_form
 from relay.grammar.spec import Grammar

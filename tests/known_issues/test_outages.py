@@ -5,9 +5,9 @@ from msgspec.structs import replace
 from relay.cluster.catalog import Phase
 from relay.control.orders import PoolOrder
 from relay.control.planner.sizing import fitting_order
-from relay.gateway.protocol.core_table import Home, Spec
-from relay.gateway.protocol.errands import HeldStream
-from relay.gateway.protocol.front import Front
+from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.dispatcher import Front
+from relay.front.streams.errands import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.timing import HEARTBEAT_S

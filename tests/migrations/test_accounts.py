@@ -8,11 +8,11 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from relay.accounts import schema
+from relay.accounts.database import FILE, Database, those_set_aside
+from relay.accounts.spare import SPARE_FILE, Spare
+from relay.accounts.totals import Counts, Heading, Row, Scope, Usage, total
 from relay.errors import UserError
-from relay.gateway.accounts import schema
-from relay.gateway.accounts.database import FILE, Database, those_set_aside
-from relay.gateway.accounts.spare import SPARE_FILE, Spare
-from relay.gateway.accounts.totals import Counts, Heading, Row, Scope, Usage, total
 from relay.migrations.accounts.folder import migrate_accounts
 from relay.migrations.accounts.totals import ImportedUsage
 from tests.gateway.billing import copy_some, usage, write

@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 
 from relay.errors import UserError
-from relay.gateway.api.bodies import Conversation
-from relay.gateway.api.conversation import render
-from relay.gateway.api.served_model import ServedModel
+from relay.front.body.bodies import Conversation
+from relay.front.prompt.conversation import render
+from relay.front.prompt.served_model import ServedModel
 from relay.model.chat_templates import templates_in
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.model.gguf_writer import copy_gguf

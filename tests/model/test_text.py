@@ -8,8 +8,9 @@ from tokenizers import AddedToken, Tokenizer, decoders, models
 
 from relay.agent.preflight import check_serving
 from relay.errors import UserError
-from relay.gateway.api.detokenizer import Detokenizer, StopCriteria
-from relay.gateway.api.served_model import ServedModel
+from relay.front.prompt.served_model import ServedModel
+from relay.front.reply.detokenizer import Detokenizer
+from relay.front.request.stop_criteria import StopCriteria
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.token_bytes import token_bytes_of
 from relay.options import ServingOptions

@@ -10,7 +10,7 @@ import httpx
 import numpy as np
 import pytest
 
-from relay.gateway.api.gbnf.lark import to_lark
+from relay.front.gbnf.lark import to_lark
 from relay.grammar.constraint import Clocks, Constraints, Place
 from relay.grammar.engines import engines_of
 from relay.grammar.lark.grammars import GrammarError, grammars_of, regex_grammar

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.gateway.api.writers import KEEP_ALIVE_S
+from relay.front.reply.writers import KEEP_ALIVE_S
 from relay.placement.terms import Reason
 from relay.ring.messages import Job, RingStatus
 from relay.speculation.config import SpeculationConfig

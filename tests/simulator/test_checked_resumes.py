@@ -3,9 +3,9 @@
 from contextlib import closing
 
 from relay.backend.interface import Sampling
-from relay.gateway.api.replay import check_replay, replay_of
+from relay.front.reply.replay import check_replay, replay_of
+from relay.front.streams.errands import Bill, Item
 from relay.gateway.protocol.bills import Label
-from relay.gateway.protocol.errands import Bill, Item
 from relay.gateway.protocol.grants import digest_of_job
 from relay.ring.messages import Job
 from tools.simulator import Simulation

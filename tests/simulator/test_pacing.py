@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.gateway.rings import MAX_UNTAKEN_TOKENS
+from relay.coordinator.rings import MAX_UNTAKEN_TOKENS
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from tools.simulator import Simulation, nodes

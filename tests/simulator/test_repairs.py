@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from relay.errors import UserError
-from relay.gateway.api.admission import AdmissionControl
+from relay.front.request.admission import AdmissionControl
 from relay.placement.terms import Reason
 from relay.worker.watchdog import Activity
 from tests.simulator.load import cluster, job

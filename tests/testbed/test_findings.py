@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.gateway.monitoring.status import Node, RingSummary, Status
+from relay.gateway.status import Node, RingSummary, Status
 from relay.testbed.traffic.promises import Expected, Judge, Promise
 from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request

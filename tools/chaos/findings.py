@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
-from relay.gateway.monitoring.status import Status
+from relay.gateway.status import Status
 from relay.testbed.bench.figures import Figures, figures
 from relay.testbed.traffic.promises import Breach, Expected, Judge, Promise
 from relay.testbed.traffic.record import Exchange, Record

@@ -19,12 +19,12 @@ from typing import NamedTuple
 import msgspec
 import psutil
 
+from relay.accounts import write_log
+from relay.accounts.database import FILE, Database
+from relay.accounts.holders import COPIES, new_book
+from relay.accounts.totals import LINE, Counts, Heading, Row, Usage, day_of
 from relay.agent.state_folder import StateFolder
 from relay.cluster.joining.client import NoAnswerError, Registrars
-from relay.gateway.accounts import write_log
-from relay.gateway.accounts.database import FILE, Database
-from relay.gateway.accounts.holders import COPIES, new_book
-from relay.gateway.accounts.totals import LINE, Counts, Heading, Row, Usage, day_of
 from tools.machines import Machine
 from tools.scale.cluster import HollowCluster
 from tools.scale.options import Pace

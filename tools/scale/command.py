@@ -160,7 +160,7 @@ def clients(
     """Keep streams in flight, in this one process, which can read about 4,000."""
     import uvloop
 
-    from relay.gateway.keys_file import read_keys
+    from relay.coordinator.keys.keys_file import read_keys
     from tools.scale.clients import Clients
     from tools.scale.outcomes import summary, write_outcomes
 

@@ -6,9 +6,9 @@ from collections.abc import Callable
 from contextlib import closing
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.gateway import cores
+from relay.coordinator.rings import Reader
+from relay.front import cores
 from relay.gateway.interface import Progress, StreamError
-from relay.gateway.rings import Reader
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.placement.terms import Reason
 from relay.ring.messages import Job

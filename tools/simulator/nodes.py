@@ -14,16 +14,16 @@ from relay.control.host import Closable
 from relay.control.orders import Orders, PoolOrder
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
-from relay.gateway.cores import Cores
+from relay.coordinator.fronts import Fronts
+from relay.coordinator.rings import Rings
+from relay.coordinator.switchboard import Switchboard
+from relay.front.cores import Cores
+from relay.front.streams.core_table import Home, Spec
 from relay.gateway.errors import not_serving
-from relay.gateway.fronts import Fronts
 from relay.gateway.protocol.bills import Line
-from relay.gateway.protocol.core_table import Home, Spec
 from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Answer, Ask, Hello, Keys, Report, Standing, Start
 from relay.gateway.protocol.timing import FrontTiming
-from relay.gateway.rings import Rings
-from relay.gateway.switchboard import Switchboard
 from relay.model.config import Config
 from relay.options import LiveOptions
 from relay.placement.placements import Effect

@@ -10,15 +10,15 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from relay.accounts.limiter import TICK_S, Limiter
+from relay.accounts.records import UNFINISHED, Part, RequestRecord, combined
+from relay.accounts.totals import Scope, UsageReport
 from relay.agent.accounts_folder import AccountsFolder
 from relay.agent.book_copies import BookCopies
 from relay.agent.gossip import Gossiper
 from relay.agent.other_gateways import OtherGateways, call_each
 from relay.agent.usage_totals import UNWRITTEN, UsageTotals, short_of_disk
 from relay.cluster.joining.client import NoAnswerError
-from relay.gateway.accounts.limiter import TICK_S, Limiter
-from relay.gateway.accounts.records import UNFINISHED, Part, RequestRecord, combined
-from relay.gateway.accounts.totals import Scope, UsageReport
 from relay.gateway.errors import ApiError
 
 ENDING_S = 0.3  # A request's record is written within this time of its reply.

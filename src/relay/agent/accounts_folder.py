@@ -14,12 +14,12 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from relay.gateway.accounts import write_log
-from relay.gateway.accounts.database import FILE, Database, set_aside
-from relay.gateway.accounts.pacing import in_background, paced
-from relay.gateway.accounts.pages import COPY_EVERY_S
-from relay.gateway.accounts.schema import DamageError, is_damage
-from relay.gateway.accounts.spare import SPARE_FILE, Spare
+from relay.accounts import write_log
+from relay.accounts.database import FILE, Database, set_aside
+from relay.accounts.pacing import in_background, paced
+from relay.accounts.pages import COPY_EVERY_S
+from relay.accounts.schema import DamageError, is_damage
+from relay.accounts.spare import SPARE_FILE, Spare
 from relay.gateway.errors import ApiError
 
 CHECK_EVERY_S = 10.0  # Or less often, so that checks take only...

@@ -15,6 +15,9 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
+from relay.accounts.limiter import Call
+from relay.accounts.pages import Books
+from relay.accounts.totals import UsageReport
 from relay.agent import removal
 from relay.agent.accounts import Accountant, RecordsQuery, UsageQuery
 from relay.agent.commands import Commands
@@ -35,9 +38,6 @@ from relay.cluster.roster import GATEWAY_SUFFIX, Roster, machine_of
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.control.changes.config import SetConfig
 from relay.errors import UserError
-from relay.gateway.accounts.limiter import Call
-from relay.gateway.accounts.pages import Books
-from relay.gateway.accounts.totals import UsageReport
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import MAX_ADMIN_BYTES
 from relay.transport.tls import Holder

@@ -14,13 +14,13 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 from functools import partial
 
+from relay.accounts.database import Database, sync
+from relay.accounts.holders import COPIES, by_owner, covers, holders_of
+from relay.accounts.pages import COPY_EVERY_S, Books, Page
 from relay.agent.accounts_folder import AccountsFolder
 from relay.agent.gossip import Gossiper
 from relay.agent.other_gateways import OtherGateways, call_each
 from relay.cluster.joining.client import NoAnswerError
-from relay.gateway.accounts.database import Database, sync
-from relay.gateway.accounts.holders import COPIES, by_owner, covers, holders_of
-from relay.gateway.accounts.pages import COPY_EVERY_S, Books, Page
 from relay.gateway.errors import ApiError
 
 ROUND_S = 2 * COPY_EVERY_S  # By the next round, a courier that works has delivered what we have now.

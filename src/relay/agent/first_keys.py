@@ -7,7 +7,7 @@ from pathlib import Path
 
 from relay.agent.state_folder import StateFolder
 from relay.cluster.keys.keyring import OPERATOR, Issue, Keyring, digest_of, new_key
-from relay.gateway.keys import is_exposed
+from relay.coordinator.keys.api_keys import is_exposed
 from relay.migrations.keys import keys_in, stray_file_in, take_file_of_up
 from relay.options import ApiOptions
 

@@ -15,8 +15,8 @@ from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import NotYetError
 from relay.cluster.cell_gateways import gateways_of
 from relay.cluster.joining.client import NoAnswerError, Registrars
-from relay.gateway.monitoring.status import Status
 from relay.gateway.own_key import OwnKey
+from relay.gateway.status import Status
 from relay.transport.http_client import AsyncClient
 
 TIMEOUT_S = 2.0

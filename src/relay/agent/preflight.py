@@ -6,10 +6,10 @@ from dataclasses import fields
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
+from relay.coordinator.keys.keys_file import read_keys
 from relay.errors import UserError
-from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.api.sampling_defaults import Defaults, generation_defaults
-from relay.gateway.keys_file import read_keys
+from relay.front.prompt.chat_template import ChatTemplate
+from relay.gateway.sampling_defaults import Defaults, generation_defaults
 from relay.model.chat_templates import templates_in
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model, usable_draft_model

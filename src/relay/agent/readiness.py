@@ -15,8 +15,8 @@ from relay.cluster.roster import Roster
 from relay.control.etcd.bodies import EtcdError, RefusedError
 from relay.control.etcd.urls import NO_LOGIN, without_login
 from relay.gateway.errors import NOT_SERVING
-from relay.gateway.monitoring.status import Status
 from relay.gateway.own_key import OwnKey
+from relay.gateway.status import Status
 from relay.transport.http_client import AsyncClient
 
 EVERY_S = 0.25

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
 
+from relay.accounts.holders import may_be_all_holders
 from relay.agent.accounts import Accountant
 from relay.agent.admin import removal_of
 from relay.agent.commands import Commands
@@ -16,7 +17,6 @@ from relay.agent.front_removal import FrontStopper
 from relay.agent.gossip import Gossiper
 from relay.cluster.roster import machine_of
 from relay.errors import UserError
-from relay.gateway.accounts.holders import may_be_all_holders
 from relay.gateway.errors import ApiError
 
 

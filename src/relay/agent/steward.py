@@ -121,6 +121,7 @@ class Steward:
 
 
 def planning_of(replica: Replica) -> Settings:
-    from relay.gateway.pool_facts import planning_for  # Most agents never need it, and it is slow to import.
+    # Most agents never need it, and it is slow to import.
+    from relay.coordinator.pool_facts import planning_for
 
     return planning_for(replica, replica.open().quantized(replica.serving.quantize))

@@ -11,15 +11,15 @@ from functools import partial
 from msgspec import Struct
 from msgspec.structs import replace
 
+from relay.accounts.database import Database, damage_notice, those_set_aside
+from relay.accounts.holders import covers, holders_of, newest, owner_of
+from relay.accounts.pacing import in_background
+from relay.accounts.pages import Books
+from relay.accounts.totals import IMPORTED_BOOK, Gap, Scope, Subtotal, UsageReport, is_imported, total
 from relay.agent.accounts_folder import AccountsFolder
 from relay.agent.book_copies import BookCopies, Versions
 from relay.agent.gossip import Gossiper
 from relay.agent.other_gateways import OtherGateways, call_each
-from relay.gateway.accounts.database import Database, damage_notice, those_set_aside
-from relay.gateway.accounts.holders import covers, holders_of, newest, owner_of
-from relay.gateway.accounts.pacing import in_background
-from relay.gateway.accounts.pages import Books
-from relay.gateway.accounts.totals import IMPORTED_BOOK, Gap, Scope, Subtotal, UsageReport, is_imported, total
 from relay.gateway.errors import ApiError
 from relay.migrations.accounts.totals import ImportedUsage
 

@@ -174,7 +174,7 @@ def _check_writable(out: Path) -> None:
 
 def _chat_turn(checkpoint: "Checkpoint") -> str | None:
     """A user's request as the model's chat template lays it out, if it has one."""
-    from relay.gateway.api.chat_template import ChatTemplate
+    from relay.front.prompt.chat_template import ChatTemplate
     from relay.model.chat_templates import DEFAULT
     from relay.speculation.drafters.distilled.training.corpus import REQUEST
 

@@ -6,11 +6,11 @@ from urllib.parse import urlencode
 
 from typer import Argument
 
+from relay.accounts.records import COMPLETE, UNFINISHED, RequestRecord
 from relay.cli.common.admin import Cluster
 from relay.cli.common.groups import with_groups
 from relay.cli.common.tables import AsJson, json_text, shown
 from relay.errors import UserError
-from relay.gateway.accounts.records import COMPLETE, UNFINISHED, RequestRecord
 
 ENDINGS = {
     COMPLETE: "It was complete after {duration_s:.2f} s.",

@@ -30,18 +30,18 @@ def front(
 
     from relay.control.host import RealHost
     from relay.control.orders import OrdersFile
-    from relay.gateway.api.loader import Loader
-    from relay.gateway.api.models import Models
-    from relay.gateway.cores import Cores
-    from relay.gateway.keys import is_exposed
-    from relay.gateway.monitoring.request_metrics import FrontMetrics
-    from relay.gateway.monitoring.shared_counts import SharedCounts
+    from relay.coordinator.keys.api_keys import is_exposed
+    from relay.front.cores import Cores
+    from relay.front.loader import Loader
+    from relay.front.models.registry import Models
+    from relay.front.monitoring.request_metrics import FrontMetrics
+    from relay.front.monitoring.shared_counts import SharedCounts
+    from relay.front.server import open_listener, serve
+    from relay.front.siblings import run_siblings
+    from relay.front.streams.core_table import Home
     from relay.gateway.own_key import own_key
-    from relay.gateway.protocol.core_table import Home
     from relay.gateway.protocol.messages import Hello
     from relay.gateway.protocol.timing import FrontTiming
-    from relay.gateway.server import open_listener, serve
-    from relay.gateway.siblings import run_siblings
     from relay.system import logs
     from relay.transport.tls import Credentials
 

@@ -29,13 +29,13 @@ def gateway(
     """Talk to the rings, for this machine's front and for any other."""
     import uvloop
 
+    from relay.accounts.tabs import Accounts
     from relay.control.host import RealHost
     from relay.control.orders import OrdersFile
-    from relay.gateway.access import AgentsWord
-    from relay.gateway.accounts.tabs import Accounts
-    from relay.gateway.core import run_core
-    from relay.gateway.keys import ApiKeys
-    from relay.gateway.pools import GatewaySettings, Pools
+    from relay.coordinator.keys.access import AgentsWord
+    from relay.coordinator.keys.api_keys import ApiKeys
+    from relay.coordinator.pools import GatewaySettings, Pools
+    from relay.coordinator.process import run_core
     from relay.system import logs
     from relay.transport.tcp import split_address
     from relay.transport.tls import Credentials

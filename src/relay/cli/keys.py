@@ -22,8 +22,8 @@ from relay.cluster.keys.key_commands import (
     RevokeKeys,
     some_of,
 )
+from relay.coordinator.keys.keys_file import read_lines
 from relay.errors import UserError
-from relay.gateway.keys_file import read_lines
 
 keys = typer.Typer(no_args_is_help=True, help="Make, list, revoke and import the cluster's API keys.")
 

@@ -48,7 +48,7 @@ def reference(
     from rich.progress import track
 
     from relay.backend.reference import decode_all
-    from relay.gateway.api.sampling_defaults import sampling_defaults
+    from relay.gateway.sampling_defaults import sampling_defaults
     from relay.model.checkpoint import open_checkpoint
 
     is_stream = out.is_char_device() or out.is_fifo()  # Such as /dev/stdout.

@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     from rich.table import Table
 
     from relay.cluster.plan import Why
-    from relay.gateway.monitoring.status import Node, RingSummary, Status
+    from relay.gateway.status import Node, RingSummary, Status
     from relay.ring.messages import DraftLimit
 
 TIMEOUT_S = 10.0
@@ -55,7 +55,7 @@ def status(
     import msgspec
     from rich.console import Console
 
-    from relay.gateway.monitoring.status import Status
+    from relay.gateway.status import Status
 
     document = fetch_status(url, api_key, pool)
     if as_json:
@@ -126,7 +126,7 @@ def _pool_table(cluster: "Status") -> "Table":
 
 
 def _print_pool(console: "Console", cluster: "Status") -> None:
-    from relay.gateway.monitoring.status import WHY_TCP
+    from relay.gateway.status import WHY_TCP
 
     console.print(_ring_table(cluster))
     console.print(_draft_limits(cluster), end="", soft_wrap=True)

@@ -6,11 +6,11 @@ from urllib.parse import urlencode
 
 from typer import Option, echo
 
+from relay.accounts.totals import Usage, UsageReport
 from relay.cli.common.admin import Cluster
 from relay.cli.common.groups import with_groups
 from relay.cli.common.tables import AsJson, json_text, shown, table
 from relay.errors import UserError
-from relay.gateway.accounts.totals import Usage, UsageReport
 
 DAY = ["%Y-%m-%d"]
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from relay.control.fingerprint import front_fingerprint
-from relay.gateway.api.sampling_defaults import generation_defaults
+from relay.gateway.sampling_defaults import generation_defaults
 from relay.model.chat_templates import DEFAULT, TOOL_USE, templates_in
 from relay.model.checkpoint import Checkpoint
 

@@ -22,16 +22,16 @@ from relay.control.changes.steps import Steps
 from relay.control.etcd.bodies import EtcdError
 from relay.control.orders import Orders, PoolOrder
 from relay.control.planner.settings import Settings
-from relay.gateway.cores import Cores
-from relay.gateway.fronts import Fronts
-from relay.gateway.monitoring.ring_metrics import RingMetrics
-from relay.gateway.pool_facts import PoolFacts
-from relay.gateway.pools import GatewaySettings, OpenPool, Pools
-from relay.gateway.protocol.core_table import Home, Spec
+from relay.coordinator.fronts import Fronts
+from relay.coordinator.monitoring.ring_metrics import RingMetrics
+from relay.coordinator.pool_facts import PoolFacts
+from relay.coordinator.pools import GatewaySettings, OpenPool, Pools
+from relay.coordinator.rings import Rings
+from relay.coordinator.switchboard import Switchboard
+from relay.front.cores import Cores
+from relay.front.streams.core_table import Home, Spec
 from relay.gateway.protocol.messages import Hello
 from relay.gateway.protocol.timing import FrontTiming
-from relay.gateway.rings import Rings
-from relay.gateway.switchboard import Switchboard
 from relay.model.checkpoint import Checkpoint
 from relay.options import ServingOptions
 from relay.placement.placer import Placer

@@ -13,8 +13,8 @@ from typing import NamedTuple
 from relay.cluster.keys.key_commands import KeyInfo, some_of
 from relay.cluster.keys.key_shapes import is_plain_word
 from relay.cluster.keys.keyring import ID_DIGITS, digest_of, id_of
+from relay.coordinator.keys.keys_file import TOO_SHORT, parse_line, words_of
 from relay.errors import UserError
-from relay.gateway.keys_file import TOO_SHORT, parse_line, words_of
 
 _LIKE_AN_ID = re.compile(rf"[0-9a-f]{{{ID_DIGITS // 2},{ID_DIGITS}}}", re.IGNORECASE)
 _PREFIXED = re.compile(r"(?:.*:|[+-])(.+)")  # As by grep, or by diff.

@@ -10,7 +10,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from functools import reduce
 
-from relay.gateway.accounts.totals import Counts, Heading
+from relay.accounts.totals import Counts, Heading
 from relay.migrations.accounts.attempts import Attempt, choices_in, serial_of
 from relay.migrations.accounts.rows import Detail, Ending, OldRow, at_least
 

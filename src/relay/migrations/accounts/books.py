@@ -14,8 +14,8 @@ from itertools import zip_longest
 import msgspec
 from msgspec import Struct
 
-from relay.gateway.accounts.pages import Page
-from relay.gateway.accounts.totals import IMPORTED_BOOK, IMPORTED_ROW, Counts, Heading, Row
+from relay.accounts.pages import Page
+from relay.accounts.totals import IMPORTED_BOOK, IMPORTED_ROW, Counts, Heading, Row
 from relay.migrations.accounts.rows import SUM, Detail, OldRow
 
 _SUMS, _DETAILED, _PLAIN = "/sums", "/detailed", "/plain"

@@ -7,7 +7,7 @@ from, or a closing that `is_complete`: one by a gateway that had them.
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-from relay.gateway.accounts.totals import Counts, Heading, add_up
+from relay.accounts.totals import Counts, Heading, add_up
 from relay.migrations.accounts.answers import answers_in
 from relay.migrations.accounts.rows import OldRow, at_least
 

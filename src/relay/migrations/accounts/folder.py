@@ -12,12 +12,12 @@ from typing import Any
 
 import msgspec
 
+from relay.accounts import schema
+from relay.accounts.database import FILE, LOCK_TIMEOUT_S, Database, set_aside
+from relay.accounts.pages import PAGE_ROWS, Page
+from relay.accounts.spare import SPARE_FILE, Spare, packed_pages
+from relay.accounts.totals import Counts, Heading
 from relay.errors import UserError
-from relay.gateway.accounts import schema
-from relay.gateway.accounts.database import FILE, LOCK_TIMEOUT_S, Database, set_aside
-from relay.gateway.accounts.pages import PAGE_ROWS, Page
-from relay.gateway.accounts.spare import SPARE_FILE, Spare, packed_pages
-from relay.gateway.accounts.totals import Counts, Heading
 from relay.migrations.accounts.books import OldEntry, OldPage, pages_of
 from relay.migrations.accounts.rows import Detail, OldRow
 

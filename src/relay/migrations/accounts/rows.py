@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from relay.gateway.accounts.totals import Counts, Heading
+from relay.accounts.totals import Counts, Heading
 
 SUM = ""  # In place of a line's name: the book's own sum.
 OLD_LINES = "*"  # Likewise: what all books' lines of a past day came to, before they were deleted.

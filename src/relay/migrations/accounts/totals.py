@@ -3,8 +3,8 @@
 from threading import Lock
 from typing import NamedTuple
 
-from relay.gateway.accounts.database import Database
-from relay.gateway.accounts.totals import Counts, Heading, Scope, Subtotal, add_up, is_imported
+from relay.accounts.database import Database
+from relay.accounts.totals import Counts, Heading, Scope, Subtotal, add_up, is_imported
 from relay.migrations.accounts.answers import answers_in
 from relay.migrations.accounts.attempts import serial_of
 from relay.migrations.accounts.books import is_superseded, old_row_in

@@ -7,9 +7,9 @@ from typing import Any
 import httpx
 import msgspec
 
-from relay.gateway.keys_file import read_keys
-from relay.gateway.monitoring.status import Status
+from relay.coordinator.keys.keys_file import read_keys
 from relay.gateway.own_key import OwnKey, own_key
+from relay.gateway.status import Status
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import NodeState
 

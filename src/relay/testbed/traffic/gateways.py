@@ -11,10 +11,10 @@ import httpx
 import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
+from relay.coordinator.keys.keys_file import read_keys
 from relay.errors import UserError
-from relay.gateway.keys_file import read_keys
-from relay.gateway.monitoring.status import Status
 from relay.gateway.own_key import OwnKey
+from relay.gateway.status import Status
 
 ANSWER_S = 1.0
 FIRST_ANSWER_S = 10.0

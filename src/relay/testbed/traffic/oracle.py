@@ -19,10 +19,10 @@ from relay.backend.probe import fingerprint
 from relay.backend.reference import Task, decode_all
 from relay.control.fingerprint import grammars_fingerprint
 from relay.errors import UserError
-from relay.gateway.api.bodies import Conversation
-from relay.gateway.api.conversation import render
-from relay.gateway.api.sampling_defaults import sampling_defaults
-from relay.gateway.api.served_model import ServedModel
+from relay.front.body.bodies import Conversation
+from relay.front.prompt.conversation import render
+from relay.front.prompt.served_model import ServedModel
+from relay.gateway.sampling_defaults import sampling_defaults
 from relay.grammar.engines import engines_of
 from relay.model.checkpoint import open_checkpoint
 from relay.model.disk_cache import cache_folder

@@ -1,0 +1,246 @@
+"""A gateway's SQLite file: the books that it holds, and the records of its own core's requests.
+
+The core writes its own book, and the agent copies in the others'. Every method blocks, and raises
+`sqlite3.Error` or OSError.
+
+What must always hold: a book's copy has every closed row that was last written at or before its version, and
+no open row that had left by then. No damaged row is ever returned.
+"""
+
+import os
+import sqlite3
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from relay.accounts import schema, write_log
+from relay.accounts.pages import PAGE_ROWS, Page
+from relay.accounts.records import Part
+from relay.accounts.schema import MAX_RECORDS, name_begins
+from relay.accounts.totals import (
+    IMPORTED_ROW,
+    LINE,
+    SUM,
+    Counts,
+    Entry,
+    Heading,
+    Scope,
+    Subtotal,
+    packed,
+)
+
+FILE = "accounts.sqlite"
+LOCK_TIMEOUT_S, LOCK_POLL_S = 10.0, 0.01
+
+Records = dict[str, dict[str, Part]]  # By table, and then by any name.
+
+_LISTED = "(SELECT value FROM json_each(?))"
+
+_failed_syncs: set[Path] = set()  # Folders whose log may have a hole on disk.
+
+
+class Database:
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(0o700, exist_ok=True)
+        self._sql = sqlite3.connect(folder / FILE, LOCK_TIMEOUT_S, isolation_level=None)
+        self._sql.text_factory = partial(str, encoding="utf-8", errors="replace")  # Then its seal fails.
+        self._use_a_log()
+        for each in ("synchronous=NORMAL", "temp_store=MEMORY", "recursive_triggers=ON"):
+            self._sql.execute(f"PRAGMA {each}")
+        self._sql.execute(f"PRAGMA journal_size_limit={write_log.KEPT_BYTES}")
+        if schema.format_of(self._sql) < schema.FORMAT:
+            with self._transaction():
+                self._create_tables()
+
+    def _create_tables(self) -> None:
+        if schema.needs_migration(self._sql):  # It is not damaged, and must not be set aside.
+            raise sqlite3.OperationalError("an earlier release wrote it; start Relay again to upgrade it")
+        if not schema.columns_in(self._sql):
+            schema.create(self._sql)
+
+    def _use_a_log(self) -> None:
+        """The core and the agent may both be making a new file, and for this lock SQLite does not wait."""
+        deadline_s = time.monotonic() + LOCK_TIMEOUT_S
+        while True:
+            try:
+                self._sql.execute("PRAGMA journal_mode=WAL")
+                return
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode != sqlite3.SQLITE_BUSY or time.monotonic() > deadline_s:
+                    raise
+            time.sleep(LOCK_POLL_S)
+
+    def close(self) -> None:
+        self._sql.close()
+
+    @contextmanager
+    def _transaction(self, kind: str = "IMMEDIATE") -> Iterator[None]:
+        with self._sql:
+            self._sql.execute(f"BEGIN {kind}")
+            yield
+
+    def write(self, book: str, after: int, version: int, changed: list[Entry], records: Records) -> int:
+        """For a core's own book. Returns the version that this copy has now, which may still be earlier."""
+        with self._transaction():
+            if after <= (held := self._version_of(book)) < version:
+                self._put(book, held := version, changed)
+            for table, parts in records.items():
+                fields = ", ".join(f"json_extract(value, '$[{n}]')" for n in range(3))
+                self._sql.execute(
+                    f"REPLACE INTO {table} SELECT NULL, {fields} FROM json_each(?)",
+                    [_json([(name, each.record.request_id, _json(each)) for name, each in parts.items()])],
+                )
+                last = f"(SELECT max(number) FROM {table})"
+                self._sql.execute(f"DELETE FROM {table} WHERE number <= {last} - {MAX_RECORDS[table]}")
+        return held
+
+    def _put(self, book: str, version: int, entries: list[Entry]) -> None:
+        if gone := [row.name for _, row in entries if row.is_gone]:
+            self._sql.execute(
+                f"DELETE FROM counts WHERE name IN {_LISTED} AND +book = ?", (_json(gone), book)
+            )
+        kept = (schema.columns_of(book, entry) for entry in entries if not entry[1].is_gone)
+        schema.put(self._sql, "counts", kept)
+        schema.put(self._sql, "books", [(book, version)])
+
+    def _version_of(self, book: str) -> int:
+        return sum(version for _, version in schema.read(self._sql, "books", "book = ?", book))
+
+    def versions(self) -> dict[str, int]:
+        return {row[0]: row[1] for row in schema.read(self._sql, "books", "true")}
+
+    def pages_after(self, versions: Mapping[str, int]) -> list[Page]:
+        """Some of what a copy with these versions lacks of these books."""
+        pages, room = list[Page](), PAGE_ROWS
+        with self._transaction("DEFERRED"):
+            for book, ours in self.versions().items():
+                if room > 0 and versions.get(book, ours) < ours:
+                    pages.append(self._page(book, versions[book], ours, room))
+                    room -= len(pages[-1].entries)
+        return pages
+
+    def _page(self, book: str, after: int, ours: int, room: int) -> Page:
+        closed = "book = ? AND is_open = 0 AND version > ?"
+        query = f"SELECT version FROM counts WHERE {closed} ORDER BY version LIMIT 1 OFFSET ?"
+        (version,) = self._sql.execute(query, (book, after, room)).fetchone() or (ours,)
+        rows = [*self._rows(f"{closed} AND version <= ?", book, after, version)]
+        rows += self._rows("book = ? AND is_open = 1", book)
+        return Page(book, after, version, rows)
+
+    def merge(self, pages: Iterable[Page]) -> None:
+        for page in pages:
+            with self._transaction():
+                if page.after <= (held := self._version_of(page.book)) < page.version:
+                    self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [page.book])
+                    news = [(version, row) for version, row in page.entries if row.is_open or version > held]
+                    self._put(page.book, page.version, news)
+
+    def drop(self, book: str, version: int) -> None:
+        """Deletes a copy, unless it is at another version.
+
+        It goes back a page at a time, so that no writer waits long, and what is left is always a sound copy.
+        """
+        closed = "FROM counts WHERE book = ? AND is_open = 0"
+        while version:
+            with self._transaction():
+                if self._version_of(book) != version:
+                    return
+                query = f"SELECT version - 1 {closed} ORDER BY version DESC LIMIT 1 OFFSET {PAGE_ROWS}"
+                (version,) = self._sql.execute(query, [book]).fetchone() or (0,)
+                self._sql.execute(f"DELETE {closed} AND version > ?", (book, version))
+                self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [book])
+                self._sql.execute("DELETE FROM books WHERE book = ?", [book])
+                if version:
+                    schema.put(self._sql, "books", [(book, version)])
+
+    def _rows(self, condition: str, *values: object) -> Iterator[Entry]:
+        return map(schema.entry_of, schema.read(self._sql, "counts", condition, *values))
+
+    def subtotal(self, books: Iterable[str], scope: Scope) -> Subtotal:
+        """Of those of these books that this file has."""
+        wanted = set(books)
+        of_those, names = f"+book IN {_LISTED}", _json(wanted)
+        with self._transaction("DEFERRED"):
+            versions = {book: version for book, version in self.versions().items() if book in wanted}
+            in_scope = f"{name_begins(SUM)} AND {of_those} AND day BETWEEN ? AND ?"
+            rows = schema.read(self._sql, "counts", in_scope, names, scope.since, scope.until)
+            sums = scope.add_up((Heading(*row[2:5]), Counts(*row[5:9])) for row in rows)
+            in_order = f"{name_begins(LINE)} AND {of_those} ORDER BY name"
+            lines = packed(row for _, row in self._rows(in_order, names))
+        return Subtotal(versions, list(sums.items()), lines)
+
+    def imported_rows(self) -> Iterator[tuple[str, Entry]]:
+        """Each with its book."""
+        rows = schema.read(self._sql, "counts", name_begins(IMPORTED_ROW))
+        return ((columns[0], schema.entry_of(columns)) for columns in rows)
+
+    def check(self) -> None:
+        """Reads all of the file, and raises at any damage."""
+        schema.check(self._sql, schema.SEALED)
+
+    def parts(self, request_id: str | None, most: int) -> list[Part]:
+        """The latest of each table: of the requests with this id, or of all."""
+        condition, parts = "? IS NULL" if request_id is None else "request_id = ?", []
+        for table in MAX_RECORDS:
+            query = f"SELECT part FROM {table} WHERE {condition} ORDER BY number DESC LIMIT {most}"
+            for (text,) in self._sql.execute(query, [request_id]):
+                with suppress(msgspec.DecodeError):  # A damaged one must not hide the rest.
+                    parts.append(msgspec.json.decode(text, type=Part))
+        return parts
+
+    def salvage_records(self, damaged: Path) -> None:
+        """They have no other copy. Takes those before the first damage, and those after the last."""
+        with suppress(sqlite3.Error):
+            self._sql.execute("ATTACH ? AS damaged", [str(damaged / FILE)])
+        for table in MAX_RECORDS:
+            rows: list[tuple[object, ...]] = []
+            for order in ("ASC", "DESC"):
+                with suppress(sqlite3.Error):
+                    rows.extend(self._sql.execute(f"SELECT * FROM damaged.{table} ORDER BY number {order}"))
+                    break
+            with self._transaction("DEFERRED"):
+                self._sql.executemany(f"INSERT OR IGNORE INTO main.{table} VALUES (?, ?, ?, ?)", rows)
+
+
+def sync(folder: Path) -> None:
+    """Make what has been committed survive a power cut. Unlike SQLite's own sync, this holds up no writer.
+
+    Linux takes the pages of a failed sync for written. So the next one also moves the log into the file.
+    """
+    for path in (write_log.path_of(folder / FILE), folder, folder.parent):  # SQLite keeps no lock on these.
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        except OSError:
+            _failed_syncs.add(folder)
+            raise
+        finally:
+            os.close(descriptor)
+    if folder in _failed_syncs:
+        if not write_log.empty(folder / FILE):
+            raise OSError("a sync has failed, and its log is too busy to be written again")
+        _failed_syncs.discard(folder)
+
+
+def those_set_aside(folder: Path) -> list[Path]:
+    return sorted(folder.parent.glob(f"{folder.name}.damaged-*"))
+
+
+def set_aside(folder: Path) -> Path:
+    """For a damaged file. It may be the only copy, which a person could still repair."""
+    return folder.rename(folder.with_suffix(f".damaged-{time.time_ns()}"))
+
+
+def damage_notice(aside: Path) -> str:
+    return (
+        f"Damaged accounts are in {aside}. Usage was restored from the spare copy and from other gateways, "
+        "and any that neither had is missing from the totals. Move that away to end this notice."
+    )
+
+
+def _json(value: object) -> str:
+    return msgspec.json.encode(value).decode()

@@ -1,0 +1,218 @@
+"""The requests that a core knows of, in all its pools. Each has a *tab*, until its front says it is over.
+
+What must always hold: a request joins the book's sums only if no other book can have a line of it.
+"""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import NamedTuple
+
+import structlog
+from msgspec.structs import replace
+
+from relay.accounts.book import RETRY_S, Book
+from relay.accounts.records import Part, RequestRecord
+from relay.accounts.spans import Spans, open_spans
+from relay.accounts.totals import LINE, Counts, Heading, Row, counts_in, day_of
+from relay.cluster.keys.tenants import Tenant
+from relay.cluster.roster import machine_of
+from relay.gateway.errors import ApiError
+from relay.gateway.protocol.bills import Label, Line, Summary
+from relay.gateway.protocol.grants import Grant
+from relay.gateway.protocol.messages import Report, Start
+from relay.placement.record import Record
+from relay.ring.messages import Job
+from relay.system.logs import USAGE_LOST
+
+AWAITED_S = 20.0  # A core that is stopping waits no longer for the end of a tab with no stream.
+ABANDONED_S = 600.0  # Longer than a slow reader takes. Its front is lost or has left us, so its line stays.
+SWEEP_EVERY_S = 5.0
+MAX_USERS_A_DAY = 20_000  # Without keys, clients name their own tenants. Later names are counted as...
+OTHER_USERS = "(other users)"
+
+log = structlog.get_logger()
+
+
+class Caller(NamedTuple):
+    tenant: str | None  # None without a valid key.
+    key: str | None
+    model: str
+    front: str
+
+
+class Tab:
+    def __init__(self, label: Label, caller: Caller, grant: Grant | None = None) -> None:
+        self.label, self.caller, self.name = label, caller, secrets.token_hex(8)
+        self.since, self.active_s = datetime.now(UTC), time.monotonic()
+        self.day = day_of(min(time.time(), grant.at_s) if grant else time.time())
+        self.payer = caller.tenant  # Whose usage it counts as.
+        self.sends = 0  # As in `Bill`: those that came here.
+        self.line: Row | None = None
+        self.streams: set[MeteredStream] = set()  # Those that are open.
+        self.prompt_tokens = 0  # Zero until a ring has accepted it.
+        self.generated_tokens = self.accepted_drafts = self.recoveries = 0  # Of streams that have ended.
+        self.rings: dict[int, None] = {}
+
+    def take(self, line: Line) -> Row:
+        """Returns its line as it is now."""
+        assert self.payer is not None
+        heading = Heading(self.day, self.payer, self.caller.model)
+        name = f"{LINE}{self.label.serial}\n{self.caller.tenant}"  # No tenant can reach another's lines.
+        row = Row(heading, counts_in(line), name, is_open=True, is_final=line.is_final)
+        if self.line is None or self.line.recency < row.recency:
+            self.line = row
+        return self.line
+
+    def is_idle_for(self, seconds: float) -> bool:
+        return not self.streams and self.active_s < time.monotonic() - seconds
+
+    def record(self, gateway: str) -> RequestRecord:
+        counts = self.line.counts if self.line else Counts()
+        return RequestRecord(
+            request_id=self.label.request_id,
+            serial=self.label.serial,
+            arrived=self.since,
+            **self.caller._asdict(),
+            prompt_tokens=self.label.prompt_tokens + self.label.resumed_tokens,
+            cached_tokens=counts.cached_tokens,
+            output_tokens=counts.output_tokens,
+            resumed_tokens=self.label.resumed_tokens,
+            generated_tokens=self.generated_tokens,
+            accepted_drafts=self.accepted_drafts,
+            recoveries=self.recoveries,
+            gateways=(gateway,),
+            rings=tuple(self.rings),
+        )
+
+
+class MeteredStream:
+    def __init__(self, accounts: "Accounts", tab: Tab, start: Start) -> None:
+        self.job: Job = start.job
+        self._accounts, self._tab, self.committed = accounts, tab, len(start.committed)
+        self.record: Record | None = None
+        self.prompt_tokens = max(tab.label.prompt_tokens, len(start.job.prompt)) + self.committed
+
+    @property
+    def generated_tokens(self) -> int:
+        return len(self.record.tokens) - self.committed if self.record else 0
+
+    def on_accepted(self, record: Record) -> None:
+        is_first, self._tab.prompt_tokens, self.record = (
+            not self._tab.prompt_tokens,
+            self.prompt_tokens,
+            record,
+        )
+        if is_first:
+            self._accounts.write_record(self._tab)
+
+    def on_told(self, line: Line) -> None:
+        self._accounts.on_told(self._tab, line)
+
+
+class Accounts:
+    def __init__(self, gateway: str, folder: Path) -> None:
+        self._gateway, self.book = gateway, Book(folder, machine_of(gateway))
+        self._spans: Spans | None = None
+        self._tabs: dict[str, Tab] = {}  # By serial.
+        self._day, self._users = datetime.now(UTC).date(), set[str]()
+
+    async def run(self) -> None:
+        """For ever. It starts threads."""
+        self._spans = open_spans()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.book.run())
+            while True:
+                await asyncio.sleep(SWEEP_EVERY_S)
+                for tab in [tab for tab in self._tabs.values() if tab.is_idle_for(ABANDONED_S)]:
+                    self._close(tab, is_alone=False)
+
+    @property
+    def awaits_reports(self) -> bool:
+        return not all(tab.is_idle_for(AWAITED_S) for tab in self._tabs.values())
+
+    async def finish(self, deadline_s: float = 0) -> None:
+        """Before the core exits."""
+        while not (is_saved := await self.book.saved()) and time.monotonic() < deadline_s:  # noqa: ASYNC110
+            await asyncio.sleep(RETRY_S)
+        if not is_saved:
+            log.error(USAGE_LOST, notice=f"No disk has taken this gateway's last usage: {self.book.unsaved}.")
+        await self.book.records_written()
+        if self._spans:
+            await asyncio.to_thread(self._spans.flush)
+
+    @contextmanager
+    def metering(self, start: Start, caller: Caller, tenant: Tenant) -> Iterator[MeteredStream]:
+        tab = self._tab_for(start.label, caller, start.grant, has_settings=tenant != Tenant(tenant.name))
+        tab.streams.add(stream := MeteredStream(self, tab, start))
+        try:
+            yield stream
+        finally:
+            tab.streams.remove(stream)
+            tab.active_s = time.monotonic()
+            if record := stream.record:
+                tab.generated_tokens += stream.generated_tokens
+                tab.accepted_drafts += record.accepted_drafts
+                tab.recoveries += record.recoveries
+                tab.rings |= dict.fromkeys(record.rings)
+                if not tab.streams and tab.label.serial in self._tabs:
+                    self.write_record(tab)
+
+    def on_told(self, tab: Tab, line: Line) -> None:
+        """A link that its front has left may deliver one after the request's end."""
+        if tab.caller.tenant is not None and self._tabs.get(tab.label.serial) is tab:
+            self.book.put(tab.take(line))
+
+    async def on_report(self, report: Report, caller: Caller) -> None:
+        """Returns once the client may be told this line. Raises ApiError if no disk has it."""
+        tab = self._tab_for(report.label, caller, report.grant)
+        if report.line:
+            self.on_told(tab, report.line)
+        if report.summary:
+            # A report with a line may be repeated to another core, if our answer to it is lost.
+            self._close(tab, is_alone=tab.sends == report.sends and not report.line)
+            self.write_record(tab, report.summary)
+        if report.line and not await self.book.saved():
+            raise ApiError(503, "disk_failed", "No gateway can save usage just now.")
+
+    def write_record(self, tab: Tab, summary: Summary | None = None) -> None:
+        record = tab.record(self._gateway)
+        if summary:
+            told = "path", "status", "outcome", "queued_s", "first_token_s", "duration_s", "carried"
+            arrived = datetime.now(UTC) - timedelta(seconds=summary.duration_s)
+            record = replace(record, arrived=arrived, **{name: getattr(summary, name) for name in told})
+            if self._spans:
+                self._spans.send(record, summary)
+        self.book.record(tab.name, Part(tab.since, record), is_refusal=not (tab.prompt_tokens or tab.line))
+
+    def _tab_for(
+        self, label: Label, caller: Caller, grant: Grant | None, *, has_settings: bool = False
+    ) -> Tab:
+        """A request stays its first caller's if that key is revoked. No other tenant can join it."""
+        tab = self._tabs.get(label.serial)
+        if not label.serial or (tab and caller.tenant not in (None, tab.caller.tenant)):
+            tab, label = None, replace(label, serial=secrets.token_hex(12))
+        if tab is None:
+            tab = self._tabs[label.serial] = Tab(label, caller, grant)
+            if caller.tenant and not (caller.key or has_settings or self._has_room_for(caller.tenant, tab)):
+                tab.payer = OTHER_USERS
+        tab.sends, tab.active_s = tab.sends + 1, time.monotonic()
+        return tab
+
+    def _has_room_for(self, user: str, tab: Tab) -> bool:
+        if self._day != tab.since.date():
+            self._day, self._users = tab.since.date(), set()
+        if len(self._users) < MAX_USERS_A_DAY:
+            self._users.add(user)
+        return user in self._users
+
+    def _close(self, tab: Tab, *, is_alone: bool) -> None:
+        del self._tabs[tab.label.serial]
+        if tab.line and is_alone:
+            self.book.add_to_sum(tab.line)
+        elif tab.line:
+            self.book.put(tab.line._replace(is_open=False))

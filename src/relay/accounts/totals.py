@@ -1,0 +1,171 @@
+"""What the books hold, and how it adds up to each tenant's usage. No I/O.
+
+Each life of a core writes its own *book*, and no other. An open request has a *line* there, with its whole
+counts so far. When it ends, it joins the book's sums, unless another core may have a line of it too. Then the
+lines stay, and the latest of them counts. No clock decides whether anything counts, but only under which day.
+
+What must always hold: any set of books, each of any age, adds up to no more than clients were sent.
+"""
+
+import heapq
+from collections.abc import Iterable, Iterator, Sequence
+from datetime import UTC, datetime, timedelta
+from itertools import chain, groupby, islice
+from operator import attrgetter
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from relay.accounts.pacing import paced
+from relay.gateway.protocol.bills import Line
+
+SUM, IMPORTED_ROW, LINE = "#", "*", "/"  # How the name of each kind of row begins.
+IMPORTED_BOOK = "imported/"  # Likewise, for a book that a migration made. Only that can add such books up.
+LINES_A_BATCH = 200
+
+
+class Counts(NamedTuple):
+    requests: int = 0
+    prompt_tokens: int = 0
+    cached_tokens: int = 0  # They are among the prompt's.
+    output_tokens: int = 0
+
+    def plus(self, other: "Counts") -> "Counts":
+        return Counts(*map(int.__add__, self, other))
+
+    def __str__(self) -> str:
+        tokens = f"{self.prompt_tokens:,} prompt tokens and {self.output_tokens:,} output tokens"
+        return f"{self.requests:,} request{'s' * (self.requests != 1)}, with {tokens}"
+
+
+class Heading(NamedTuple):
+    day: str  # In UTC, as 2026-01-31.
+    tenant: str
+    model: str
+
+
+class Row(NamedTuple):
+    heading: Heading
+    counts: Counts
+    name: str = SUM
+    is_open: bool = False  # It may yet leave, for the book's sum.
+    is_final: bool = False  # As in `Line`.
+    imported: bytes = b""
+
+    @property
+    def is_gone(self) -> bool:
+        """It only says that the line of this name has joined the sum."""
+        return self.name.startswith(LINE) and not (self.is_open or self.is_final or any(self.counts))
+
+    @property
+    def recency(self) -> tuple[bool, int, Counts]:
+        """Of two lines of one request, the later has the greater."""
+        return self.is_final, self.counts.output_tokens, self.counts
+
+
+Entry = tuple[int, Row]  # With the version of its book in which it was last written.
+
+
+class Usage(Struct, frozen=True, omit_defaults=True, gc=False):
+    """One row of `/admin/usage`."""
+
+    tenant: str
+    model: str
+    requests: int
+    prompt_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    day: str | None = None
+    may_lack: tuple[str, ...] = ()  # The gateways whose usage may not all be in it.
+
+
+class Gap(Struct, frozen=True):
+    """Usage that a total lacks, or may."""
+
+    gateway: str
+    reason: str
+    is_certain: bool = False
+
+
+class UsageReport(Struct, frozen=True):
+    usage: list[Usage]
+    gaps: list[Gap]
+
+
+class Scope(Struct, frozen=True):
+    """Which usage is wanted."""
+
+    since: str = ""  # The first day, and the last.
+    until: str = "9"
+    tenant: str | None = None
+    by_day: bool = False
+
+    def add_up(self, entries: Iterable[tuple[Heading, Counts]]) -> dict[Heading, Counts]:
+        return add_up(
+            (heading if self.by_day else Heading("", heading.tenant, heading.model), counts)
+            for heading, counts in entries
+            if self.since <= heading.day <= self.until and self.tenant in (None, heading.tenant)
+        )
+
+
+class Subtotal(Struct, frozen=True):
+    """What some books have, within a scope."""
+
+    versions: dict[str, int]
+    sums: list[tuple[Heading, Counts]]
+    # From `packed`. Of any day, since another core's clock may have put the same request under another.
+    lines: list[bytes]
+
+
+def packed(lines: Iterable[Row]) -> list[bytes]:
+    """They must come in the order of their names. There may be too many to hold as objects."""
+    batches, rest = list[bytes](), iter(lines)
+    while batch := list(islice(rest, LINES_A_BATCH)):
+        batches.append(msgspec.msgpack.encode(batch))
+    return batches
+
+
+def _unpacked(batches: list[bytes]) -> Iterator[Row]:
+    for batch in batches:
+        yield from msgspec.msgpack.decode(batch, type=list[Row])
+
+
+def total(subtotals: Sequence[Subtotal], scope: Scope) -> list[Usage]:
+    """No book may be in two of them."""
+    lines = heapq.merge(*(_unpacked(each.lines) for each in subtotals), key=attrgetter("name"))
+    of_lines = scope.add_up(_once_each(paced(lines)))
+    in_order = sorted(add_up(chain(of_lines.items(), *(each.sums for each in subtotals))).items())
+    return [
+        Usage(tenant, model, *counts, day or None)
+        for (day, tenant, model), counts in paced(in_order)
+        if any(counts)
+    ]
+
+
+def _once_each(lines: Iterable[Row]) -> Iterator[tuple[Heading, Counts]]:
+    """Each request's latest counts, under the first day that any core gave it. They come in order of name."""
+    for _, group in groupby(lines, attrgetter("name")):
+        rows = list(group)
+        yield min(row.heading for row in rows), max(rows, key=lambda row: row.recency).counts
+
+
+def add_up(entries: Iterable[tuple[Heading, Counts]]) -> dict[Heading, Counts]:
+    totals: dict[Heading, Counts] = {}
+    for heading, counts in paced(entries):
+        totals[heading] = totals[heading].plus(counts) if heading in totals else counts
+    return totals
+
+
+def counts_in(line: Line | None) -> Counts:
+    if line is None or not line.prompt_tokens:
+        return Counts()
+    return Counts(1, line.prompt_tokens, line.cached_tokens, line.output_tokens)
+
+
+def is_imported(book: str) -> bool:
+    return book.startswith(IMPORTED_BOOK)
+
+
+def day_of(at_s: float, days_later: int = 0) -> str:
+    return (datetime.fromtimestamp(at_s, UTC) + timedelta(days_later)).date().isoformat()

@@ -1,0 +1,1 @@
+"""Which API keys a core takes, and where it learns of them."""

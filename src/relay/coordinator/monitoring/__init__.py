@@ -1,0 +1,1 @@
+"""The status and the metrics of a core's pools."""

@@ -1,0 +1,151 @@
+"""A core's pools, each opened and closed as its orders say. Whatever befalls one, the others go on."""
+
+import asyncio
+import dataclasses
+import os
+import secrets
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import structlog
+
+from relay.cluster.cells import Shape
+from relay.cluster.joining.replica import Replica
+from relay.cluster.plan import LEAST_HORIZON, Member, Peer
+from relay.control.host import RealHost
+from relay.control.orders import CANNOT_OPEN, OrdersFile, PoolOrder
+from relay.coordinator.fronts import Desk, Fronts
+from relay.coordinator.monitoring.ring_metrics import RingMetrics
+from relay.coordinator.pool_facts import PoolFacts, find_facts
+from relay.coordinator.rings import Rings
+from relay.coordinator.switchboard import Switchboard
+from relay.errors import UserError, first_of
+from relay.placement.placer import Placer
+from relay.placement.timing import Timing
+
+LOOK_EVERY_S = 0.1
+RETRY_S = 5.0
+
+log = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class GatewaySettings:
+    name: str
+    site: str
+    address: str  # The URL at which clients reach this gateway.
+    emulated: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class OpenPool:
+    id: str
+    facts: PoolFacts
+    rings: Rings
+    fronts: Fronts
+    metrics: RingMetrics
+    timing: Timing
+
+
+class Pools:
+    def __init__(self, host: RealHost, settings: GatewaySettings, orders: OrdersFile) -> None:
+        self._host, self._settings, self._orders = host, settings, orders
+        self._open: dict[str, OpenPool] = {}
+        self._wanted: dict[str, PoolOrder] = {}
+        self._facts: dict[str, asyncio.Task[PoolFacts]] = {}  # By record, which cells share.
+        self._is_draining = self._is_retired = False
+        self._earlier_slots = 0
+
+    @property
+    def open(self) -> list[OpenPool]:
+        """Those that have names come first, and of them the oldest model's."""
+        in_order = sorted(self._wanted.values(), key=lambda order: not order.names)
+        return [self._open[order.id] for order in in_order if order.id in self._open]
+
+    @property
+    def are_idle(self) -> bool:
+        return all(pool.fronts.are_idle for pool in self._open.values())
+
+    @property
+    def are_others_elsewhere(self) -> bool:
+        return not all(order.is_held for order in self._orders().pools)
+
+    def drain(self) -> None:
+        self._is_draining = True
+        self._instruct()
+
+    def on_earlier_cache(self, slots: int) -> None:
+        self._earlier_slots = slots
+        for pool in self._open.values():
+            pool.rings.on_earlier_cache(slots)
+
+    async def run(self, switchboard: Switchboard, desk_for: Callable[[OpenPool], Desk]) -> None:
+        """For ever."""
+        keepers: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                if orders := self._orders().pools:  # There are none only while the file is damaged.
+                    self._wanted = {order.id: order for order in orders if order.is_held}
+                keepers = {id: task for id, task in keepers.items() if not task.done()}
+                for id in sorted(keepers.keys() - self._wanted.keys()):
+                    if not keepers[id].cancelling():
+                        keepers[id].cancel()
+                for id in [each for each in self._wanted if each not in keepers]:
+                    keepers[id] = group.create_task(self._keep(self._wanted[id], switchboard, desk_for))
+                for record in self._facts.keys() - {order.replica for order in self._wanted.values()}:
+                    self._facts.pop(record).cancel()
+                self._instruct()
+                await asyncio.sleep(LOOK_EVERY_S)
+
+    def _instruct(self) -> None:
+        """`relay drain` is meant for the whole gateway, in whichever pool it was asked."""
+        self._is_retired |= any(pool.rings.is_retired for pool in self._open.values())
+        for pool in self.open:
+            order, rings = self._wanted[pool.id], pool.rings
+            rings.is_named, rings.departed = bool(order.names), frozenset(order.departed)
+            pool.timing.adopt(self._orders().settings)
+            rings.is_retired = self._is_retired
+            if self._is_draining or self._is_retired:
+                rings.drain()
+
+    async def _keep(
+        self, order: PoolOrder, switchboard: Switchboard, desk_for: Callable[[OpenPool], Desk]
+    ) -> None:
+        while True:
+            try:
+                pool = await self._prepare(order)
+                log.info("joining the cluster", model=pool.facts.name, pool=pool.id)
+                async with pool.rings.joined(), pool.fronts.served(desk_for(pool)):
+                    self._open[pool.id] = pool
+                    pool.rings.on_earlier_cache(self._earlier_slots)
+                    self._instruct()
+                    with switchboard.connecting(pool.id, pool.fronts):
+                        await pool.metrics.follow()
+            except* (UserError, OSError) as errors:
+                notice = (
+                    f"This gateway cannot open the pool {order.id}, and will try again: {first_of(errors)}"
+                )
+                log.error(CANNOT_OPEN, notice=notice)
+            finally:
+                self._open.pop(order.id, None)
+            await asyncio.sleep(RETRY_S)
+
+    async def _prepare(self, order: PoolOrder) -> OpenPool:
+        finding = self._facts.get(order.replica)
+        if finding is None or (finding.done() and finding.exception()):
+            finding = self._facts[order.replica] = asyncio.create_task(find_facts(Path(order.replica)))
+        facts, settings = await asyncio.shield(finding), self._settings
+        serving = Replica.load(Path(order.replica)).serving
+        (timing := Timing()).adopt(self._orders().settings)
+        horizon = LEAST_HORIZON + time.time_ns() // 1000
+        most_rings = Shape(facts.planning.stages, facts.planning.rings).rings_in(order.id)
+        planning = dataclasses.replace(
+            facts.planning, rings=most_rings, timing=timing, version_horizon=horizon
+        )
+        peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
+        me = Member(peer, "gateway", os.getpid(), facts.fingerprint, is_unnamed=not order.names)
+        host = self._host.in_pool(order.id, datagrams=not serving.tcp_only)
+        rings = Rings(host, me, Placer(timing, facts.context), planning, facts.vocabulary, settings.emulated)
+        return OpenPool(order.id, facts, rings, Fronts(host, rings), RingMetrics(rings, facts.name), timing)

@@ -1,0 +1,56 @@
+"""A core's one port for fronts. Each link is handed to the pool that its `Hello` names."""
+
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, closing, contextmanager
+
+from relay.control.host import Host
+from relay.coordinator.fronts import Fronts
+from relay.gateway.channel import FROM_FRONT, decode
+from relay.gateway.protocol.messages import Hello
+from relay.ring.messages import ProtocolError
+from relay.transport.connection import Connection
+
+
+class Switchboard:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._pools: dict[str, Fronts] = {}
+        self._links: dict[Connection, Fronts] = {}
+
+    @asynccontextmanager
+    async def listening(self) -> AsyncIterator[None]:
+        with closing(await self._host.listen(self._on_frame, self._on_close)):
+            yield
+
+    @contextmanager
+    def connecting(self, pool: str, fronts: Fronts) -> Iterator[None]:
+        self._pools[pool] = fronts
+        try:
+            yield
+        finally:
+            del self._pools[pool]
+
+    def _on_frame(self, connection: Connection, frame: bytes) -> None:
+        try:
+            if fronts := self._links.get(connection) or self._greet(connection, frame):
+                fronts.on_frame(connection, frame)
+        except ProtocolError as error:
+            connection.refuse(error)
+
+    def _greet(self, connection: Connection, frame: bytes) -> Fronts | None:
+        """A front may hear of a pool before its core has opened it, and then goes on saying hello."""
+        holder = connection.holder
+        if holder.role != "front":
+            raise ProtocolError(f"{holder.name} is no front")
+        if holder.name in self._host.removed():
+            raise ProtocolError(f"{holder.name} has been removed from the cluster")
+        if not isinstance(hello := next(iter(decode(FROM_FRONT, frame)), None), Hello):
+            raise ProtocolError("the first message must say who is calling")
+        if fronts := self._pools.get(hello.pool):
+            fronts.greet(connection, hello)
+            self._links[connection] = fronts
+        return fronts
+
+    def _on_close(self, connection: Connection) -> None:
+        if fronts := self._links.pop(connection, None):
+            fronts.on_close(connection)

@@ -1,0 +1,445 @@
+"""A front's shell towards the cluster: links to each pool's cores, and the clock, around a `Front`."""
+
+import asyncio
+import dataclasses
+import math
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from typing import NamedTuple, TypeVar
+
+import structlog
+from msgspec.structs import replace
+
+from relay.control.host import Host
+from relay.control.orders import Orders, PoolOrder
+from relay.front.outbox import Outbox
+from relay.front.streams.core_table import Core, CoreTable, Home, Spec
+from relay.front.streams.dispatcher import Effect, Front, Redial, Send
+from relay.front.streams.errands import Bill, Errand, HeldStream, Item, Question
+from relay.front.streams.wake_queue import WakeQueue
+from relay.gateway.channel import FROM_CORE, Channel
+from relay.gateway.errors import ApiError, not_serving
+from relay.gateway.interface import DRAINING, Problem, Progress, StreamError
+from relay.gateway.protocol.messages import (
+    Answer,
+    Ask,
+    Ended,
+    Hello,
+    Identify,
+    Identity,
+    Keys,
+    Recorded,
+    Refusal,
+    Report,
+    ToFront,
+)
+from relay.placement.terms import NEW, Reason, Terms
+from relay.placement.timing import HEARTBEAT_S, Timing
+from relay.ring.messages import Job, ProtocolError
+from relay.transport.connection import Connection, Redialer
+
+# Readers that are woken in one pass of the event loop. With more tokens than it can write one by one, each
+# stream's then leave a few at a time, and passes stay short for refusals and heartbeats.
+WAKES_A_PASS = 16
+HEADERS_S = Timing().headers_s
+
+Reply = TypeVar("Reply", Identity, Answer, Recorded)
+AtOnce = Callable[[Progress], bool]
+
+log = structlog.get_logger()
+
+
+class Stream:
+    """One client's place in its tokens. However slowly it reads, it holds up nobody else."""
+
+    def __init__(self, cores: "Cores", held: HeldStream) -> None:
+        self._cores, self._held = cores, held
+        self._read = self._resumed = len(held.tokens)
+        self._news = asyncio.Event()
+        self._at_once: AtOnce | None = None
+        self._declined: Progress | Exception | None = None
+
+    @property
+    def has_begun(self) -> bool:
+        return self._read > self._resumed
+
+    @property
+    def cached_tokens(self) -> int:
+        return self._held.cached_tokens
+
+    @property
+    def room_slots(self) -> int:
+        """Zero until it is known."""
+        return self._held.room_slots
+
+    async def accepted(self) -> None:
+        """A core answers within `HEADERS_S`. One that no core has by then is owed its 200 all the same."""
+        held, loop = self._held, asyncio.get_running_loop()
+        due_s = loop.time() + HEADERS_S
+        while not (held.is_accepted or held.failure):
+            if held.core is None and loop.time() >= due_s:
+                held.was_placed = True  # So that no core turns it away as a newcomer.
+                return
+            self._news.clear()
+            timer = loop.call_later(max(due_s - loop.time(), HEARTBEAT_S / 3), self._news.set)
+            try:
+                await self._news.wait()
+            finally:
+                timer.cancel()
+        if held.failure and not held.is_accepted:
+            raise _error_for(held.failure)
+
+    async def read(self, wait_s: float, at_once: AtOnce | None = None) -> Progress:
+        """All that is new, or nothing after `wait_s`. Raises StreamError once every token has been read.
+
+        Tokens that come meanwhile are offered to `at_once`, which spares waking a task for each. The first
+        that it declines are returned.
+        """
+        held = self._held
+        if self._read == len(held.tokens) and not (held.failure or held.is_out_of_room):
+            self._news.clear()
+            timer, self._at_once = asyncio.get_running_loop().call_later(wait_s, self._wake_task), at_once
+            try:
+                await self._news.wait()
+            finally:
+                timer.cancel()
+                self._at_once = None
+        declined, self._declined = self._declined, None
+        if isinstance(declined, Exception):
+            raise declined
+        if declined or self._read < len(held.tokens):
+            return declined or self._take()
+        if held.failure and not held.is_out_of_room:
+            raise _error_for(held.failure)
+        return Progress((), (), (), is_out_of_room=held.is_out_of_room)
+
+    def wake(self) -> None:
+        held = self._held
+        if self._at_once and self._read < len(held.tokens) and not (held.failure or held.is_out_of_room):
+            try:
+                if self._at_once(progress := self._take()):
+                    return
+                self._declined = progress
+            except Exception as error:  # It is for this stream's task, and no other stream's concern.
+                self._declined = error
+        self._wake_task()
+
+    def _wake_task(self) -> None:
+        self._at_once = None
+        self._news.set()
+
+    def _take(self) -> Progress:
+        held = self._held
+        tokens = held.tokens[self._read :]
+        progress = Progress(tokens, held.logprobs, held.trace, held.prompt_logprobs, steered=held.steered)
+        held.steered = []
+        self._read, held.logprobs, held.trace, held.prompt_logprobs = len(held.tokens), [], [], ()
+        return progress
+
+    def close(self) -> None:
+        """Free the request on every stage. Must be called, however the stream ends."""
+        self._at_once = None
+        self._cores.release(self._held)
+
+    def finish(self) -> None:
+        """`close`, for an answer that has met one of its stops, and so was not abandoned."""
+        self._cores.release(self._held, is_answered=True)
+
+
+class Cores:
+    def __init__(self, host: Host, own_host: Host, me: Hello, home: Home) -> None:
+        """`own_host` dials the core on this machine, and `host` the others."""
+        self._host, self._own_host = host, own_host
+        self._me, self._home, self.front = me, home, Front(home)
+        self.preparing: Counter[Spec] = Counter()  # Requests that have chosen a spec, and may yet start.
+        self._dialers: dict[Core, Redialer] = {}
+        self._channels: dict[Core, tuple[str, Channel[ToFront]]] = {}  # Each with its core's name.
+        self._objections: dict[Core, list[str]] = {}  # Those that have been logged.
+        self._streams: dict[HeldStream, Stream] = {}
+        self._questions: dict[Question, asyncio.Event] = {}
+        self._unwoken, self._is_waking = WakeQueue(), False
+        self._hello_s = 0.0  # When the next is due.
+        self.has_a_core = asyncio.Event()  # Or has had.
+        self._stopping_s, self._was_told_to_stop = math.inf, False
+        self.out_of_time = asyncio.Event()  # The front is about to exit.
+        self.outbox = Outbox(self._record, self.report)
+
+    @property
+    def pools(self) -> list[PoolOrder]:
+        """Those of our own core come first."""
+        return [cell.order for cell in self.front.table.cells.values()]
+
+    @property
+    def is_emulated(self) -> bool:
+        return any(cell.standing and cell.standing.is_emulated for cell in self.front.table.linked)
+
+    @property
+    def is_stopping(self) -> bool:
+        return self._stopping_s < math.inf
+
+    @property
+    def refuses(self) -> bool:
+        """Load balancers must first have had time to see that /health fails."""
+        has_given_notice = self._host.now_s() >= self._stopping_s + self._home.timing.notice_s
+        return has_given_notice or self.out_of_time.is_set()
+
+    def follow(self, orders: Orders, specs: Mapping[str, Spec]) -> None:
+        """`specs` are those that have been loaded, by their replicas. Call it on the event loop."""
+        settings, home = orders.settings, self._home
+        home.timing = dataclasses.replace(
+            home.timing, silent_s=settings.suspect_after_s, stall_s=settings.stall_s
+        )
+        self.front.table.follow(orders.pools, specs, self._host.now_s())
+        self._loop, self._hello_s = asyncio.get_running_loop(), 0
+        self._tick()
+
+    async def run(self) -> None:
+        """For ever."""
+        try:
+            while True:
+                await asyncio.sleep(HEARTBEAT_S)
+                self._tick()
+        finally:
+            for dialer in self._dialers.values():
+                dialer.close()
+
+    def _tick(self) -> None:
+        self._perform(self.front.tick(now_s := self._host.now_s()))
+        if self.out_of_time.is_set():  # Requests still arrive for a moment, and none may wait for a core.
+            for question in [each for each in self._questions if each.core is None]:
+                self._perform(self.front.fail(question, Ended(0, Reason.SHUTDOWN)))
+        self._keep_links()
+        own = (core.standing for core in self._channels if core.address == self._home.address)
+        is_stopping = self._was_told_to_stop or any(each and each.is_retired for each in own)
+        self._stopping_s = min(self._stopping_s, now_s) if is_stopping else math.inf
+        if now_s >= self._hello_s:
+            self._hello_s = now_s + self._home.timing.hello_s
+            for core, (name, channel) in self._channels.items():
+                channel.send(self._hello_for(core.cell))
+                self._tell_objections(core, name)
+
+    def is_up(self, spec: Spec) -> bool:
+        return any(cell.is_up(self._host.now_s()) for cell in self.front.table.serving(spec))
+
+    def is_outdated(self, spec: Spec) -> bool:
+        return self.front.is_outdated(spec, self._host.now_s())
+
+    async def open(
+        self,
+        spec: Spec,
+        job: Job,
+        committed: Sequence[int],
+        keys: Keys = (),
+        item: Item | None = None,
+        terms: Terms = NEW,
+    ) -> Stream:
+        """Returns once a core has accepted it, to go on after `committed`. Raises StreamError or ApiError."""
+        # A choice that follows its own replay has been admitted already.
+        grant = (
+            item.bill.grant if item and item.bill.grant and item.bill.grant.choice == item.choice else None
+        )
+        if self.refuses and not grant:
+            raise StreamError(Reason.UNAVAILABLE, DRAINING)
+        held = HeldStream(
+            keys,
+            job,
+            list(committed),
+            item,
+            terms.room_slots,
+            terms.queued_s,
+            grant,
+            was_placed=terms.was_queued,
+            since_s=self._host.now_s(),
+            spec=spec,
+        )
+        stream = self._streams[held] = Stream(self, held)
+        try:
+            self._perform(self.front.open(held, held.since_s))
+            await stream.accepted()
+        except BaseException:
+            stream.close()
+            raise
+        return stream
+
+    def release(self, held: HeldStream, *, is_answered: bool = False) -> None:
+        self._streams.pop(held, None)
+        self._perform(self.front.close(held, is_answered=is_answered))
+
+    async def tenant_of(self, keys: Keys, path: str) -> str | None:
+        """None where no key is demanded. Raises ApiError."""
+        question = Question(Identify(0, keys, path), since_s=self._host.now_s())
+        return (await self._ask(question, Identity)).tenant
+
+    async def ask(
+        self, ask: Ask, spec: Spec | None = None, *, own_core: bool = False, pool: str | None = None
+    ) -> Answer:
+        """Raises ApiError."""
+        return await self._ask(Question(ask, own_core, pool, since_s=self._host.now_s(), spec=spec), Answer)
+
+    async def settle(self, report: Report, bill: Bill) -> bool:
+        """This and `report` implement `Bookkeeper`."""
+        return await self.outbox.settle(report, bill)
+
+    def report(self, report: Report, bill: Bill) -> None:
+        if report.line:
+            self.outbox.put(report, bill)
+        else:  # It only ends a record.
+            question = Question(report, bill=bill, since_s=self._host.now_s())
+            self._perform(self.front.open(question, question.since_s))
+
+    async def _record(self, report: Report, bill: Bill) -> Recorded:
+        return await self._ask(Question(report, bill=bill, since_s=self._host.now_s()), Recorded)
+
+    async def _ask(self, question: Question, kind: type[Reply]) -> Reply:
+        answered = self._questions[question] = asyncio.Event()
+        try:
+            self._perform(self.front.open(question, question.since_s))
+            await answered.wait()
+        finally:
+            del self._questions[question]
+            self._perform(self.front.close(question))
+        if isinstance(question.answer, kind):
+            return question.answer
+        if isinstance(failure := question.failure, Refusal):
+            raise _error_for(failure)
+        raise not_serving(
+            Problem(failure.problem) if failure and failure.problem else DRAINING, to_operator=False
+        )
+
+    async def give_notice(self) -> None:
+        """Returns once it refuses new streams."""
+        self._stopping_s, self._was_told_to_stop = min(self._stopping_s, self._host.now_s()), True
+        while not self.refuses:  # noqa: ASYNC110
+            await asyncio.sleep(HEARTBEAT_S)
+
+    def shut_down(self) -> None:
+        self.out_of_time.set()
+        errands: list[Errand] = [*self._streams, *self._questions]
+        for errand in errands:
+            self._perform(self.front.fail(errand, Ended(0, Reason.SHUTDOWN)))
+
+    def _keep_links(self) -> None:
+        wanted = dict.fromkeys(core for cell in self.front.table.linked for core in cell.cores.values())
+        for core in [each for each in self._dialers if each not in wanted]:
+            self._dialers.pop(core).close()
+            self._channels.pop(core, None)
+            self._objections.pop(core, None)
+        for core in [each for each in wanted if each not in self._dialers]:
+            self._dialers[core] = (self._own_host if core.address == self._home.address else self._host).dial(
+                core.address,
+                datagrams=False,
+                on_open=partial(self._opened, core),
+                on_frame=partial(self._received, core),
+                on_close=partial(self._closed, core),
+            )
+        for name, channel in list(self._channels.values()):
+            if name in self._host.removed():
+                channel.connection.abort()
+
+    def _hello_for(self, cell: CoreTable) -> Hello:
+        is_named = bool(cell.order.names)
+        is_needed = is_named or self.preparing[cell.spec] or self.front.has_streams_for(cell)
+        is_drained = not self._streams if self.refuses else not is_needed
+        return replace(
+            self._me,
+            fingerprint=cell.spec.fingerprint,
+            pool=cell.order.id,
+            is_named=is_named,
+            is_stopping=self.is_stopping,
+            is_drained=is_drained,
+        )
+
+    def _tell_objections(self, core: Core, name: str) -> None:
+        if core.standing and (found := core.cell.objections(core)) != self._objections.get(core):
+            self._objections[core] = found
+            if found and (self.has_a_core.is_set() or found != ["--api-keys"]):
+                log.warning("core passed over", core=name, differs_in=found)
+
+    def _opened(self, core: Core, connection: Connection) -> None:
+        holder = connection.holder
+        if holder.role != "gateway" or holder.name in self._host.removed():  # It would be sent clients' keys.
+            return connection.abort()
+        self._channels[core] = holder.name, (channel := Channel(connection, FROM_CORE, self._loop))
+        core.cell.hear(core, self._host.now_s())
+        channel.send(self._hello_for(core.cell))
+
+    def _received(self, core: Core, connection: Connection, frame: bytes) -> None:
+        if (link := self._channels.get(core)) is None:  # It was on its way as we dropped the link.
+            return
+        try:
+            effects = self.front.receive(core, link[1].decode(frame), self._host.now_s())
+        except ProtocolError as error:
+            return connection.refuse(error)
+        if core.cell.standing:
+            self.has_a_core.set()
+        self._perform(effects)
+
+    def _closed(self, core: Core, _: Connection) -> None:
+        if self._channels.pop(core, None):
+            self._perform(self.front.on_link_lost(core, self._host.now_s()))
+
+    def _perform(self, effects: list[Effect]) -> None:
+        for effect in effects:
+            if isinstance(effect, HeldStream):
+                if stream := self._streams.get(effect):
+                    self._unwoken.add(stream.wake, effect.job.tenant, has_begun=stream.has_begun)
+            elif isinstance(effect, Question):
+                if answered := self._questions.get(effect):
+                    answered.set()
+            elif link := self._channels.get(effect.core):
+                if isinstance(effect, Send):
+                    link[1].send(effect.message)
+                elif isinstance(effect, Redial):
+                    link[1].connection.abort()
+        if self._unwoken and not self._is_waking:
+            self._is_waking = True
+            self._loop.call_soon(self._wake_readers)
+
+    def _wake_readers(self) -> None:
+        self._unwoken.wake(WAKES_A_PASS)
+        self._is_waking = bool(self._unwoken)
+        if self._is_waking:
+            self._loop.call_soon(self._wake_readers)
+
+
+class Cells(NamedTuple):
+    """The cluster, as the requests for one spec see it."""
+
+    cores: Cores
+    spec: Spec
+
+    @property
+    def cache_slots(self) -> Sequence[int]:
+        return self.cores.front.table.cache_slots(self.spec)
+
+    @property
+    def ring_count(self) -> int:
+        return self.cores.front.table.ring_count(self.spec)
+
+    @property
+    def out_of_time(self) -> asyncio.Event:
+        return self.cores.out_of_time
+
+    async def start(
+        self,
+        job: Job,
+        committed: Sequence[int],
+        keys: Keys = (),
+        item: Item | None = None,
+        terms: Terms = NEW,
+    ) -> Stream:
+        return await self.cores.open(self.spec, job, committed, keys, item, terms)
+
+    async def ask(self, ask: Ask) -> Answer:
+        return await self.cores.ask(ask, self.spec)
+
+
+def _error_for(failure: Ended | Refusal) -> StreamError | ApiError:
+    if isinstance(failure, Refusal):
+        error = ApiError(failure.status, failure.code, failure.message)
+        error.more_headers = failure.headers
+        return error
+    return StreamError(
+        failure.reason, Problem(failure.problem) if failure.problem else None, failure.retry_after_s
+    )

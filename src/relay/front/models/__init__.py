@@ -1,0 +1,1 @@
+"""The models that a front has loaded, which come and go while it serves."""

@@ -1,0 +1,1 @@
+"""A front's routes for operators, and its own metrics."""

@@ -1,0 +1,1 @@
+"""From committed tokens to text, and from that to the bytes of a reply."""

@@ -1,0 +1,132 @@
+"""The bytes of one reply on their way to its client, counted against its tenant's share of memory.
+
+Tokens are turned into bytes as they arrive, however slowly the client reads. So a slow reader holds up
+nobody, its cost is known exactly, and everything that was buffered leaves ahead of any error.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Mapping
+
+from starlette.responses import Response
+from starlette.types import Receive, Scope, Send
+
+from relay.gateway.errors import ApiError
+from relay.gateway.fairness import Ledger
+
+ALL_REPLIES_BYTES = 192 * 2**20  # For all buffered replies. A tenant alone may have half.
+WRITE_BYTES = 64 * 2**10  # The size of one write. A reply that buffers less than this is never refused.
+
+
+class SendBuffer:
+    def __init__(
+        self, send: Send, ledger: Ledger, tenant: str, write_at_once: Callable[[bytes], bool] | None = None
+    ) -> None:
+        self._send, self._ledger, self.tenant = send, ledger, tenant
+        self._write_at_once, self._is_idle = (
+            write_at_once,
+            False,
+        )  # Idle: `deliver` has sent all that it took.
+        self._parts: deque[bytes] = deque()
+        self._held_bytes = 0
+        self.put_bytes = self.taken_bytes = 0  # Offsets in the body. What was taken cannot be called back.
+        self._head: dict[str, object] = {}
+        self._is_closed = False
+        self._news = asyncio.Event()
+
+    def check_share(self) -> None:
+        if self._held_bytes > WRITE_BYTES and self._ledger.is_over_share(self.tenant, ALL_REPLIES_BYTES):
+            advice = "Stream them and read as they come, or ask for fewer choices or log-probabilities."
+            raise ApiError(413, "reply_too_large", f"Your unsent replies have grown too large. {advice}")
+
+    def hold(self, size_bytes: int) -> None:
+        """Count bytes that are kept elsewhere for this reply."""
+        self._held_bytes += size_bytes
+        self._ledger.add(self.tenant, size_bytes)
+
+    def release(self) -> None:
+        self._parts.clear()
+        self.hold(-self._held_bytes)
+
+    def open(self, status: int, headers: Mapping[str, str]) -> None:
+        """Only the first call counts."""
+        raw = [(name.encode(), value.encode()) for name, value in headers.items()]
+        self._head = self._head or {"type": "http.response.start", "status": status, "headers": raw}
+        self._news.set()
+
+    def put(self, part: bytes) -> None:
+        self._parts += (part[start : start + WRITE_BYTES] for start in range(0, len(part), WRITE_BYTES))
+        self.put_bytes += len(part)
+        self.hold(len(part))
+        self._news.set()
+
+    def put_at_once(self, part: bytes) -> None:
+        """`put`, for a part that is not the last. Unless others wait before it, it goes straight out."""
+        if self._is_idle and not self._parts and self._write_at_once and self._write_at_once(part):
+            self.put_bytes = self.taken_bytes = self.put_bytes + len(part)
+        else:
+            self.put(part)
+
+    def truncate(self, size_bytes: int) -> None:
+        """Go back to when `put_bytes` was this, for another ending."""
+        assert self.taken_bytes <= size_bytes, (self.taken_bytes, size_bytes)
+        while self.put_bytes > size_bytes:
+            self.put_bytes -= (dropped := len(self._parts.pop()))
+            self.hold(-dropped)
+        self._is_closed = False
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._news.set()
+
+    async def deliver(self) -> None:
+        """Returns once all has been sent. Call it once."""
+        send = self._send
+        del self._send  # It leads back to this buffer, and a cycle would keep the whole request in memory.
+        while not self._head:
+            await self._next_news()
+        await send(self._head)
+        has_more = True
+        while has_more:
+            self._is_idle = True
+            while not (self._parts or self._is_closed):
+                await self._next_news()
+            self._is_idle = False
+            body = self._take()
+            # The last bytes must end the response, since a client may send its next request at once.
+            has_more = bool(self._parts) or not self._is_closed
+            await send({"type": "http.response.body", "body": body, "more_body": has_more})
+            self.hold(-len(body))
+            if self._parts:
+                await asyncio.sleep(0)  # Sending does not pause while the socket has room.
+
+    async def _next_news(self) -> None:
+        await self._news.wait()
+        self._news.clear()
+
+    def _take(self) -> bytes:
+        body = bytearray()
+        while self._parts and len(body) < WRITE_BYTES:
+            body += self._parts.popleft()
+        self.taken_bytes += len(body)
+        return bytes(body)
+
+
+class DirectResponse(Response):
+    """Sends a `DirectReply`. It can be megabytes of JSON, so it too is counted until it is read."""
+
+    def __init__(self, json: bytes, ledger: Ledger, tenant: str) -> None:
+        super().__init__(json, media_type="application/json")
+        self._ledger, self._tenant = ledger, tenant
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        buffer = SendBuffer(send, self._ledger, self._tenant)
+        try:
+            buffer.put(bytes(self.body))
+            self.body = b""
+            buffer.check_share()
+            buffer.open(200, self.headers)
+            buffer.close()
+            await buffer.deliver()
+        finally:
+            buffer.release()

@@ -1,0 +1,186 @@
+"""A front's process: its listening socket, its links to the cores, and how it stops."""
+
+import asyncio
+import contextlib
+import ipaddress
+import signal
+import socket
+import time
+from collections.abc import Callable
+from functools import partial
+
+import structlog
+import uvicorn
+from fastapi import FastAPI
+
+from relay.errors import UserError
+from relay.front.app import build_app
+from relay.front.http.connections import IDLE_S, BoundedConnection
+from relay.front.models.registry import Models
+from relay.gateway.event_loop import collect_garbage, prepare_loop, settle_memory, watch_lag
+from relay.options import ApiOptions, listed
+from relay.transport.door import API_PORT, Door
+from relay.transport.tls import Credentials
+
+BACKLOG_CONNECTIONS = 4096
+# The event loop accepts one connection for each descriptor in a pass. With only one, a flood of connections
+# waits in the kernel's queue, which knows no tenants, and everyone else waits behind it.
+ACCEPTS_A_PASS = 32
+DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
+LAST_WRITES_S = 5  # For endings to reach slow readers, once the drain is over.
+LAST_REPORTS_S, DRAINED_REPORTS_S = (
+    6.5,
+    30.0,
+)  # For a core to save its usage: after SIGINT, and after a drain.
+DRAIN_POLL_S = 0.1
+# The kernel would take megabytes for a slow reader, and then have no room for an ending.
+KERNEL_UNSENT_BYTES = 256 * 2**10
+
+log = structlog.get_logger()
+
+
+def open_listener(host: str, port: int, *, is_shared: bool = False) -> socket.socket:
+    """It is bound, but refuses connections until `serve` can answer them, so clients try another gateway.
+
+    The kernel deals connections out evenly between sockets that share a port.
+    """
+    try:
+        family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        listener = _bind(family, address, is_shared=is_shared)
+    except OSError as error:
+        reason = (error.strerror or "").partition(" (")[0]
+        raise UserError(
+            f"Cannot listen on {host}:{port}: {reason}. Choose another --port or --host."
+        ) from None
+    if hasattr(socket, "TCP_USER_TIMEOUT"):
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAF_CLIENT_MS)
+    _limit_unsent(listener, KERNEL_UNSENT_BYTES)
+    return listener
+
+
+def _limit_unsent(connection: socket.socket, limit_bytes: int) -> None:
+    with contextlib.suppress(OSError):  # It has closed, or this kernel lacks the option.
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, limit_bytes)
+
+
+def _bind(family: socket.AddressFamily, address: tuple[object, ...], *, is_shared: bool) -> socket.socket:
+    with contextlib.ExitStack() as unless_bound:
+        listener = unless_bound.enter_context(socket.socket(family))
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, is_shared)
+        listener.bind(address)
+        unless_bound.pop_all()
+    return listener
+
+
+async def serve(
+    listener: socket.socket,
+    credentials: Credentials,
+    models: Models,
+    api: ApiOptions,
+    drain_s: float,
+) -> None:
+    """Returns after SIGTERM once the open replies have been sent, or after SIGINT at once."""
+    prepare_loop()
+    cores = models.cores
+    async with asyncio.TaskGroup() as group:
+        chores = credentials.keep_fresh(), cores.run(), cores.outbox.run(), models.run(), collect_garbage()
+        tasks, deadlines_s = [group.create_task(chore) for chore in chores], list[float]()
+        log.info("waiting for a core")
+        await cores.has_a_core.wait()
+        any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
+        origins = listed(api.allowed_origins)
+        server = _Server(build_app(models, origins, any_host=any_host), api)
+
+        async def drain() -> None:
+            log.info("draining", limit_s=drain_s)
+            await cores.give_notice()
+            await server.replies_sent(drain_s)
+            stop(DRAINED_REPORTS_S)
+
+        def stop(reports_s: float = LAST_REPORTS_S) -> None:
+            deadlines_s.append(time.monotonic() + reports_s)
+            cores.shut_down()
+            server.flush_to_kernel()
+            server.should_exit = True
+
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGTERM, lambda: tasks.append(group.create_task(drain())))
+        loop.add_signal_handler(signal.SIGINT, stop)
+        settle_memory()
+        tasks.append(group.create_task(watch_lag(models.metrics.lag_s.observe)))
+        listener.listen(BACKLOG_CONNECTIONS)
+        log.info("listening")
+        sockets = [listener.dup() for _ in range(ACCEPTS_A_PASS)]
+        await _ended_by(stop, asyncio.create_task(server.serve(sockets)))
+        await cores.outbox.finish(lambda: time.monotonic() < min(deadlines_s, default=0))
+        for task in tasks:
+            task.cancel()
+    log.info("stopped")
+
+
+async def _ended_by(stop: Callable[[], None], serving: asyncio.Task[None]) -> None:
+    """A front that cannot go on still tells its clients."""
+    try:
+        await asyncio.shield(serving)
+    except asyncio.CancelledError:
+        stop()
+        await serving
+        raise
+
+
+class _Server(uvicorn.Server):
+    def __init__(self, app: FastAPI, api: ApiOptions) -> None:
+        config = uvicorn.Config(
+            app,
+            http=BoundedConnection,
+            ws="none",
+            lifespan="off",
+            ssl_certfile=api.ssl_certfile,
+            ssl_keyfile=api.ssl_keyfile,
+            log_config=None,
+            access_log=False,
+            proxy_headers=False,
+            server_header=False,
+            backlog=BACKLOG_CONNECTIONS,
+            timeout_keep_alive=IDLE_S,
+            timeout_graceful_shutdown=LAST_WRITES_S,
+        )
+        super().__init__(config)
+        self._doors = contextlib.ExitStack()
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        """Uvicorn would give strangers' handshakes all the time that they ask for."""
+        if not (sockets and self.config.ssl):
+            return await super().startup(sockets)
+        await super().startup([])
+        sockets[0].listen(BACKLOG_CONNECTIONS)
+        connect = partial(BoundedConnection, self.config, self.server_state, self.lifespan.state)
+        self._doors.callback(Door(sockets[0], self.config.ssl, connect, policy=API_PORT).close)
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        self._doors.close()
+        await super().shutdown(sockets)
+
+    async def replies_sent(self, limit_s: float) -> None:
+        """Waits for those that are open now. A reply outlasts its streams if its client is slow."""
+        owed = [(each, each.cycle) for each in self._connections]
+        deadline_s = time.monotonic() + limit_s
+        while any(each.is_sending(cycle) for each, cycle in owed):
+            if time.monotonic() >= deadline_s:
+                return
+            await asyncio.sleep(DRAIN_POLL_S)
+
+    def flush_to_kernel(self) -> None:
+        """What the kernel has taken is still delivered after we exit."""
+        for each in self._connections:
+            if connection := each.transport.get_extra_info("socket"):
+                _limit_unsent(connection, 2**31 - 1)
+
+    @property
+    def _connections(self) -> list[BoundedConnection]:
+        return [each for each in self.server_state.connections if isinstance(each, BoundedConnection)]
+
+    def capture_signals(self) -> contextlib.AbstractContextManager[None]:  # type: ignore[override]
+        """Uvicorn would stop listening at the signal. We go on answering 503 until the streams have ended."""
+        return contextlib.nullcontext()

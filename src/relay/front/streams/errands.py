@@ -1,0 +1,187 @@
+"""What a front has open: each stream with its tokens, and each question for a core."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from relay.backend.interface import Logprobs
+from relay.front.streams.core_table import Core, CoreTable, Spec
+from relay.gateway.protocol.bills import Label, Line
+from relay.gateway.protocol.grants import Grant
+from relay.gateway.protocol.messages import (
+    Accepted,
+    Answer,
+    Ask,
+    Ended,
+    Identify,
+    Identity,
+    Keys,
+    Recorded,
+    Refusal,
+    Report,
+    Start,
+    Told,
+    Update,
+)
+from relay.ring.messages import Job, TraceEvent
+
+
+@dataclass(slots=True)
+class Bill:
+    """A front's own note of one request."""
+
+    label: Label
+    sends: int = 0  # Its `Start`s and `Report`s. A core that has had as many is alone in knowing of it.
+    carried: int = 0
+    core: Core | None = None  # Where a stream or a report of it was last sent.
+    grant: Grant | None = None  # The first that a stream of it was given.
+    told: Line | None = None  # The last that went with a stream.
+
+
+@dataclass(slots=True)
+class Item:
+    """One choice's part of that."""
+
+    bill: Bill
+    line: Callable[[], Line | None]  # The whole request's. None unless it has streamed a token.
+    choice: int = 0
+
+
+@dataclass(slots=True, eq=False, kw_only=True)
+class _Errand:
+    since_s: float  # When it arrived, or when the last core that had taken it ceased to serve it.
+    spec: Spec | None = None  # With none, any core will do.
+    core: Core | None = None
+    ticket: int = 0
+    tried: tuple[CoreTable, ...] = ()  # The cells that it has left, or that refused it, since its last token.
+    retry_s: float = 0
+    losses: int = 0
+    was_placed: bool = False  # It has been taken back from a core.
+    refusal: Ended | Refusal | None = None  # What it ends with, if its present wait runs out.
+    failure: Ended | Refusal | None = None
+
+
+@dataclass(slots=True, eq=False)
+class HeldStream(_Errand):
+    keys: Keys
+    job: Job
+    tokens: list[int]  # Committed.
+    item: Item | None = None
+    room_slots: int = 0  # This and the next are as in `Terms`.
+    queued_s: float | None = 0
+    grant: Grant | None = None
+    is_accepted: bool = False  # By any core.
+    is_running: bool = False  # Accepted by its present core.
+    has_advanced: bool = False  # Beyond the tokens that it came with.
+    is_out_of_room: bool = False
+    cached_tokens: int = 0  # Prefix-cache hits, when it began.
+    conversation: bytes = b""  # Its hash, once there has been a choice of cells.
+    cell: CoreTable | None = None  # Where it last ran, or was sent.
+    advanced_s: float = 0  # When it last had a token, or came to its cell.
+    silent_from_s: float = field(init=False)  # When it last had a token, or arrived.
+    # These four are kept until the reader takes them.
+    steered: list[int] = field(default_factory=list)  # As in `Update`.
+    logprobs: list[Logprobs] = field(default_factory=list)
+    trace: list[TraceEvent] = field(default_factory=list)
+    prompt_logprobs: Sequence[Logprobs] = ()
+
+    def __post_init__(self) -> None:
+        self.silent_from_s = self.since_s
+
+    @property
+    def length(self) -> int:
+        return len(self.job.prompt) + len(self.tokens)
+
+    @property
+    def is_complete(self) -> bool:
+        return self.is_out_of_room or (self.has_advanced and len(self.tokens) >= self.job.max_tokens)
+
+    def on_accepted(self, accepted: Accepted) -> None:
+        if self.is_accepted:
+            self._on_carried()
+        self.cached_tokens = self.cached_tokens if self.has_advanced else accepted.cached_tokens
+        self.is_accepted, self.is_running, self.refusal = True, True, None
+        self.grant, self.queued_s = accepted.grant or self.grant, accepted.queued_s
+        self.room_slots = self.room_slots or accepted.room_slots
+        if self.item:
+            self.item.bill.grant = self.item.bill.grant or self.grant
+
+    def extend(self, update: Update, now_s: float) -> None:
+        if not self.has_advanced:
+            self.cached_tokens, self.prompt_logprobs = update.cached_tokens, update.prompt_logprobs
+            self.has_advanced = bool(update.tokens)
+        self.silent_from_s = now_s if update.tokens else self.silent_from_s
+        self.tokens += update.tokens
+        self.logprobs += update.logprobs
+        self.steered += update.steered
+        self.trace += update.trace
+        self.is_out_of_room, self.losses, self.tried, self.advanced_s = update.is_out_of_room, 0, (), now_s
+
+    def message(self, now_s: float) -> Start:
+        job = self.job
+        if self.has_advanced:  # The prompt's scores came with the first token.
+            job = replace(job, sampling=replace(job.sampling, prompt_logprobs=None))
+        start = Start(
+            self.ticket,
+            self.keys,
+            job,
+            tuple(self.tokens),
+            silent_s=now_s - self.silent_from_s,
+            grant=self.grant,
+            room_slots=self.room_slots,
+            queued_s=self.queued_s,
+            was_queued=self.was_placed,
+            stalled_s=now_s - self.since_s if self.is_accepted else 0,
+        )
+        if self.item is None:
+            return start
+        self.item.bill.sends += 1
+        self.item.bill.core = self.core
+        return replace(start, label=self.item.bill.label, choice=self.item.choice)
+
+    def take_told(self) -> Told | None:
+        """What its client has been sent, if that is news."""
+        if not (self.item and self.is_running):
+            return None
+        line = self.item.line()
+        if line is None or line == self.item.bill.told:
+            return None
+        self.item.bill.told = line
+        return Told(self.ticket, line)
+
+    def _on_carried(self) -> None:
+        if self.spec:
+            self.spec.on_carried()
+        if self.item:
+            self.item.bill.carried += 1
+            self.item.bill.told = None  # The last core may not have saved it.
+
+
+@dataclass(slots=True, eq=False)
+class Question(_Errand):
+    asked: Identify | Ask | Report
+    is_for_own_core: bool = False
+    pool: str | None = None  # Only a core of this one can answer.
+    bill: Bill | None = None  # That of a `Report`.
+    parts: list[bytes] = field(default_factory=list)
+    answer: Identity | Answer | Recorded | None = None
+
+    @property
+    def may_be_repeated(self) -> bool:
+        return not isinstance(self.asked, Ask) or self.asked.method in ("GET", "PUT")
+
+    @property
+    def keys(self) -> Keys:
+        return self.asked.keys
+
+    def message(self, _now_s: float) -> Identify | Ask | Report:
+        self.parts.clear()
+        if self.bill:
+            self.bill.sends += 1
+            self.bill.core = self.core
+            return replace(self.asked, ticket=self.ticket, sends=self.bill.sends, grant=self.bill.grant)
+        return replace(self.asked, ticket=self.ticket)
+
+
+Errand = HeldStream | Question

@@ -1,1 +1,0 @@
-"""Monitoring: the cluster's status, its Prometheus metrics, and the routes for operators."""
