@@ -18,7 +18,7 @@ from pathlib import Path
 import httpx
 import psutil
 
-from relay.agent.witness import sealed_parts
+from relay.agent.roster.witness import sealed_parts
 from relay.cluster.keys.keyring import new_key
 from tools.machines import Machine, Machines
 

@@ -20,7 +20,7 @@ last week's disk has forgotten both, and can help to elect a leader that lacks a
 | **Never vote from a disk while the others have a quorum** | There is nothing to detect. And the path that a rare disaster takes is the one that every restart takes, so it is well tested. |
 
 This is cheap because etcd holds a few kilobytes. A learner has no vote, and etcd refuses to promote one until it has
-caught up. `agent/etcd_member.py` has the three rules:
+caught up. `agent/etcd/member.py` has the three rules:
 
 1. If another gateway has a quorum, the member has itself removed, added as a learner, and promoted.
 2. If enough gateways answer to make a majority with it, and for 3 s none has had a quorum, it starts from its disk.

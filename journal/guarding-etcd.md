@@ -34,7 +34,7 @@ manage its users. Kubernetes came to the same shape: only the API server talks t
 
 ## What the guard is
 
-`agent/etcd_guard.py` is one function with no I/O. It knows the six calls that Relay makes, and refuses all others.
+`agent/etcd/guard.py` is one function with no I/O. It knows the six calls that Relay makes, and refuses all others.
 
 - **It sends what it parsed, not what it received.** Go's JSON reader and ours need not agree about `requestPut` beside
   `request_put`, or about a key given twice. Unknown fields are errors, and the request is encoded again.

@@ -110,7 +110,7 @@ made, after a refused join; any old file in the weight cache; and the contents o
 
 ## No disk ends a node
 
-A node writes to a pipe that never blocks, and the agent keeps the log, opening it for each write (`agent/child.py`).
+A node writes to a pipe that never blocks, and the agent keeps the log, opening it for each write (`agent/host/child.py`).
 Catching errors in the node's logger would have been less code, but a stalled disk would still stall a stage, and the
 agent would still need the file to follow its child. The agent's own chores all run under one retry (`Agent._persist`). A
 removal holds in memory even when it cannot be saved. Every cached file now ends in a checksum. Certificates are valid

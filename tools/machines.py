@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
 from relay.errors import UserError
 from relay.gateway.status import Node
 from relay.options import flags

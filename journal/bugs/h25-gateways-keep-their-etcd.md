@@ -13,7 +13,7 @@ An agent read `--etcd` from the cluster spec once, as it started, and got `--etc
 
 ## Fix
 
-The choice is in the roster, where the latest wins, and `agent/etcd_in_use.py` follows it, starting or stopping the bundled member. The cluster
+The choice is in the roster, where the latest wins, and `agent/etcd/in_use.py` follows it, starting or stopping the bundled member. The cluster
 spec would not do: workers read it, so it cannot hold a key, and a gateway adopts it only after fetching the model. `serve` opens no etcd until
 it has had every gateway's word, and a gateway refuses calls to the old one from the moment that it hears of the new. One that is cut off from every
 machine that knows goes on with the old, as with any other change.

@@ -27,7 +27,7 @@ A node whose name is held by a "later" life now waits for that record to lapse, 
 A first attempt had a stage ask for a version above any that it had seen as soon as etcd disagreed. That raced with the
 writing back, and began a needless generation. It now asks only for what it holds, if that is above etcd's.
 
-**One etcd** (`agent/etcd_rules.py`, which has no I/O). Taking a new stamp is a promise to leave every earlier etcd. A
+**One etcd** (`agent/etcd/rules.py`, which has no I/O). Taking a new stamp is a promise to leave every earlier etcd. A
 gateway founds one only when most have taken its stamp. The rest may be running the earlier one, even with a quorum,
 since a new etcd has one voter. So a registrar lets nodes in only under a lease from the other gateways, and the founder
 waits that out. A member that finds a larger etcd under its own stamp closes at once, and rejoins as a learner.

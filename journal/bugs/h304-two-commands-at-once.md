@@ -12,7 +12,7 @@ Each command checked its own copy and then acted, with at most a lock in its own
 
 ## Fix
 
-They take turns by one key with a lease in etcd (`agent/etcd_lock.py`), and the holder reads from most gateways before it checks. A node that has been asked to drain counts as draining. `relay remove` is now carried out by an agent, as the other commands are.
+They take turns by one key with a lease in etcd (`agent/etcd/lock.py`), and the holder reads from most gateways before it checks. A node that has been asked to drain counts as draining. `relay remove` is now carried out by an agent, as the other commands are.
 
 A lock alone leaves two holes: a holder that is paused past its lease, and one whose change reaches too few gateways and spreads later. So the holder first writes its decision to etcd, in a transaction that needs the lock, and the next holder merges that. It is sealed, since others may write to an operator's etcd.
 

@@ -13,7 +13,7 @@ Every cluster's keys were under `relay/`.
 
 ## Fix
 
-In an operator's etcd, a gateway's machine puts `relay/` and the start of its cluster's pin before every key, and takes it off the replies (`agent/etcd_connection.py`).
+In an operator's etcd, a gateway's machine puts `relay/` and the start of its cluster's pin before every key, and takes it off the replies (`agent/etcd/connection.py`).
 
 ## Test
 

@@ -12,7 +12,7 @@ An agent fetched within its loop for news, so it heard of no later spec, and of 
 
 ## Fix
 
-Fetching is a task of its own (`agent/following.py`), which is given up once the news names another spec. A machine that is joining asks again as it fetches.
+Fetching is a task of its own (`agent/pools/following.py`), which is given up once the news names another spec. A machine that is joining asks again as it fetches.
 
 ## Test
 

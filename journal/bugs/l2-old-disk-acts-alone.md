@@ -16,7 +16,7 @@ A roster that named no other gateway counted as caught up. Only `/enrol` waited 
 
 `cluster/catching_up.py` is the rule. Having heard a gateway is passed on from memory to memory, and never saved. Besides:
 
-- Workers keep the roster, sealed with the authority's secret, and show it to each gateway (`agent/witness.py`).
+- Workers keep the roster, sealed with the authority's secret, and show it to each gateway (`agent/roster/witness.py`).
 - A token names the gateways of its time, under its signature. A certificate, even an expired one, proves its holder's admission.
 - `relay remove` and `relay token --revoke` count a majority of the gateways that the replies name, not that their own disk does.
 - Gateways also call a silent one at each address that it has had, since its old disk may be back at any of them.

@@ -13,7 +13,7 @@ A gateway remembered which shards it had written, and never looked at them again
 
 ## Fix
 
-`agent/key_store.py` compares each file's inode, size and time with the last that it saw, once a second and before it confirms a command. A file that has changed is merged like any other copy, and written again if it lacks anything.
+`agent/roster/key_store.py` compares each file's inode, size and time with the last that it saw, once a second and before it confirms a command. A file that has changed is merged like any other copy, and written again if it lacks anything.
 So a backup that is put back under a running gateway adds its keys, and revives none.
 
 ## Test

@@ -12,7 +12,7 @@ A command confirmed only its own change, which it computed from memory. The firs
 
 ## Fix
 
-Every command ends with `Commands.confirm`, in `agent/commands.py`. It succeeds once most gateways have saved all that the deciding gateway holds, whatever the change was. A gateway whose keys differ is sent the shards in which they do.
+Every command ends with `Commands.confirm`, in `agent/admin/commands.py`. It succeeds once most gateways have saved all that the deciding gateway holds, whatever the change was. A gateway whose keys differ is sent the shards in which they do.
 
 Three more failures were swallowed nearby. A roster that could not be saved was not acted on. A plan that etcd refused was not logged. And a gateway took etcd's only place for a learner before it knew that it could write.
 

@@ -11,9 +11,9 @@ import msgspec
 
 from relay.accounts.database import Database
 from relay.accounts.totals import LINE, Counts, Heading, Row
-from relay.agent.accounts import Accountant, UsageQuery
-from relay.agent.book_copies import LOST_S
-from relay.agent.other_gateways import OtherGateways
+from relay.agent.usage.accountant import Accountant, UsageQuery
+from relay.agent.usage.book_copies import LOST_S
+from relay.agent.usage.other_gateways import OtherGateways
 from relay.cluster.joining.client import NoAnswerError
 from relay.cluster.roster import Gateway, Roster
 from relay.gateway.errors import ApiError

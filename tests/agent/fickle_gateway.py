@@ -4,7 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent import following, model_files
+from relay.agent.pools import following
+from relay.agent.specs import model_files
 from relay.cluster.joining.client import NoAnswerError
 from relay.cluster.joining.messages import ClusterSpec
 from tests.agent.model_files import Gateway

@@ -13,7 +13,7 @@ import pytest
 from typer.testing import CliRunner
 
 from experiments.own_etcd import Etcd
-from relay.agent.etcd_connection import pool_prefix, prefix_of, with_edition
+from relay.agent.etcd.connection import pool_prefix, prefix_of, with_edition
 from relay.cli import build_app
 from relay.cluster.keys.keyring import digest_of, id_of
 from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN

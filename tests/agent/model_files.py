@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.cluster_spec import write_spec
-from relay.agent.model_files import ModelFiles
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.specs.cluster_spec import write_spec
+from relay.agent.specs.model_files import ModelFiles
 from relay.cluster.joining.messages import ClusterSpec, Layout
 from relay.cluster.joining.replica import Replica
 from relay.model.checkpoint import open_checkpoint

@@ -19,15 +19,17 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
-from relay.agent import config, model_files, served
-from relay.agent.config import Config
-from relay.agent.handing_back import to_hand_back
-from relay.agent.lost_specs import at_hand
-from relay.agent.model_files import ModelFiles
-from relay.agent.models import Models
-from relay.agent.serve_command import ServeCommand
-from relay.agent.served import Served
-from relay.agent.state_folder import Identity, StateFolder
+from relay.agent.admin import config
+from relay.agent.admin.config import Config
+from relay.agent.admin.models import Models
+from relay.agent.host.state_folder import Identity, StateFolder
+from relay.agent.pools.lost_specs import at_hand
+from relay.agent.serve import served
+from relay.agent.serve.command import ServeCommand
+from relay.agent.serve.served import Served
+from relay.agent.specs import model_files
+from relay.agent.specs.handing_back import to_hand_back
+from relay.agent.specs.model_files import ModelFiles
 from relay.cluster.catalog import Catalog, Phase
 from relay.cluster.joining.client import NotFoundError
 from relay.cluster.joining.messages import HandedBack, Layout

@@ -6,11 +6,11 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.agent import enrolment, join_handler
-from relay.agent.admin import new_token
-from relay.agent.gossip import Gossiper
-from relay.agent.join_handler import JoinHandler, name_for
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.join import enrolment, handler
+from relay.agent.join.handler import JoinHandler, name_for
+from relay.agent.roster.gossip import Gossiper
+from relay.agent.roster.operator_actions import new_token
 from relay.cluster.catching_up import CatchUp
 from relay.cluster.protocols import SPOKEN
 from relay.cluster.roster import Roster
@@ -29,7 +29,7 @@ def test_a_token_that_is_revoked_during_the_call_back_admits_nobody(
     async def revoke(_: str) -> None:
         gossiper.record(Roster(revoked=frozenset({token.permission.id.hex()})))
 
-    monkeypatch.setattr(join_handler, "_call_back", revoke)
+    monkeypatch.setattr(handler, "_call_back", revoke)
     monkeypatch.setattr(certificates, "key_in_request", Mock())
     monkeypatch.setattr(certificates, "key_digest", lambda _: "a thief's")
     request = Mock(protocols=SPOKEN, token=str(token), role="worker", site="there")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.witness import sealed_parts
+from relay.agent.roster.witness import sealed_parts
 from relay.migrations.sealed import unseal
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.transport.certificates import Authority

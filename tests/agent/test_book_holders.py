@@ -14,8 +14,8 @@ from relay.accounts.database import FILE, Database, those_set_aside
 from relay.accounts.holders import holders_of, may_be_all_holders
 from relay.accounts.pages import PAGE_ROWS, Books, Page
 from relay.accounts.totals import LINE, Counts, Row
-from relay.agent.accounts import UsageQuery
-from relay.agent.accounts_folder import AccountsFolder
+from relay.agent.usage.accountant import UsageQuery
+from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.cluster.roster import Gateway, Roster, site_of
 from relay.gateway.errors import ApiError
 from tests.agent.book_agents import DAY, Agents

@@ -8,8 +8,8 @@ from unittest.mock import Mock
 import pytest
 
 from relay.agent import startup
-from relay.agent.serve_command import ServeCommand
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.serve.command import ServeCommand
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.joining.messages import Layout
 from relay.cluster.roster import Roster

@@ -9,7 +9,7 @@ from relay.accounts.book import Book
 from relay.accounts.courier import Courier
 from relay.accounts.pages import Books
 from relay.accounts.totals import Counts, Row
-from relay.agent.accounts import UsageQuery
+from relay.agent.usage.accountant import UsageQuery
 from relay.gateway.errors import ApiError
 from tests.agent.book_agents import DAY, Agents
 
@@ -57,7 +57,7 @@ def test_what_a_gateway_serves_until_it_has_stopped_is_taken_over(tmp_path):
 
 
 def test_usage_is_not_called_taken_over_from_a_gateway_that_does_not_stop(tmp_path, monkeypatch):
-    monkeypatch.setattr("relay.agent.accounts.PAUSING_S", 0.1)
+    monkeypatch.setattr("relay.agent.usage.accountant.PAUSING_S", 0.1)
 
     async def story() -> None:
         agents = Agents(tmp_path, "ab")

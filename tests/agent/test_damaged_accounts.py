@@ -13,7 +13,7 @@ import pytest
 from relay.accounts.database import FILE, Database, sync, those_set_aside
 from relay.accounts.spare import SPARE_FILE
 from relay.accounts.totals import Counts, Heading, Row, Usage
-from relay.agent.accounts_folder import AccountsFolder
+from relay.agent.usage.accounts_folder import AccountsFolder
 from tests.gateway.billing import gateways, total, usage, write
 
 pytestmark = pytest.mark.untimed

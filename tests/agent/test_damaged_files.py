@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent import enrolment
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.join import enrolment
 from relay.control.fingerprint import worker_fingerprint
 from relay.errors import UserError
 from relay.grammar.lark.grammars import Vocabulary

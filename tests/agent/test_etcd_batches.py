@@ -7,8 +7,8 @@ import ssl
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from relay.agent.etcd_batches import Batches
-from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd.batches import Batches
+from relay.agent.etcd.connection import EtcdConnection
 from relay.control.etcd.bodies import EtcdError
 
 

@@ -10,11 +10,11 @@ from unittest.mock import Mock
 import pytest
 
 from experiments.own_etcd import running_etcd
-from relay.agent import enrolment
-from relay.agent.commands import Commands
-from relay.agent.etcd_connection import EtcdConnection
-from relay.agent.gossip import Gossiper
-from relay.agent.state_folder import StateFolder
+from relay.agent.admin.commands import Commands
+from relay.agent.etcd.connection import EtcdConnection
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.join import enrolment
+from relay.agent.roster.gossip import Gossiper
 from relay.cluster.catching_up import CatchUp
 from relay.cluster.roster import Roster
 from relay.gateway.errors import ApiError

@@ -7,9 +7,9 @@ from random import Random
 
 import pytest
 
-from relay.agent.etcd_rules import ABSENT_S, LEASE_S, LOST_S, EtcdRules, Situation
-from relay.agent.etcd_seats import SEATS
-from relay.agent.gossip import FRESH_S
+from relay.agent.etcd.rules import ABSENT_S, LEASE_S, LOST_S, EtcdRules, Situation
+from relay.agent.roster.etcd_seats import SEATS
+from relay.agent.roster.gossip import FRESH_S
 from relay.cluster.joining.messages import EtcdState
 
 TICK_S = 0.5

@@ -8,9 +8,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from structlog.testing import capture_logs
 
-from relay.agent.etcd_member import EtcdMember
-from relay.agent.gossip import Gossiper
-from relay.agent.state_folder import StateFolder
+from relay.agent.etcd.member import EtcdMember
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.roster.gossip import Gossiper
 from relay.cluster.catching_up import CatchUp
 from relay.cluster.joining.client import RefusedError
 from relay.cluster.joining.messages import EtcdState

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from unittest.mock import Mock
 
-from relay.agent.gossip import Gossiper
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.roster.gossip import Gossiper
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.catching_up import CatchUp
 from relay.cluster.keys.keyring import Issue, Keyring

@@ -12,7 +12,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from relay.agent import enrolment
+from relay.agent.join import enrolment
 from relay.backend.interface import Sampling
 from relay.gateway.channel import FROM_CORE
 from relay.gateway.protocol.messages import PART_BYTES, Ask, Hello, Standing, Start

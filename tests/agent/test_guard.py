@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from relay.agent import etcd_guard
+from relay.agent.etcd import guard
 from relay.cluster.plan import Member, Peer, Plan, View
 from relay.control import keys
 from relay.control.etcd.bodies import put
@@ -30,13 +30,13 @@ PEER = msgspec.to_builtins(HONEST.peer)
 def admitted(copies: int = 1, **claims: object) -> Member:
     """Raises UserError."""
     value = json.dumps({"member": msgspec.to_builtins(HONEST) | claims, "joined": 1}).encode()
-    lease = json.loads(etcd_guard.permit(SPARE, "lease/grant", b"{}", SECRET))["ID"]
+    lease = json.loads(guard.permit(SPARE, "lease/grant", b"{}", SECRET))["ID"]
     call = {
         "compare": [],
         "success": [put(keys.member_key(SPARE.name), value, lease)] * copies,
         "failure": [],
     }
-    etcd_guard.permit(SPARE, "kv/txn", msgspec.json.encode(call), SECRET)
+    guard.permit(SPARE, "kv/txn", msgspec.json.encode(call), SECRET)
     return keys.decode(value, keys.Registration).member
 
 

@@ -15,7 +15,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from relay.agent.model_files import copy_files
+from relay.agent.specs.model_files import copy_files
 from relay.cluster.joining.token import parse_token
 from relay.control import keys
 from relay.control.etcd.bodies import put

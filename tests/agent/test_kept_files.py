@@ -6,8 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.agent.state_folder import StateFolder
-from relay.agent.steward import Steward
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.pools.steward import Steward
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.errors import UserError
 from relay.model.checkpoint import CheckpointError

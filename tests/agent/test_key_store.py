@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.key_store import KeyStore
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.roster.key_store import KeyStore
 from relay.cluster.keys.keyring import Issue, Keyring
 
 KEPT, REVOKED, FORGOTTEN = (f"00{digit * 62}" for digit in "123")  # All of one shard.

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
 from relay.system.processes import RELAY, Process, ProcessGroup, wait_until
 from tests.support.namespaces import has_namespaces
 from tools.machines import WAIT_TIMEOUT_S

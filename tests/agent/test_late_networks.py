@@ -6,11 +6,12 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.agent import network, startup
-from relay.agent.enrolment import found_cluster
-from relay.agent.network import host_once_up
-from relay.agent.serve_command import ServeCommand
-from relay.agent.state_folder import StateFolder
+from relay.agent import startup
+from relay.agent.host import network
+from relay.agent.host.network import host_once_up
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.join.enrolment import found_cluster
+from relay.agent.serve.command import ServeCommand
 from relay.cluster.joining.messages import Layout
 from relay.cluster.roster import Roster
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions

@@ -7,7 +7,7 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from relay.agent.lost_specs import LostSpecs
+from relay.agent.pools.lost_specs import LostSpecs
 from relay.cluster.joining.messages import HandedBack
 from tests.agent.operations import Site, add_unused_shard, write_template
 from tests.agent.operations import site as site

@@ -10,10 +10,10 @@ from pathlib import Path
 import psutil
 import pytest
 
-from relay.agent.following import Follower
-from relay.agent.model_files import ModelFiles, copy_to_start
-from relay.agent.state_folder import StateFolder
-from relay.agent.status_printer import StatusPrinter
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.host.status_printer import StatusPrinter
+from relay.agent.pools.following import Follower
+from relay.agent.specs.model_files import ModelFiles, copy_to_start
 from relay.cluster.joining.messages import ClusterSpec, Duties, News, PoolDuty, SpecSource
 from relay.errors import UserError
 from relay.system.processes import wait_until

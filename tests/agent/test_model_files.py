@@ -11,8 +11,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from relay.agent import model_files
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.specs import model_files
 from relay.cluster.joining.messages import FileName
 from relay.errors import UserError
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint

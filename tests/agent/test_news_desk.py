@@ -2,7 +2,7 @@
 
 import asyncio
 
-from relay.agent.news_desk import NewsDesk
+from relay.agent.roster.long_poll import NewsDesk
 from relay.cluster.joining.messages import NEWS_HELD_S, News
 
 

@@ -10,10 +10,10 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.model_files import ModelFiles
-from relay.agent.serve_command import ServeCommand
-from relay.agent.serve_plan import Plan, Planner
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.serve.command import ServeCommand
+from relay.agent.serve.plan import Plan, Planner
+from relay.agent.specs.model_files import ModelFiles
 from relay.cluster.joining.messages import Layout
 from relay.model.checkpoint import TOY
 from relay.options import ServingOptions

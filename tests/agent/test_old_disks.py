@@ -8,7 +8,7 @@ import httpx
 import psutil
 import pytest
 
-from relay.agent.witness import sealed_parts
+from relay.agent.roster.witness import sealed_parts
 from relay.cluster.keys.keyring import digest_of
 from relay.cluster.roster import Gateway, Roster
 from relay.migrations.sealed import unseal

@@ -12,9 +12,9 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from relay.agent.first_keys import gather_keys, make_first_keys
-from relay.agent.state_folder import StateFolder
-from relay.agent.witness import sealed_parts
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.roster.first_keys import gather_keys, make_first_keys
+from relay.agent.roster.witness import sealed_parts
 from relay.cluster.joining import sealing
 from relay.cluster.joining.messages import ROSTER, Sealed
 from relay.cluster.keys.keyring import Keyring, digest_of, id_of

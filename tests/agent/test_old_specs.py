@@ -10,10 +10,10 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from relay.agent import model_files
-from relay.agent.serve_command import ServeCommand
-from relay.agent.serve_plan import Planner
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.serve.command import ServeCommand
+from relay.agent.serve.plan import Planner
+from relay.agent.specs import model_files
 from relay.cluster.joining.messages import Layout
 from relay.cluster.joining.replica import Replica
 from relay.cluster.roster import EtcdChoice

@@ -14,7 +14,7 @@ from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
 from experiments.own_etcd import Etcd, running_etcd
-from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd.connection import EtcdConnection
 from relay.cluster.roster import EtcdChoice
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError

@@ -10,9 +10,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from relay.agent.etcd_member import ROOM_BYTES, place_for_etcd
-from relay.agent.overflow import MEMORY
-from relay.agent.state_folder import Identity, StateFolder
+from relay.agent.etcd.member import ROOM_BYTES, place_for_etcd
+from relay.agent.host.overflow import MEMORY
+from relay.agent.host.state_folder import Identity, StateFolder
 from tests.agent.changing import SIBLING, change, serves
 from tests.agent.fickle_gateway import FickleGateway
 from tests.agent.fickle_gateway import gateway as gateway

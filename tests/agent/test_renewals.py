@@ -9,7 +9,7 @@ import psutil
 import pytest
 from cryptography import x509
 
-from relay.agent import enrolment
+from relay.agent.join import enrolment
 from relay.cluster.joining.client import NoAnswerError, Registrars
 from relay.cluster.joining.messages import News
 from relay.system.disk import write_whole

@@ -13,7 +13,7 @@ import psutil
 import pytest
 import typer
 
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
 from relay.cli import build_app
 from relay.model.checkpoint import TOY
 from relay.system.processes import LOOPBACK, PORT_BLOCKS, RELAY, Ports, ProcessGroup, wait_until

@@ -4,7 +4,7 @@ import asyncio
 import json
 from collections.abc import AsyncGenerator
 
-from relay.agent.etcd_watches import KEPT_LINES, SharedWatches
+from relay.agent.etcd.watches import KEPT_LINES, SharedWatches
 
 
 class Etcd:

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.default_folders import claimed_folder
-from relay.agent.first_keys import make_first_keys
-from relay.agent.state_folder import Identity, StateFolder
+from relay.agent.host.default_folders import claimed_folder
+from relay.agent.host.state_folder import Identity, StateFolder
+from relay.agent.roster.first_keys import make_first_keys
 from relay.cluster.roster import Roster
 from relay.gateway.own_key import SECRET_VARIABLE, own_key
 from relay.options import ApiOptions

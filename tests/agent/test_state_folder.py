@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.default_folders import claimed_folder
+from relay.agent.host.default_folders import claimed_folder
 from relay.backend import weight_cache
 from relay.errors import UserError
 from relay.model.disk_cache import cache_folder

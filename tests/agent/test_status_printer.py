@@ -1,6 +1,6 @@
 """What a machine's terminal says that it is waiting for."""
 
-from relay.agent.status_printer import REGISTERING, STARTING, StatusPrinter
+from relay.agent.host.status_printer import REGISTERING, STARTING, StatusPrinter
 from relay.system.terminal import Terminal
 
 

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.agent import steward
+from relay.agent.pools import steward
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.protocols import EDITION
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.posted_worker import DRAIN_LIMIT_S
+from relay.agent.pools.assigned_worker import DRAIN_LIMIT_S
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machines
 

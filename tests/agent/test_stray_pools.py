@@ -6,8 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.agent.gossip import Gossiper
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.roster.gossip import Gossiper
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.catching_up import CatchUp
 from relay.cluster.roster import Gateway, Roster

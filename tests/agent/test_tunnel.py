@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import uvloop
 
-from relay.agent.etcd_tunnel import REDIAL_S, inner_url, tunnel
+from relay.agent.etcd.tunnel import REDIAL_S, inner_url, tunnel
 from relay.cluster.roster import Gateway, Roster
 from relay.system.processes import LOOPBACK, Ports
 from relay.transport.tls import Credentials

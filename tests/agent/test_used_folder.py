@@ -23,9 +23,9 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
-from relay.agent.default_folders import claimed_folder
-from relay.agent.state_folder import Identity, StateFolder
-from relay.agent.witness import sealed_parts
+from relay.agent.host.default_folders import claimed_folder
+from relay.agent.host.state_folder import Identity, StateFolder
+from relay.agent.roster.witness import sealed_parts
 from relay.cluster.checked_files import CHECKSUM
 from relay.cluster.joining.token import pin_of
 from relay.errors import UserError

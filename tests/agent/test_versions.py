@@ -10,9 +10,9 @@ import msgspec
 import pytest
 from msgspec import Struct
 
-from relay.agent import admin
-from relay.agent.gossip import Gossiper
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.roster import operator_actions
+from relay.agent.roster.gossip import Gossiper
 from relay.cluster.catching_up import CatchUp, Standing
 from relay.cluster.joining.client import OtherVersionError, Registrars
 from relay.cluster.joining.messages import Gossip
@@ -88,11 +88,11 @@ def test_a_revocation_is_not_confirmed_while_an_older_gateway_goes_on_taking_the
         upgraded = {name: word_of(name, {PROTOCOLS_HEADER: str(SPOKEN)}) for name in ("one", "two")}
         return Answering(upgraded | {"old": word_of("old", {})})
 
-    monkeypatch.setattr(admin, "Registrars", registrars)
+    monkeypatch.setattr(operator_actions, "Registrars", registrars)
 
-    admin.record(folder, Roster(removed=frozenset({"a-worker"})))
+    operator_actions.record(folder, Roster(removed=frozenset({"a-worker"})))
     with pytest.raises(UserError, match="another version"):
-        admin.record(folder, Roster(), Keyring.of(revoked=["0" * 64]))
+        operator_actions.record(folder, Roster(), Keyring.of(revoked=["0" * 64]))
 
 
 @pytest.mark.long

@@ -4,9 +4,10 @@ import asyncio
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
-from relay.agent import enrolment, startup
-from relay.agent.removal import remove
-from relay.agent.state_folder import StateFolder
+from relay.agent import startup
+from relay.agent.admin.removal import remove
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.join import enrolment
 from relay.cluster.roster import Roster
 
 

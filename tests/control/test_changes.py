@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from relay.agent.following import Follower
+from relay.agent.pools.following import Follower
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.duties import DutyTable
 from relay.cluster.joining.messages import News

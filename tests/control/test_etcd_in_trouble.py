@@ -11,7 +11,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd.connection import EtcdConnection
 from relay.control.etcd.bodies import EtcdError
 from relay.control.etcd.client import DOWN_AFTER_S, ENDPOINTS_AT_ONCE, Etcd
 from relay.control.etcd.endpoint import Endpoint

@@ -8,7 +8,7 @@ import httpx
 import msgspec
 import pytest
 
-from relay.agent.enrolment import note_gateways
+from relay.agent.join.enrolment import note_gateways
 from relay.cluster.joining.messages import Access
 from relay.cluster.keys.keyring import Keyring, digest_of
 from relay.coordinator.keys.access import AgentsWord

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.state_folder import Identity, StateFolder
+from relay.agent.host.state_folder import Identity, StateFolder
 from relay.errors import UserError
 from relay.system.processes import wait_until
 from relay.system.terminal import Notes

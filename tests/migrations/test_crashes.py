@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
 from relay.migrations.folder import locked, migrate
 from relay.model.checkpoint import TOY
 

@@ -17,7 +17,7 @@ import transformers
 from safetensors.torch import save_file
 
 import relay
-from relay.agent.preflight import check_serving
+from relay.agent.host.preflight import check_serving
 from relay.backend.formats import to_q8_0
 from relay.backend.interface import Rows
 from relay.backend.layers import LayerRange

@@ -8,9 +8,9 @@ import pytest
 from huggingface_hub import constants
 from rich.console import Console
 
-from relay.agent import draft_choice
-from relay.agent.draft_choice import fetch_sibling, with_draft_model
-from relay.agent.serve_plan import must_keep_its_spec
+from relay.agent.serve.plan import must_keep_its_spec
+from relay.agent.specs import draft_choice
+from relay.agent.specs.draft_choice import fetch_sibling, with_draft_model
 from relay.backend.interface import PAGE_SLOTS
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.roster import Roster

@@ -6,7 +6,7 @@ import pytest
 import transformers
 from tokenizers import AddedToken, Tokenizer, decoders, models
 
-from relay.agent.preflight import check_serving
+from relay.agent.host.preflight import check_serving
 from relay.errors import UserError
 from relay.front.prompt.served_model import ServedModel
 from relay.front.reply.detokenizer import Detokenizer

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from cryptography.hazmat.primitives import serialization
 
-from relay.agent.preflight import check_api
+from relay.agent.host.preflight import check_api
 from relay.errors import UserError
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.options import ApiOptions

@@ -9,7 +9,7 @@ import pytest
 from huggingface_hub import constants
 from safetensors.numpy import load_file, save_file
 
-from relay.agent.preflight import find_draft_model
+from relay.agent.host.preflight import find_draft_model
 from relay.backend.draft_network import load_network
 from relay.backend.footprint import DRAFTER_STATES
 from relay.backend.interface import Draw, Rows, Sampling

@@ -7,7 +7,7 @@ from typing import Any
 
 import httpx
 
-from relay.agent.etcd_connection import pool_prefix, with_edition
+from relay.agent.etcd.connection import pool_prefix, with_edition
 from relay.control.keys import PLANNER
 from relay.testbed.cluster.local import LocalCluster
 from relay.testbed.traffic.gateways import ANSWER_S, Gateways

@@ -23,7 +23,7 @@ from relay.accounts import write_log
 from relay.accounts.database import FILE, Database
 from relay.accounts.holders import COPIES, new_book
 from relay.accounts.totals import LINE, Counts, Heading, Row, Usage, day_of
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
 from relay.cluster.joining.client import NoAnswerError, Registrars
 from tools.machines import Machine
 from tools.scale.cluster import HollowCluster

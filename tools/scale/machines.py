@@ -21,8 +21,10 @@ from unittest.mock import patch
 import msgspec
 import structlog
 
-from relay.agent import agent, child, following, startup
+from relay.agent import agent, startup
 from relay.agent.agent import Agent
+from relay.agent.host import child
+from relay.agent.pools import following
 from relay.cluster.joining.replica import Replica
 from relay.cluster.joining.token import Token
 from relay.cluster.plan import Member, Peer, Plan

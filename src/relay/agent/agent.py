@@ -12,18 +12,18 @@ from typing import TYPE_CHECKING
 
 import uvloop
 
-from relay.agent.child import Child, Event
-from relay.agent.etcd_in_use import Chore
-from relay.agent.following import EVERY_S, RETRY_S, Follower
-from relay.agent.machine import HttpApi, Machine
-from relay.agent.model_files import ModelFiles
-from relay.agent.network import own_host
-from relay.agent.pausing import Pause
-from relay.agent.polling import NewsPoller
-from relay.agent.posted_worker import DRAIN_LIMIT_S, PostedWorker
-from relay.agent.state_folder import no_room
-from relay.agent.status_printer import StatusPrinter
-from relay.agent.witness import Witness
+from relay.agent.etcd.in_use import Chore
+from relay.agent.host.child import Child, Event
+from relay.agent.host.machine import HttpApi, Machine
+from relay.agent.host.network import own_host
+from relay.agent.host.state_folder import no_room
+from relay.agent.host.status_printer import StatusPrinter
+from relay.agent.join.polling import NewsPoller
+from relay.agent.pools.assigned_worker import DRAIN_LIMIT_S, PostedWorker
+from relay.agent.pools.following import EVERY_S, RETRY_S, Follower
+from relay.agent.roster.witness import Witness
+from relay.agent.specs.model_files import ModelFiles
+from relay.agent.usage.pausing import Pause
 from relay.control.orders import CANNOT_OPEN
 from relay.errors import UserError, first_of
 from relay.system.logs import USAGE_LOST, log_impatiently, report
@@ -34,7 +34,7 @@ from relay.transport.tcp import is_loopback
 
 if TYPE_CHECKING:
     from relay.agent.gateway_services import GatewayServices
-    from relay.agent.served import Served
+    from relay.agent.serve.served import Served
 
 # For a core to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of that.
 GATEWAY_GRACE_S = 8.0

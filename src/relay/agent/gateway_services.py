@@ -7,26 +7,26 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 
-from relay.agent import gossip
-from relay.agent.accounts import Accountant
-from relay.agent.admin_api import AdminApi
-from relay.agent.cell_keeper import CellKeeper
-from relay.agent.child import Child
-from relay.agent.enrolment import note_gateways
-from relay.agent.etcd_connection import EtcdConnection
-from relay.agent.etcd_in_use import Chore, EtcdInUse, Persist
-from relay.agent.etcd_member import EtcdMember
-from relay.agent.etcd_tunnel import tunnel
-from relay.agent.front_removal import FrontStopper
-from relay.agent.gossip import Gossiper
-from relay.agent.lost_specs import LostSpecs
-from relay.agent.machine import GatewayPorts, HttpApi, Machine
-from relay.agent.model_files import ModelFiles
-from relay.agent.other_gateways import OtherGateways
-from relay.agent.pool_status import PoolStatus
+from relay.agent.admin.pool_status import PoolStatus
+from relay.agent.admin.routes import AdminApi
+from relay.agent.etcd.connection import EtcdConnection
+from relay.agent.etcd.in_use import Chore, EtcdInUse, Persist
+from relay.agent.etcd.member import EtcdMember
+from relay.agent.etcd.tunnel import tunnel
+from relay.agent.host.child import Child
+from relay.agent.host.machine import GatewayPorts, HttpApi, Machine
+from relay.agent.join.enrolment import note_gateways
+from relay.agent.pools.cell_keeper import CellKeeper
+from relay.agent.pools.lost_specs import LostSpecs
+from relay.agent.pools.steward import Steward
 from relay.agent.readiness import Readiness
 from relay.agent.registrar import Registrar
-from relay.agent.steward import Steward
+from relay.agent.roster import gossip
+from relay.agent.roster.gossip import Gossiper
+from relay.agent.specs.model_files import ModelFiles
+from relay.agent.usage.accountant import Accountant
+from relay.agent.usage.front_removal import FrontStopper
+from relay.agent.usage.other_gateways import OtherGateways
 from relay.cluster.catching_up import CatchUp
 from relay.cluster.duties import DutyTable
 from relay.cluster.joining.client import Registrars

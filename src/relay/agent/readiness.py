@@ -8,9 +8,9 @@ from contextlib import suppress
 import httpx
 import msgspec
 
-from relay.agent.child import Child
-from relay.agent.etcd_in_use import EtcdInUse
-from relay.agent.gossip import Gossiper
+from relay.agent.etcd.in_use import EtcdInUse
+from relay.agent.host.child import Child
+from relay.agent.roster.gossip import Gossiper
 from relay.cluster.roster import Roster
 from relay.control.etcd.bodies import EtcdError, RefusedError
 from relay.control.etcd.urls import NO_LOGIN, without_login

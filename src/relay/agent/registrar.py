@@ -19,16 +19,16 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from relay.agent import etcd_guard
-from relay.agent.admin_api import AdminApi
-from relay.agent.etcd_connection import EtcdConnection, with_edition
-from relay.agent.etcd_in_use import MEMBER_PATH, EtcdInUse
-from relay.agent.gossip import Gossiper
-from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
-from relay.agent.lost_specs import LostSpecs
-from relay.agent.news_desk import NewsDesk
-from relay.agent.pool_status import PoolStatus
-from relay.agent.state_folder import StateFolder
+from relay.agent.admin.pool_status import PoolStatus
+from relay.agent.admin.routes import AdminApi
+from relay.agent.etcd import guard
+from relay.agent.etcd.connection import EtcdConnection, with_edition
+from relay.agent.etcd.in_use import MEMBER_PATH, EtcdInUse
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.join.handler import JoinHandler, NotYetError, removal_notice
+from relay.agent.pools.lost_specs import LostSpecs
+from relay.agent.roster.gossip import Gossiper
+from relay.agent.roster.long_poll import NewsDesk
 from relay.cluster.catalog import POOL_PATTERN
 from relay.cluster.joining.client import REFUSED, SAME_VERSION
 from relay.cluster.joining.messages import (
@@ -95,7 +95,7 @@ class Registrar:
         pool_status: PoolStatus,
     ) -> None:
         self._host, self._gossiper, self._in_use = host, gossiper, etcd
-        self._allowances = etcd_guard.Allowances()
+        self._allowances = guard.Allowances()
         self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.load(folder.registrar_authority)
         self._lease_secret = self._authority.secret
@@ -304,10 +304,10 @@ class Registrar:
     async def _etcd(self, request: web.Request) -> web.StreamResponse:
         holder, call = self._caller(request), request.match_info["call"]
         if holder.role != "gateway":
-            request = request.clone(client_max_size=etcd_guard.MAX_WORKERS_CALL_BYTES)
+            request = request.clone(client_max_size=guard.MAX_WORKERS_CALL_BYTES)
             if not self._allowances.spend(holder.name, len(await request.read()), time.monotonic()):
                 raise NotYetError("this node is calling etcd too often")
-        body = etcd_guard.permit(holder, call, await request.read(), self._lease_secret)
+        body = guard.permit(holder, call, await request.read(), self._lease_secret)
         pool = self._pool(request.match_info.get("pool"), holder)
         pool = with_edition(pool, int(request.match_info.get("edition", EDITION)))
         if call == "lease/keepalive":

@@ -14,19 +14,19 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from relay.agent import enrolment, polling
-from relay.agent.admin import new_token
 from relay.agent.agent import Agent
-from relay.agent.cluster_spec import recipe_at
-from relay.agent.default_folders import check_leaves_no_keys_behind, claimed_folder
-from relay.agent.etcd_in_use import choice_of
-from relay.agent.first_keys import make_first_keys
-from relay.agent.join_handler import removal_notice
-from relay.agent.machine import HttpApi, Machine
-from relay.agent.model_files import ModelFiles, copy_to_start
-from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
-from relay.agent.state_folder import Identity, StateFolder
-from relay.agent.witness import Witness
+from relay.agent.etcd.in_use import choice_of
+from relay.agent.host.default_folders import check_leaves_no_keys_behind, claimed_folder
+from relay.agent.host.machine import HttpApi, Machine
+from relay.agent.host.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
+from relay.agent.host.state_folder import Identity, StateFolder
+from relay.agent.join import enrolment, polling
+from relay.agent.join.handler import removal_notice
+from relay.agent.roster.first_keys import make_first_keys
+from relay.agent.roster.operator_actions import new_token
+from relay.agent.roster.witness import Witness
+from relay.agent.specs.cluster_spec import recipe_at
+from relay.agent.specs.model_files import ModelFiles, copy_to_start
 from relay.cluster.joining.client import NoAnswerError, Registrars
 from relay.cluster.joining.messages import ClusterSpec, Layout
 from relay.cluster.joining.replica import Replica
@@ -44,7 +44,7 @@ from relay.transport.tcp import is_loopback, join_address, listen_on, split_addr
 from relay.transport.tls import Credentials, Role
 
 if TYPE_CHECKING:
-    from relay.agent.serve_command import ServeCommand
+    from relay.agent.serve.command import ServeCommand
 
 
 @contextmanager
@@ -59,7 +59,7 @@ def serve(
     *,
     invites: bool = True,
 ) -> Iterator[Agent]:
-    from relay.agent.served import Served  # Other agents do without the libraries that it brings.
+    from relay.agent.serve.served import Served  # Other agents do without the libraries that it brings.
 
     layout, own_workers = command.layout, 1 if compute else 0
     with ExitStack() as stack:

@@ -72,7 +72,7 @@ def join(
         from relay.cluster.joining.token import parse_token
 
         if role != "worker":
-            from relay.agent.preflight import check_api  # A worker's agent does without its Numba.
+            from relay.agent.host.preflight import check_api  # A worker's agent does without its Numba.
 
             check_api(api)
         work = None if no_worker or front else compute
@@ -114,8 +114,8 @@ def token(
     revoke: Annotated[str | None, Option(help="End this token now. Machines that it admitted stay.")] = None,
 ) -> None:
     """Print a token that admits any number of machines, until it expires."""
-    from relay.agent import admin
-    from relay.agent.state_folder import gateways_folder
+    from relay.agent.host.state_folder import gateways_folder
+    from relay.agent.roster import operator_actions
     from relay.cluster.joining.token import parse_token
     from relay.transport.tcp import is_loopback, split_address
 
@@ -126,10 +126,12 @@ def token(
             )
     folder = gateways_folder(state_dir)
     if revoke is not None:
-        admin.revoke(folder, parse_token(revoke))
+        operator_actions.revoke(folder, parse_token(revoke))
         typer.echo("That token admits nobody now.")
     else:
-        typer.echo(made := admin.new_token(folder, hours, role=_role(gateway, front), via=via or ()))
+        typer.echo(
+            made := operator_actions.new_token(folder, hours, role=_role(gateway, front), via=via or ())
+        )
         if all(is_loopback(split_address(address)[0]) for address in made.addresses):
             typer.echo("Only this machine can join. For others, serve with --advertise HOST.", err=True)
 

@@ -44,8 +44,8 @@ def serve(
         terminal.wait(f"Opening {model}")
         from relay.agent import startup
         from relay.agent.agent import run_agent
-        from relay.agent.preflight import check_api
-        from relay.agent.serve_command import ServeCommand
+        from relay.agent.host.preflight import check_api
+        from relay.agent.serve.command import ServeCommand
         from relay.cluster.joining.messages import Layout
         from relay.control.etcd.urls import parse_urls
         from relay.transport.tls import Credentials

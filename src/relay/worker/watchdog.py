@@ -3,7 +3,7 @@
 Heartbeats come from the event loop, so they go on when the computing thread hangs or computes nonsense,
 and no other node would suspect us. A worker that finds itself unfit therefore exits: its ring replaces
 it as it would any dead stage, and its supervisor starts it afresh, with its weights read again.
-If the event loop stops too, nothing here can run, and the agent ends the process (`relay.agent.child`).
+If the event loop stops too, nothing here can run, and the agent ends the process (`relay.agent.host.child`).
 """
 
 from collections import deque

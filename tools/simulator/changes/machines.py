@@ -11,7 +11,7 @@ from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast
 
-from relay.agent.steward import STALE_S
+from relay.agent.pools.steward import STALE_S
 from relay.cluster.duties import DutyTable
 from relay.cluster.joining.messages import Duties
 from relay.cluster.plan import Member, Peer

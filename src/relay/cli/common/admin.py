@@ -56,7 +56,7 @@ class Cluster:
         state_dir = self.state_dir or (None if self.url else os.environ.get("RELAY_STATE_DIR"))
         if not state_dir and (urls := self.url or os.environ.get("RELAY_URL")):
             return _send(method, tidied(urls).split(","), path, content, _admin_header())
-        from relay.agent.state_folder import gateways_folder
+        from relay.agent.host.state_folder import gateways_folder
 
         folder = gateways_folder(Path(state_dir) if state_dir else None)
         registrars = [f"https://{address}" for address in folder.registrars(folder.roster)]
@@ -65,7 +65,7 @@ class Cluster:
 
 def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) -> None:
     """Returns only once that is confirmed. Otherwise it raises UserError."""
-    from relay.agent.state_folder import gateways_folder
+    from relay.agent.host.state_folder import gateways_folder
     from relay.cluster.roster import Roster, machine_of
 
     folder, name = gateways_folder(state_dir), machine_of(node)

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from relay.agent.child import Child
+from relay.agent.host.child import Child
 from relay.errors import UserError
 from relay.system.disk import remove_digests
 from relay.testbed.fault_commands import (

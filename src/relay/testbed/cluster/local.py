@@ -12,7 +12,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from relay.agent.state_folder import StateFolder
+from relay.agent.host.state_folder import StateFolder
 from relay.cluster.roster import machine_of
 from relay.errors import UserError
 from relay.system.disk import adopt

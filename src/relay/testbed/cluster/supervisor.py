@@ -22,15 +22,15 @@ import msgspec
 import uvloop
 
 from relay.agent import startup
-from relay.agent.admin import new_token
 from relay.agent.agent import GATEWAY_GRACE_S, Agent
-from relay.agent.child import Child
-from relay.agent.draft_choice import with_draft_model
-from relay.agent.first_keys import gather_keys, make_first_keys
-from relay.agent.network import Listeners
-from relay.agent.preflight import check_api, check_serving
-from relay.agent.serve_command import ServeCommand
-from relay.agent.state_folder import TOPOLOGY, StateFolder
+from relay.agent.host.child import Child
+from relay.agent.host.network import Listeners
+from relay.agent.host.preflight import check_api, check_serving
+from relay.agent.host.state_folder import TOPOLOGY, StateFolder
+from relay.agent.roster.first_keys import gather_keys, make_first_keys
+from relay.agent.roster.operator_actions import new_token
+from relay.agent.serve.command import ServeCommand
+from relay.agent.specs.draft_choice import with_draft_model
 from relay.cluster.joining.messages import Layout
 from relay.cluster.roster import Roster
 from relay.errors import UserError, first_of

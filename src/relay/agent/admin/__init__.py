@@ -1,0 +1,1 @@
+"""The routes under `/admin`, and the commands behind them."""

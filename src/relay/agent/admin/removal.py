@@ -1,0 +1,68 @@
+"""`relay remove`, as a registrar does it.
+
+A gateway that runs could be removing this one, so that takes the lock, unless it is forced. No other removal
+needs etcd, which may have lost its quorum with the very gateways that are to be removed.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
+from typing import NamedTuple
+
+from relay.accounts.holders import may_be_all_holders
+from relay.agent.admin.commands import Commands
+from relay.agent.admin.draining import Drains
+from relay.agent.roster.gossip import Gossiper
+from relay.agent.roster.operator_actions import removal_of
+from relay.agent.usage.accountant import Accountant
+from relay.agent.usage.front_removal import FrontStopper
+from relay.cluster.roster import machine_of
+from relay.errors import UserError
+from relay.gateway.errors import ApiError
+
+
+class UsageGuard(NamedTuple):
+    """What keeps a removal from losing usage. One that is forced does without."""
+
+    accountant: Accountant
+    drains: Drains
+    front_stopper: FrontStopper
+
+
+async def remove(
+    commands: Commands, gossiper: Gossiper, node: str, caller: str, guard: UsageGuard | None
+) -> None:
+    """`caller` is the machine on which the command was given. Raises ApiError or UserError."""
+    if (name := machine_of(node)) not in gossiper.roster.everyone:
+        await commands.sync()
+    change = removal_of(node, gossiper.roster)
+    is_running_gateway = guard is not None and await gossiper.answers(name)
+    if guard and name in gossiper.roster.current_gateways and not is_running_gateway:
+        with _as_refusal():
+            await _check_silent_gateway(guard, gossiper, name)
+    async with commands.exclusively() if is_running_gateway else nullcontext():
+        if caller in gossiper.roster.removed:
+            raise UserError(f"nothing has changed: {caller} has just been removed")
+        with _as_refusal():
+            if guard and is_running_gateway and name != gossiper.name:
+                await guard.accountant.take_over(name)
+            if guard and name in gossiper.roster.fronts:
+                await guard.front_stopper.stop(name)
+        await commands.confirm(change)
+
+
+async def _check_silent_gateway(guard: UsageGuard, gossiper: Gossiper, name: str) -> None:
+    if await guard.drains.has_a_core(name):
+        why = f"{name} still serves, but its agent does not answer, so its latest usage would be lost"
+        raise ApiError(503, "not_confirmed", f"{why}; stop it first")
+    if may_be_all_holders(silent := gossiper.silent, gossiper.roster):
+        why = f"{len(silent)} gateways do not answer, and some usage may have no copy on any other"
+        raise ApiError(503, "not_confirmed", f"{why}; start them again first, if you can")
+
+
+@contextmanager
+def _as_refusal() -> Iterator[None]:
+    try:
+        yield
+    except ApiError as error:
+        why = f"nothing has changed: {error}. To remove it all the same, add --force"
+        raise ApiError(error.status, error.code, why) from None

@@ -1,0 +1,1 @@
+"""This machine: its state folder, its addresses, its child processes and its terminal."""

@@ -1,0 +1,1 @@
+"""How a machine gets its certificate, and then keeps up with its cluster."""

@@ -1,0 +1,101 @@
+"""Polls a gateway for news of the cluster, and writes it into files that this machine's nodes watch.
+
+The news is where the gateways are, who has been removed, and whether there is a new cluster spec or drafter.
+Certificates are renewed here too. While no gateway answers, the nodes go on as they were.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from contextlib import aclosing, suppress
+
+from relay.agent.host.machine import Machine
+from relay.agent.host.status_printer import StatusPrinter
+from relay.agent.join import enrolment
+from relay.agent.join.handler import certificate_life
+from relay.agent.pools.following import Follower
+from relay.agent.roster.witness import Witness
+from relay.agent.usage.pausing import Pause
+from relay.cluster.joining.client import NewsSource, NoAnswerError
+from relay.cluster.joining.messages import NEWS_HELD_S, News
+from relay.cluster.protocols import EDITION
+from relay.transport.certificates import is_due
+
+EVERY_S = 0.5
+TIMEOUT_S = 3.0
+# Of a certificate's life. By a clock that is far ahead of a gateway's, even a new one is due.
+LEAST_SHARE_BETWEEN_RENEWALS = 0.01
+OTHER_EDITION = (
+    "this machine's gateway runs a version of Relay that gives other tokens; "
+    "each version serves only with its own gateways, so install the same on every machine"
+)
+
+
+class NewsPoller:
+    def __init__(
+        self,
+        machine: Machine,
+        follower: Follower,
+        witness: Witness | None,
+        printer: StatusPrinter,
+        lag_s: Callable[[], float],
+        pause: Pause,
+    ) -> None:
+        """`lag_s` says how far behind the others this machine's own gateway may be."""
+        self._lag_s, self._pause = lag_s, pause
+        self._machine, self._follower, self._printer = machine, follower, printer
+        self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
+        self._witness, self._renewed_s = witness, -math.inf
+
+    async def run(self) -> None:
+        """For ever, or until the cluster refuses this machine."""
+        async with aclosing(NewsSource(self._credentials, TIMEOUT_S)) as source, asyncio.TaskGroup() as group:
+            group.create_task(self._keep_renewed())
+            while True:
+                began_s = time.monotonic()
+                try:
+                    as_of_s = max(0, time.time() - self._lag_s())
+                    self._take(*await self._ask(source), as_of_s)
+                except NoAnswerError as error:
+                    self._printer.on_news(f"no gateway answers this machine ({error})")
+                    if self._witness:
+                        self._witness.on_no_news()
+                # In a large cluster that machines are joining, there is always news.
+                pause_s = min(self._witness.pause_s(), NEWS_HELD_S) if self._witness else EVERY_S
+                await asyncio.sleep(began_s + pause_s - time.monotonic())
+
+    async def _ask(self, source: NewsSource) -> tuple[str, News]:
+        """A machine with a front is not held, since what it prints depends on that front too."""
+        addresses, hold_s = self._credentials.gateways(), 0 if self._machine.api else NEWS_HELD_S
+        told = {"has_stopped": str(self._pause.has_stopped)} if self._machine.identity.is_front else {}
+        # A gateway's own registrar comes first, and knows best whether that gateway serves.
+        return await source.next(addresses[:1] if self._is_gateway else addresses, hold_s, **told)
+
+    async def _keep_renewed(self) -> None:
+        while True:
+            with suppress(NoAnswerError, OSError):  # The certificate is good for a long while yet.
+                await asyncio.to_thread(self._renew_if_due)
+            share_s = LEAST_SHARE_BETWEEN_RENEWALS * certificate_life().total_seconds()
+            await asyncio.sleep(min(max(share_s, EVERY_S), NEWS_HELD_S))
+
+    def _renew_if_due(self) -> None:
+        machine = self._machine
+        if is_due(self._credentials, life := certificate_life()):
+            if self._is_gateway:
+                enrolment.renew_as_gateway(machine.folder, machine.identity.name, machine.listeners.advertise)
+            elif time.monotonic() - self._renewed_s > LEAST_SHARE_BETWEEN_RENEWALS * life.total_seconds():
+                enrolment.renew(self._credentials)
+                self._renewed_s = time.monotonic()
+
+    def _take(self, source: str, news: News, as_of_s: float) -> None:
+        if self._witness:
+            self._witness.on_news(source, news)
+        self._printer.on_news(news.problem if news.edition == EDITION else OTHER_EDITION)
+        self._follower.on_news(news, as_of_s)
+        if news.must_pause:
+            self._pause.ask()
+        for credentials in self._machine.nodes_credentials:
+            credentials.removed.add(news.removed)  # So a gateway that is behind cannot let a node back in.
+        if not self._is_gateway:
+            enrolment.note_gateways(self._credentials, news.gateways)

@@ -1,0 +1,79 @@
+"""A gateway's shell around `changes.growth`. Of the gateways that answer, the first by name acts.
+
+It reads etcd before each change, so one that is cut off from the rest changes nothing.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Set
+from contextlib import suppress
+
+from relay.agent.pools.steward import Steward
+from relay.agent.roster.gossip import Gossiper
+from relay.cluster.catalog import Catalog
+from relay.cluster.cells import Shape
+from relay.cluster.joining.replica import Replica
+from relay.cluster.roster import Roster
+from relay.control.changes.growth import draining_gateways, may_regroup, regrouping, staffing_with_gateways
+from relay.control.etcd.bodies import EtcdError
+from relay.control.stopwatch import Stopwatch
+
+EVERY_S = 2.0
+DRAINS_EVERY_S = 30.0  # Looking for those reads every cell from etcd.
+ABSENT_S = 10.0  # A gateway that is away for less, as for a restart, keeps its cells.
+
+
+class CellKeeper:
+    def __init__(self, gossiper: Gossiper, steward: Steward, tell: Callable[[str], None]) -> None:
+        self._gossiper, self._steward, self._tell = gossiper, steward, tell
+        self._silence, self._draining = Stopwatch[str](), Stopwatch[str]()
+        self._looked_s = -math.inf  # For drains.
+
+    async def run(self) -> None:
+        """For ever."""
+        while True:
+            await asyncio.sleep(EVERY_S)
+            self._silence.observe(self._gossiper.silent, time.monotonic())
+            if self._gossiper.is_level and self._steward.rank == 0:
+                with suppress(EtcdError):
+                    for id, pool in self._gossiper.roster.catalog.current.items():
+                        if id == pool.id and (replica := self._steward.files.replicas.get(pool.spec)):
+                            await self._keep(id, replica)
+
+    async def _keep(self, pool: str, replica: Replica) -> None:
+        roster, shape = self._gossiper.roster, Shape.of(replica.spec)
+        live, cells = self._gateways_with(replica.spec.id), roster.catalog.cells_of(pool)
+        drained = await self._drained_gateways(roster) if len(cells) > 1 else set()
+        due = staffing_with_gateways(roster, pool, live, drained)
+        if due == Catalog() and not may_regroup(roster, pool, shape):
+            return
+        views = dict(zip(cells, await asyncio.gather(*map(self._steward.view, cells)), strict=True))
+        catalog = (roster := self._gossiper.roster).catalog
+        if pool not in catalog.current or catalog.cells_of(pool) != cells:
+            return
+        change = regrouping(roster, pool, shape, views)
+        change = change.merge(
+            staffing_with_gateways(roster.merge(Roster(catalog=change)), pool, live, drained)
+        )
+        for id in change.pools.keys() - cells:
+            self._tell(f"{catalog.pools[pool].names[0]} has grown another cell, {id}")
+        if change != Catalog():
+            self._gossiper.record(Roster(catalog=change))
+            await self._gossiper.spread()
+
+    async def _drained_gateways(self, roster: Roster) -> set[str]:
+        """Those that were draining at the last two looks. One that is only restarting seldom is."""
+        if time.monotonic() >= self._looked_s + DRAINS_EVERY_S:
+            views = await asyncio.gather(*map(self._steward.view, roster.catalog.current))
+            self._looked_s = time.monotonic()
+            self._draining.observe(draining_gateways(views), self._looked_s)
+        return set(self._draining.past(ABSENT_S))
+
+    def _gateways_with(self, spec: str) -> Set[str]:
+        """Those that have its files, and those of its holders that have only just fallen silent."""
+        gossiper = self._gossiper
+        having = (each.standing.name for each in gossiper.answering.values() if spec in each.specs)
+        holding = {name for each in gossiper.roster.catalog.holders.values() for name in each.gateways}
+        pausing = holding.intersection(gossiper.silent).difference(self._silence.past(ABSENT_S))
+        return {gossiper.name, *having, *pausing}

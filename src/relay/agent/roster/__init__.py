@@ -1,0 +1,1 @@
+"""Keeps the roster and the keys, and exchanges them with the other machines."""

@@ -1,0 +1,120 @@
+"""A worker's machine keeps a sealed copy of the roster and the keys, and shows it to the gateways.
+
+So gateways on old disks learn what they have forgotten, even if all of them have. A part of it is only ever
+replaced by that of a gateway which has merged it, so it never goes back.
+
+While the news says that a gateway has just this copy, it calls only those which that one does not hear.
+With no news, it calls each in turn.
+"""
+
+import asyncio
+import itertools
+import math
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from pathlib import Path
+
+import msgspec
+
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.roster import gossip
+from relay.agent.specs.handing_back import to_hand_back
+from relay.cluster.catching_up import PATIENCE_ROUNDS
+from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.messages import NEWS_HELD_S, ROSTER, News, Sealed, Testimony
+from relay.cluster.joining.sealing import after_answer, digest_of_parts, to_show
+from relay.cluster.keys.keyring import MAX_ROUND_TRIPS, SHARD_GLOB
+from relay.system.disk import write_whole
+
+EVERY_S = 0.5
+TIMEOUT_S = 2.0
+NEWS_LASTS_S = NEWS_HELD_S + 2 * EVERY_S
+# A roster grows with the machines. So by pausing in proportion, together they make some 50 calls a second.
+ROSTER_BYTES_PER_S = 2500
+
+assert (
+    NEWS_LASTS_S + 2 * EVERY_S < PATIENCE_ROUNDS * gossip.EVERY_S
+)  # A restarted gateway is still listening.
+
+
+class Witness:
+    def __init__(self, folder: StateFolder) -> None:
+        self._folder, self._credentials = folder, folder.worker
+        self._held = sealed_parts(folder)
+        self._whole = self._digest()
+        self._saved, self._replacing = dict(self._held), threading.Lock()
+        self._source, self._news, self._news_s = "", News([], [], None), -math.inf
+
+    def on_news(self, source: str, news: News) -> None:
+        self._source, self._news, self._news_s = source, news, time.monotonic()
+
+    def on_no_news(self) -> None:
+        self._news_s = -math.inf
+
+    def _to_call(self) -> list[str]:
+        if time.monotonic() - self._news_s > NEWS_LASTS_S:
+            return self._credentials.gateways()
+        return [*([] if self._news.sealed == self._whole else [self._source]), *self._news.silent]
+
+    def pause_s(self) -> float:
+        share = len(self._held.get(ROSTER, Sealed()).content) / ROSTER_BYTES_PER_S
+        return max(EVERY_S, share * random.uniform(0.5, 1.5))
+
+    async def run(self) -> None:
+        """For ever, or until the cluster refuses this machine. A dead gateway holds up none of the rest."""
+        calls: dict[str, asyncio.Task[None]] = {}
+        with closing(Registrars(self._credentials, TIMEOUT_S)) as registrars:
+            async with asyncio.TaskGroup() as group:
+                for turn in itertools.count():
+                    if idle := [each for each in self._to_call() if each not in calls or calls[each].done()]:
+                        address = idle[turn % len(idle)]
+                        calls[address] = group.create_task(asyncio.to_thread(self._tell, registrars, address))
+                    await asyncio.sleep(self.pause_s())
+
+    def tell_all(self) -> None:
+        """Blocks. Raises RefusedError."""
+        with closing(Registrars(self._credentials, TIMEOUT_S)) as registrars, ThreadPoolExecutor() as threads:
+            list(threads.map(lambda address: self._tell(registrars, address), self._credentials.gateways()))
+
+    def _tell(self, registrars: Registrars, address: str) -> None:
+        with suppress(NoAnswerError):
+            theirs = registrars.ask(address, "witness", Testimony, Testimony(self._whole))
+            for _ in range(MAX_ROUND_TRIPS):
+                if theirs.whole == self._whole:
+                    break
+                shown = to_show(self._held, theirs.parts or {})
+                theirs = registrars.ask(address, "witness", Testimony, Testimony(self._whole, shown))
+                with self._replacing:
+                    self._held = after_answer(self._held, shown, theirs.parts or {})
+                    self._whole = self._digest()
+            for replica in filter(None, map(self._folder.replica_of, theirs.lost)):
+                with suppress(OSError):  # Another worker may have the files.
+                    body = msgspec.json.encode(to_hand_back(replica))
+                    registrars.send(address, f"hand-back?id={replica.spec.id}", body)
+        self._save()
+
+    def _digest(self) -> bytes:
+        return digest_of_parts({name: part.digest for name, part in self._held.items()})
+
+    def _save(self) -> None:
+        """The roster is last, since the one that it replaces may hold keys: see `Opened.roster_has_keys`."""
+        with self._replacing, suppress(OSError):  # It is saved as soon as the disk has room again.
+            for name in sorted(self._held, key=lambda name: name == ROSTER):
+                if (part := self._held[name]) is not self._saved.get(name):
+                    write_whole(_path_of(self._folder, name), msgspec.msgpack.encode(part))
+                    self._saved[name] = part
+
+
+def sealed_parts(folder: StateFolder) -> dict[str, Sealed]:
+    parts = {}
+    for name in (ROSTER, *(each.name for each in folder.sealed_keys.glob(SHARD_GLOB))):
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            parts[name] = msgspec.msgpack.decode(_path_of(folder, name).read_bytes(), type=Sealed)
+    return parts
+
+
+def _path_of(folder: StateFolder, part: str) -> Path:
+    return folder.sealed_roster if part == ROSTER else folder.sealed_keys / part

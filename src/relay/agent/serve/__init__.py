@@ -1,0 +1,1 @@
+"""What the flags of `relay serve` ask of a cluster."""

@@ -1,0 +1,169 @@
+"""Keeps each book that this gateway has on that book's holders, and drops those that it need not hold.
+
+A core's courier copies its book as it is written. This mends what that leaves: the books of cores that have
+ended, a holder that is new or has lost its disk, and one that is lost, for which another stands in.
+
+What must always hold: a copy is dropped only once all three of the book's holders have said that they have
+it. So a holder never drops one, and a stand-in keeps its copy until the lost gateway is back or removed.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from functools import partial
+
+from relay.accounts.database import Database, sync
+from relay.accounts.holders import COPIES, by_owner, covers, holders_of
+from relay.accounts.pages import COPY_EVERY_S, Books, Page
+from relay.agent.roster.gossip import Gossiper
+from relay.agent.usage.accounts_folder import AccountsFolder
+from relay.agent.usage.other_gateways import OtherGateways, call_each
+from relay.cluster.joining.client import NoAnswerError
+from relay.gateway.errors import ApiError
+
+ROUND_S = 2 * COPY_EVERY_S  # By the next round, a courier that works has delivered what we have now.
+LOST_S = 10.0  # Another stands in for a gateway that has been silent, or has taken no page, for so long.
+PAGES_A_ROUND = 5  # For each gateway, so that a large copy is spread out, and holds up no other.
+PAGE_S = 15.0  # For a gateway to save one. A busy one is slow, and is not lost.
+MAX_PAGES = 10_000  # In a hand-over.
+UNWRITTEN_S = 5 * COPY_EVERY_S  # A core that cannot write says so more often than this.
+
+Versions = Mapping[str, int]  # By book.
+
+
+class BookCopies:
+    """Methods raise ApiError if this gateway's own folder fails."""
+
+    def __init__(self, folder: AccountsFolder, gossiper: Gossiper, others: OtherGateways) -> None:
+        self._folder, self._gossiper, self._others = folder, gossiper, others
+        self._last_round: Versions = {}
+        self._failed: set[str] = set()  # The gateways that could not be given their books in that round.
+        self._failing_since_s: dict[str, float] = {}
+        self._stood_in_for: list[str] = []
+        self._giving = defaultdict[str, asyncio.Lock](asyncio.Lock)  # Or the same page would go many times.
+        self._unwritten, self._unwritten_s = dict[str, int](), 0.0  # As our core last said, and until when.
+
+    @property
+    def unwritten(self) -> dict[str, int]:
+        """How far our own core has got, if it cannot write its book."""
+        return self._unwritten if time.monotonic() < self._unwritten_s else {}
+
+    async def hear(self, theirs: Books) -> Books:
+        """Saves any pages, and answers with what we then have."""
+        if theirs.unwritten:
+            self._unwritten, self._unwritten_s = theirs.unwritten, time.monotonic() + UNWRITTEN_S
+        versions = await self._folder.use(partial(self._merge, pages=theirs.pages))
+        return Books(versions, unwritten=self.unwritten)
+
+    def _merge(self, database: Database, pages: list[Page]) -> dict[str, int]:
+        if pages:
+            self._folder.make_room()
+            database.merge(pages)
+            sync(self._folder.path)
+        return database.versions()
+
+    async def books_at(self, name: str) -> Books:
+        """Of any gateway. Raises NoAnswerError."""
+        if name == self._gossiper.name:
+            return await self.hear(Books({}))
+        return await self._others.ask(name, "books", Books, Books({}))
+
+    async def run(self) -> None:
+        """For ever."""
+        while True:
+            await asyncio.sleep(ROUND_S)
+            with suppress(ApiError):  # The core tells of a disk that fails.
+                await self.mend(time.monotonic())
+
+    async def mend(self, now_s: float) -> None:
+        """One round. It gives only what we had at the last, which leaves a live book to its courier."""
+        ours, roster = await self._folder.use(Database.versions), self._gossiper.roster
+        settled = {book: min(version, self._last_round.get(book, 0)) for book, version in ours.items()}
+        self._last_round = ours
+        self._stood_in_for = lost = self._lost(now_s)
+        due: dict[str, dict[str, int]] = {}
+        for owner, books in by_owner(settled).items():
+            for name in {*holders_of(owner, roster), *holders_of(owner, roster, lost)}:
+                due.setdefault(name, {}).update(books)
+        held, self._failed = dict[str, Versions](), set()
+        for name in sorted(due.keys() & self._others.answering.keys()):
+            try:
+                held[name] = await self._give(name, due[name], PAGES_A_ROUND)
+            except NoAnswerError:
+                self._failed.add(name)
+        unchanged = {book: version for book, version in ours.items() if settled[book] == version}
+        await self._folder.drop(self._surplus(unchanged, held))
+
+    def _lost(self, now_s: float) -> list[str]:
+        """One failure is not enough, however long the round took: copying would then add to an overload."""
+        failing = {*self._gossiper.silent, *self._failed}
+        self._failing_since_s = {name: self._failing_since_s.get(name, now_s) for name in failing}
+        return [name for name, since_s in self._failing_since_s.items() if now_s >= since_s + LOST_S]
+
+    def _surplus(self, ours: Versions, held: Mapping[str, Versions]) -> dict[str, int]:
+        """`held` has what other gateways have just said."""
+        surplus = {}
+        for owner, books in by_owner(ours).items():
+            holders = holders_of(owner, self._gossiper.roster)
+            if owner != self._gossiper.name and len(held.keys() & holders) == COPIES:
+                for book, version in books.items():
+                    if all(held[name].get(book, 0) >= version for name in holders):
+                        surplus[book] = version
+        return surplus
+
+    async def hand_over(self, name: str) -> str | None:
+        """Has any gateway give all its books to others. Says why, if it could not. Raises NoAnswerError."""
+        if name == self._gossiper.name:
+            return await self._copy_somewhere(await self._folder.use(Database.versions))
+        return await self._others.ask_patiently(name, "hand-over", str, {}) or None
+
+    async def copy_to_holders(self, wanted: Versions) -> None:
+        """To those that answer. No other stands in for one that fails."""
+        due = self._next_to_give(wanted, {}, self._stood_in_for)
+        await call_each(
+            due.keys() & self._others.answering.keys(), lambda name: self._give_all(name, due[name])
+        )
+
+    async def _copy_somewhere(self, wanted: Versions) -> str | None:
+        """Gives these books to their holders, or to stand-ins. Says why, if some book is then only here."""
+        held, failures = dict[str, Versions](), dict[str, str]()
+        while due := self._next_to_give(wanted, held, [*self._gossiper.silent, *failures]):
+            given, failed = await call_each(due, lambda name: self._give_all(name, due[name]))
+            held, failures = held | given, failures | failed
+        for book, version in wanted.items():
+            if not any(theirs.get(book, 0) >= version for theirs in held.values()):
+                return "; ".join(failures.values()) or "no other gateway answers"
+        return None
+
+    def _next_to_give(
+        self, wanted: Versions, held: Mapping[str, Versions], absent: Collection[str]
+    ) -> dict[str, dict[str, int]]:
+        due: dict[str, dict[str, int]] = {}
+        for owner, books in by_owner(wanted).items():
+            for name in holders_of(owner, self._gossiper.roster, absent):
+                if name != self._gossiper.name and not covers(held.get(name, {}), books):
+                    due.setdefault(name, {}).update(books)
+        return due
+
+    async def _give_all(self, name: str, wanted: Versions) -> Versions:
+        theirs = await self._give(name, wanted, MAX_PAGES)
+        if not covers(theirs, wanted):
+            raise NoAnswerError(f"{name} has not taken all that it lacks")
+        return theirs
+
+    async def _give(self, name: str, wanted: Versions, most_pages: int) -> Versions:
+        """Returns what that gateway then has. Raises NoAnswerError."""
+        async with self._giving[name]:
+            theirs = (await self.books_at(name)).versions
+            for _ in range(most_pages):
+                lacking = {book: theirs.get(book, 0) for book in wanted if theirs.get(book, 0) < wanted[book]}
+                pages = (
+                    await self._folder.use(partial(Database.pages_after, versions=lacking)) if lacking else []
+                )
+                if not pages:
+                    break
+                reply = await self._others.ask_patiently(name, "books", Books, Books({}, pages), PAGE_S)
+                theirs = reply.versions
+        return theirs

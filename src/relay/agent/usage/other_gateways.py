@@ -1,0 +1,81 @@
+"""Calls, by name, to the agents of the other gateways that answer."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager
+from typing import TypeVar
+
+from relay.agent.roster.gossip import EVERY_S, Gossiper
+from relay.cluster.joining.client import NoAnswerError, RefusedError, Registrars
+
+CALLS_AT_ONCE = 8
+SILENT_S, LONGEST_CALL_S = 3.0, 600.0  # Either ends a patient call.
+
+Result = TypeVar("Result")
+
+
+class OtherGateways:
+    """Each call raises NoAnswerError."""
+
+    def __init__(self, gossiper: Gossiper, registrars: Registrars) -> None:
+        self._gossiper, self._registrars = gossiper, registrars
+
+    @property
+    def answering(self) -> dict[str, str]:
+        """Their addresses."""
+        return {gossip.standing.name: address for address, gossip in self._gossiper.answering.items()}
+
+    async def ask(self, name: str, path: str, reply: type[Result], request: object) -> Result:
+        with _refusal_as_no_answer():
+            return await asyncio.to_thread(self._registrars.ask, self._address_of(name), path, reply, request)
+
+    async def ask_patiently(
+        self, name: str, path: str, reply: type[Result], request: object, most_s: float = LONGEST_CALL_S
+    ) -> Result:
+        """For a call that adds up or copies a great deal. It lasts until that gateway falls silent."""
+        call = asyncio.create_task(
+            self._registrars.ask_at_length(self._address_of(name), path, reply, request)
+        )
+        heard_s = began_s = time.monotonic()
+        try:
+            while not (await asyncio.wait([call], timeout=EVERY_S))[0]:
+                now_s = time.monotonic()
+                if name in self.answering:
+                    heard_s = now_s
+                if now_s > heard_s + SILENT_S or now_s > began_s + most_s:
+                    raise NoAnswerError(f"{name} does not answer")
+            with _refusal_as_no_answer():
+                return call.result()
+        finally:
+            call.cancel()
+
+    def _address_of(self, name: str) -> str:
+        if not (gateway := self._gossiper.roster.reachable_gateways.get(name)):
+            raise NoAnswerError(f"{name} has no address")
+        return gateway.address
+
+
+@contextmanager
+def _refusal_as_no_answer() -> Iterator[None]:
+    try:
+        yield
+    except RefusedError as error:
+        raise NoAnswerError(str(error)) from None
+
+
+async def call_each(
+    names: Iterable[str], call: Callable[[str], Awaitable[Result]]
+) -> tuple[dict[str, Result], dict[str, str]]:
+    """A few at a time. Returns the results, and why each of the others did not answer."""
+    results, failures, waiting = dict[str, Result](), dict[str, str](), iter(list(names))
+
+    async def take_turns() -> None:
+        for name in waiting:
+            try:
+                results[name] = await call(name)
+            except NoAnswerError as error:
+                failures[name] = str(error)
+
+    await asyncio.gather(*(take_turns() for _ in range(CALLS_AT_ONCE)))
+    return results, failures

@@ -1,0 +1,141 @@
+"""Adds up the cluster's usage. Each book is added up where its newest copy is, and no copy comes here.
+
+What must always hold: a total is whole, or names what it lacks.
+"""
+
+import asyncio
+from collections.abc import Mapping
+from contextlib import suppress
+from functools import partial
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from relay.accounts.database import Database, damage_notice, those_set_aside
+from relay.accounts.holders import covers, holders_of, newest, owner_of
+from relay.accounts.pacing import in_background
+from relay.accounts.pages import Books
+from relay.accounts.totals import IMPORTED_BOOK, Gap, Scope, Subtotal, UsageReport, is_imported, total
+from relay.agent.roster.gossip import Gossiper
+from relay.agent.usage.accounts_folder import AccountsFolder
+from relay.agent.usage.book_copies import BookCopies, Versions
+from relay.agent.usage.other_gateways import OtherGateways, call_each
+from relay.gateway.errors import ApiError
+from relay.migrations.accounts.totals import ImportedUsage
+
+TRIES = 4  # A gateway may be lost, or drop a copy, between two of our calls.
+ON_ITS_WAY_S = 0.3  # What a core cannot write, it gives to another gateway within this time.
+COPYING_S = 3.0
+
+SILENT = "it does not answer, so what no other gateway has a copy of is missing until it is back"
+UNWRITTEN = "it holds usage in memory that no disk has taken; make room on its disk"
+APART = "it has usage from before an upgrade, and could not give that to the gateway that has the rest"
+
+
+class SubtotalQuery(Struct, frozen=True):
+    books: list[str]
+    scope: Scope
+
+
+class UsageTotals:
+    """Methods raise ApiError."""
+
+    def __init__(
+        self, folder: AccountsFolder, gossiper: Gossiper, others: OtherGateways, copies: BookCopies
+    ) -> None:
+        self._folder, self._gossiper, self._others, self._copies = folder, gossiper, others, copies
+        self._imported = ImportedUsage()
+
+    async def report(self, scope: Scope) -> UsageReport:
+        """With all that the gateways which answer have saved by now."""
+        subtotals, gaps = await self._collect(scope)
+        damaged = await asyncio.to_thread(those_set_aside, self._folder.path)
+        gaps += [Gap(self._gossiper.name, damage_notice(each)) for each in damaged]
+        names = tuple(sorted({each.gateway for each in gaps}))
+        found = await in_background(partial(total, subtotals, scope))
+        return UsageReport([replace(each, may_lack=names) for each in found], gaps)
+
+    async def subtotals(self, query: SubtotalQuery) -> list[Subtotal]:
+        """Of our own copies. What is shown is copied first, so that no total falls if this disk is lost."""
+        found = await self._folder.use(partial(self._read, query=query))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(COPYING_S):
+                await self._copies.copy_to_holders(newest([each.versions for each in found]))
+        return found
+
+    def _read(self, database: Database, query: SubtotalQuery) -> list[Subtotal]:
+        found = [database.subtotal([book for book in query.books if not is_imported(book)], query.scope)]
+        if any(map(is_imported, query.books)):
+            found.append(self._imported.subtotal(database, query.scope))
+        return found
+
+    async def survey(self) -> dict[str, Books]:
+        """What each gateway that answers has, with our own first.
+
+        All are asked twice. A book that moves during the first round of calls is found in the second.
+        """
+        names = [self._gossiper.name, *self._others.answering]
+        first, _ = await call_each(names, self._copies.books_at)
+        if short_of_disk(first):
+            await asyncio.sleep(ON_ITS_WAY_S)
+        second, _ = await call_each(first, self._copies.books_at)
+        return {
+            name: replace(second[name], versions=newest([first[name].versions, second[name].versions]))
+            for name in names
+            if name in second
+        }
+
+    async def _collect(self, scope: Scope) -> tuple[list[Subtotal], list[Gap]]:
+        failed: set[str] = set()
+        for turn in range(TRIES):
+            books = {name: each for name, each in (await self.survey()).items() if name not in failed}
+            held = {name: each.versions for name, each in books.items()}
+            shares, apart = self._share_out(held)
+            if apart and turn == 0:
+                await call_each(apart, self._copies.hand_over)  # Each gives to the first holder.
+                continue
+            replies, failures = await call_each(shares, partial(self._subtotals_at, shares, scope))
+            subtotals = [each for reply in replies.values() for each in reply]
+            if covers(newest([each.versions for each in subtotals]), newest(shares.values())):
+                silent = sorted(self._gossiper.roster.current_gateways.keys() - books.keys())
+                gaps = [Gap(name, SILENT) for name in silent]
+                gaps += [Gap(name, UNWRITTEN, is_certain=True) for name in short_of_disk(books)]
+                return subtotals, gaps + [Gap(name, APART, is_certain=True) for name in apart]
+            failed.update(failures)
+        raise ApiError(503, "not_confirmed", "gateways were lost while usage was being added up; try again")
+
+    def _share_out(self, held: Mapping[str, Versions]) -> tuple[dict[str, dict[str, int]], list[str]]:
+        """The books that each gateway is to add up, and the gateways whose imported books are left out.
+
+        Imported books can only be added up together, so one gateway has them all as its share.
+        """
+        latest = newest(held.values())
+        imported = {book: version for book, version in latest.items() if is_imported(book)}
+        shares: dict[str, dict[str, int]] = {}
+        for name, versions in held.items():
+            for book, version in versions.items():
+                if not is_imported(book) and latest.get(book) == version:
+                    shares.setdefault(name, {})[book] = latest.pop(book)
+        if not imported:
+            return shares, []
+        holders = holders_of(owner_of(IMPORTED_BOOK), self._gossiper.roster)
+        candidates = [name for name in (*holders, *held) if name in held]
+        fullest = max(candidates, key=lambda name: sum(_imported_in(held[name]).values()))
+        shares.setdefault(fullest, {}).update(its_own := _imported_in(held[fullest]))
+        return shares, [name for name in held if not covers(its_own, _imported_in(held[name]))]
+
+    async def _subtotals_at(self, shares: Mapping[str, Versions], scope: Scope, name: str) -> list[Subtotal]:
+        query = SubtotalQuery(list(shares[name]), scope)
+        if name == self._gossiper.name:
+            return await self.subtotals(query)
+        return await self._others.ask_patiently(name, "subtotals", list[Subtotal], query)
+
+
+def _imported_in(versions: Versions) -> dict[str, int]:
+    return {book: version for book, version in versions.items() if is_imported(book)}
+
+
+def short_of_disk(books: Mapping[str, Books]) -> list[str]:
+    """The gateways whose cores have got further than any disk."""
+    saved = newest([each.versions for each in books.values()])
+    return [name for name, each in books.items() if not covers(saved, each.unwritten)]
