@@ -1,9 +1,11 @@
-"""A test file can be changed, renamed or deleted without breaking another."""
+"""A folder of the source can be taken in at a glance, and no test file depends on another."""
 
 import re
+from collections import Counter
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
+MAX_FILES_IN_A_FOLDER = 25
 
 
 def imports_a_test_file(source: str) -> bool:
@@ -21,3 +23,9 @@ def test_such_an_import_is_noticed():
     assert imports_a_test_file("from tests.ring.test_mirror import page")
     assert imports_a_test_file("from tests.ring import test_mirror as mirror")
     assert not imports_a_test_file("from tests.ring.grammars import rows")
+
+
+def test_no_folder_of_the_source_is_crowded():
+    sizes = Counter(str(file.parent.relative_to(ROOT)) for file in ROOT.glob("src/**/*.py"))
+
+    assert [folder for folder, size in sizes.items() if size > MAX_FILES_IN_A_FOLDER] == []
