@@ -1,6 +1,6 @@
 """What stock clients see, through a front, as a model is replaced with a fault at each step in turn.
 
-python -m experiments.model_changes [--clients 12] [--steps moving,switched] [--victims gateway,cores]
+python -m experiments.model_changes [--clients 12] [--steps moving,switched] [--victims gateway,coordinators]
 """
 
 import argparse

@@ -54,7 +54,7 @@ def as_messages(system: str, results: list[str]) -> dict:
 
 
 def clocks(gateway: list[psutil.Process]) -> tuple[float, float]:
-    """The time, and the processor time that its front, its core and their living children have had."""
+    """The time, and the processor time that its front, its coordinator and their living children have had."""
     family = {each for process in gateway for each in (process, *process.children(recursive=True))}
     return time.monotonic(), sum(sum(each.cpu_times()[:2]) for each in family)
 

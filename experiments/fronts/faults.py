@@ -61,7 +61,7 @@ class Cities:
         time.sleep(SETTLING_S)
 
     @contextmanager
-    def core_signalled(self, number: signal.Signals) -> Iterator[None]:
+    def coordinator_signalled(self, number: signal.Signals) -> Iterator[None]:
         with self._wan.entered(STRUCK):
             pid = self.gateways[STRUCK].nodes()[f"{self.gateways[STRUCK].name}-gateway"].pid
         os.kill(pid, number)
@@ -121,8 +121,8 @@ def main() -> None:
         cities = Cities(wan, machines, stage_in_city=given.stage_in_city)
         faults = {
             "no fault": nullcontext(),
-            "core killed": cities.core_signalled(signal.SIGKILL),
-            "core paused": cities.core_signalled(signal.SIGSTOP),
+            "coordinator killed": cities.coordinator_signalled(signal.SIGKILL),
+            "coordinator paused": cities.coordinator_signalled(signal.SIGSTOP),
             "machine lost": cities.machine_lost(),
         }
         for name, fault in (

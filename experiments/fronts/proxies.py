@@ -3,7 +3,7 @@
     .venv/bin/python -m experiments.fronts.proxies
 
 It needs `nginx` and `haproxy` on the path. Behind each in turn are two fronts, of a cluster with one gateway.
-Each front gets SIGTERM and is started again, and then the gateway's core is killed.
+Each front gets SIGTERM and is started again, and then the gateway's coordinator is killed.
 """
 
 import os

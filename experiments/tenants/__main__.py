@@ -89,11 +89,16 @@ async def clients_of(patience_s: float | None = None, **options):
 
 def harm(cluster: LocalCluster, rng: Random) -> None:
     """Those of the audit's `gateways` and `stages` that touch a stream, in the seed's order."""
-    faults = [*itertools.product(("kill", "pause", "drain"), ("gateway", "core", "front", "stage"))]
-    faults += itertools.product(("cut", "reset"), ("core", "stage"))
+    faults = [*itertools.product(("kill", "pause", "drain"), ("gateway", "coordinator", "front", "stage"))]
+    faults += itertools.product(("cut", "reset"), ("coordinator", "stage"))
     for how, what in rng.sample(faults, len(faults)):
-        core, front = cluster.gateway(number := rng.randrange(3)), cluster.front(number)
-        nodes = {"gateway": [core, front], "core": [core], "front": [front], "stage": [cluster.stage(number)]}
+        coordinator, front = cluster.gateway(number := rng.randrange(3)), cluster.front(number)
+        nodes = {
+            "gateway": [coordinator, front],
+            "coordinator": [coordinator],
+            "front": [front],
+            "stage": [cluster.stage(number)],
+        }
         for node in nodes[what]:
             getattr(cluster, how)(node)
         time.sleep(14 if how == "pause" else 8)

@@ -28,7 +28,7 @@ STEPS: dict[str, Callable[[Catalog, str], bool]] = {
     "switched": lambda catalog, pool: pool in catalog.current,
     "closed": lambda catalog, pool: list(catalog.live) == [pool],
 }
-VICTIMS = "command", "gateway", "cores", "moving worker", "old worker"
+VICTIMS = "command", "gateway", "coordinators", "moving worker", "old worker"
 
 
 class Changing:
@@ -70,9 +70,9 @@ class Changing:
             moving = min(others, key=lambda each: (self._posting_of(each) != pool, each.name))
             if victim == "command":
                 command.kill()
-            elif victim == "cores":
+            elif victim == "coordinators":
                 for gateway in self.gateways:
-                    _kill_core(gateway)
+                    _kill_coordinator(gateway)
             else:
                 worker = (
                     moving if victim == "moving worker" else next(w for w in self.workers if w.name == old)
@@ -95,10 +95,10 @@ class Changing:
         self.machines.reboot(machine)
 
 
-def _kill_core(gateway: Machine) -> None:
-    if core := gateway.child("gateway"):
+def _kill_coordinator(gateway: Machine) -> None:
+    if coordinator := gateway.child("gateway"):
         with suppress(psutil.Error):
-            core.kill()
+            coordinator.kill()
 
 
 def ask(url: str, name: str = "toy") -> httpx.Response:

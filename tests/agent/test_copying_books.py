@@ -83,7 +83,7 @@ def test_a_total_names_the_gateways_that_it_lacks(tmp_path):
     asyncio.run(story())
 
 
-def test_what_a_core_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
+def test_what_a_coordinator_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
     monkeypatch.setattr("relay.accounts.courier.COPY_EVERY_S", 3600)
     monkeypatch.setattr(Book, "is_failing", True)
 

@@ -120,7 +120,7 @@ def test_a_backup_whose_files_are_of_different_times_has_all_from_before_it_bega
 
 
 @pytest.mark.long
-def test_a_core_gives_its_last_rows_to_the_file_that_replaces_a_damaged_one(tmp_path):
+def test_a_coordinator_gives_its_last_rows_to_the_file_that_replaces_a_damaged_one(tmp_path):
     async def story() -> None:
         async with gateways(tmp_path, 1) as cluster:
             await cluster.answer()
@@ -135,7 +135,7 @@ def test_a_core_gives_its_last_rows_to_the_file_that_replaces_a_damaged_one(tmp_
             async with asyncio.timeout(120):
                 while await folder.use(total) != Counts(1, 10, 0, 100):  # noqa: ASYNC110
                     await asyncio.sleep(0.1)
-                while "Damaged accounts" not in str(cluster.cores[0].book.notices):  # noqa: ASYNC110
+                while "Damaged accounts" not in str(cluster.coordinators[0].book.notices):  # noqa: ASYNC110
                     await asyncio.sleep(0.1)
 
     asyncio.run(story())

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from relay.agent.join import enrolment
 from relay.backend.interface import Sampling
-from relay.gateway.channel import FROM_CORE
+from relay.gateway.channel import FROM_COORDINATOR
 from relay.gateway.protocol.messages import PART_BYTES, Ask, Hello, Standing, Start
 from relay.grammar.spec import Grammar
 from relay.ring.messages import Job
@@ -54,8 +54,8 @@ class Cluster:
         )
 
     def reply_to(self, message: object, caller: Credentials | None = None) -> object:
-        """From a core, on a link of our own. None if it hangs up."""
-        address = split_address(self.far.folder.roster.gateways[self.far.name].core)
+        """From a coordinator, on a link of our own. None if it hangs up."""
+        address = split_address(self.far.folder.roster.gateways[self.far.name].coordinator)
         context, frames = (caller or self.front.folder.worker).client_context(), FrameReader()
         (pool,) = self.far.folder.orders().pools
         frame = msgspec.msgpack.encode([Hello("", "a", "http://a:1", 0, False, pool=pool.id), message])
@@ -63,7 +63,9 @@ class Cluster:
             link.sendall(header(frame) + frame)
             try:
                 while data := link.recv(2**16):
-                    for reply in (each for heard in frames.feed(data) for each in FROM_CORE.decode(heard)):
+                    for reply in (
+                        each for heard in frames.feed(data) for each in FROM_COORDINATOR.decode(heard)
+                    ):
                         if not isinstance(reply, Standing):
                             return reply
             except ConnectionError:
@@ -92,43 +94,46 @@ def fronted(running: Cluster) -> Cluster:
 @pytest.mark.parametrize(
     "fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM], ids=lambda each: each.name
 )
-def test_no_stock_client_notices_the_loss_of_a_core(fronted, fault):
-    core = fronted.near.child("gateway")
+def test_no_stock_client_notices_the_loss_of_a_coordinator(fronted, fault):
+    coordinator = fronted.near.child("gateway")
     with connect(fronted.front.url, fronted.admin_key) as http:
         carried = metric(http, "relay:carried_streams_total")
         with stock_load(fronted.front.url, len(KINDS), TOKENS, KEY) as calls:
             long = Reading(http, max_tokens=200, logprobs=1).until(1)
             fronted.machines.wait_until(lambda: any(call.text for call in calls))
 
-            core.send_signal(fault)
+            coordinator.send_signal(fault)
 
             assert long.until().tokens == reference(200)
         if fault == signal.SIGSTOP:
-            core.resume()
+            coordinator.resume()
         assert harmed(calls, TOKENS) == []
         assert sum(len(each["logprobs"]["tokens"]) for each in long.choices) == 200
         assert metric(http, "relay:carried_streams_total") > carried
 
     fronted.machines.wait_until(fronted.is_whole)
     if fault == signal.SIGSTOP:
-        core.kill()  # Its lease may yet lapse, which no view shows. The next test gets a new life.
-        fronted.machines.wait_until(lambda: has_ended(core))
+        coordinator.kill()  # Its lease may yet lapse, which no view shows. The next test gets a new life.
+        fronted.machines.wait_until(lambda: has_ended(coordinator))
 
 
-def test_nor_the_restart_of_every_core(fronted):
-    cores = [each.child("gateway") for each in (fronted.near, fronted.far)]
+def test_nor_the_restart_of_every_coordinator(fronted):
+    coordinators = [each.child("gateway") for each in (fronted.near, fronted.far)]
     with stock_load(fronted.far.url, len(KINDS), TOKENS, KEY) as calls:
         fronted.machines.wait_until(lambda: any(call.text for call in calls))
 
-        for core in cores:
-            core.kill()
+        for coordinator in coordinators:
+            coordinator.kill()
 
         assert status_for(fronted.front, KEY) in (200, None)  # It is held, perhaps for longer than we wait.
     assert harmed(calls, TOKENS) == []
 
 
-def test_a_revoked_keys_stream_ends_with_its_prefix_when_it_loses_its_core(fronted):
-    key, core = fronted.far.operate("keys", "create", "dora").stdout.strip(), fronted.near.child("gateway")
+def test_a_revoked_keys_stream_ends_with_its_prefix_when_it_loses_its_coordinator(fronted):
+    key, coordinator = (
+        fronted.far.operate("keys", "create", "dora").stdout.strip(),
+        fronted.near.child("gateway"),
+    )
     with connect(fronted.front.url, key) as http:
         fronted.machines.wait_until(lambda: status_for(fronted.near, key) == 200)
         stream = Reading(http, max_tokens=900).until(1)
@@ -136,14 +141,14 @@ def test_a_revoked_keys_stream_ends_with_its_prefix_when_it_loses_its_core(front
         try:
             assert revoke_key(fronted.far, key).returncode == 0
             fronted.machines.wait_until(lambda: status_for(fronted.far, key) == 401)
-            core.kill()
+            coordinator.kill()
             stream.until()
         finally:
             stage.resume()
 
     assert stream.error and stream.error["code"] == "invalid_api_key"
     assert stream.error["committed"]["token_ids"] == stream.tokens == reference(len(stream.tokens))
-    fronted.machines.wait_until(lambda: has_ended(core))
+    fronted.machines.wait_until(lambda: has_ended(coordinator))
 
 
 def test_its_processes_share_a_port_and_their_counts_and_one_that_dies_is_replaced(fronted):
@@ -161,7 +166,7 @@ def test_its_processes_share_a_port_and_their_counts_and_one_that_dies_is_replac
     assert [count - counts[0] for count in counts] == list(range(20))
 
 
-def test_the_core_decides_whose_key_opens_what(fronted):
+def test_the_coordinator_decides_whose_key_opens_what(fronted):
     key = fronted.far.operate("keys", "create", "bob").stdout.strip()
     with connect(fronted.front.url, key) as bob, connect(fronted.front.url, fronted.admin_key) as admin:
         assert [bob.get(path).status_code for path in ("/v1/models", "/status", "/admin/keys")] == [
@@ -207,7 +212,7 @@ def test_a_front_that_skips_its_own_checks_gains_nothing(fronted, message, statu
     ],
     ids=range(6),
 )
-def test_the_core_checks_every_job(fronted, changes):
+def test_the_coordinator_checks_every_job(fronted, changes):
     assert fronted.reply_to(Start(1, (KEY,), replace(JOB, **changes), ())).reason == "invalid_job"
 
 

@@ -89,12 +89,12 @@ def test_a_front_with_a_full_disk_follows_new_gateways_and_settings_and_never_se
 
         done = first.operate("config", "set", "kv-disk-gb=1")
         assert done.returncode == 0, done.stderr
-        (core := first.child("gateway")).suspend()
+        (coordinator := first.child("gateway")).suspend()
         try:
             machines.wait_until(lambda: ask(front.url).is_success)
             assert serves(front.url, TOY)
         finally:
-            core.resume()
+            coordinator.resume()
 
         machines.wait_until(lambda: is_whole([first, second]))
         change(first, "replace", "toy", SIBLING, "--yes")

@@ -58,7 +58,7 @@ def gateways_of(machines: Machines, count: int, *flags: str) -> list[Machine]:
     return gateways
 
 
-def test_a_front_keeps_its_counts_for_longer_than_it_waits_for_a_core(machines):
+def test_a_front_keeps_its_counts_for_longer_than_it_waits_for_a_coordinator(machines):
     (gateway,) = gateways_of(machines, 1, "--stall-s=20")
     front = machines.join("front", gateway.token("--front"), "--front", "--front-processes=1")
     machines.wait_until(front.is_serving)

@@ -77,7 +77,7 @@ class Cluster:
     def explain(self, request_id: str) -> dict:
         return json.loads(self.gateways[2].operate("explain", request_id, "--json").stdout)
 
-    def core(self, gateway: int) -> psutil.Process:
+    def coordinator(self, gateway: int) -> psutil.Process:
         return self.gateways[gateway].child("gateway")
 
     def is_whole(self) -> bool:
@@ -133,15 +133,15 @@ def test_usage_is_what_clients_were_told_as_soon_as_they_were(billed):
 @pytest.mark.parametrize(
     "fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM], ids=lambda each: each.name
 )
-def test_streams_that_are_carried_to_another_core_count_once_and_pass_any_limit(billed, fault):
-    http, core = billed.client(fault.name), billed.core(1)
+def test_streams_that_are_carried_to_another_coordinator_count_once_and_pass_any_limit(billed, fault):
+    http, coordinator = billed.client(fault.name), billed.coordinator(1)
     billed.gateways[0].operate("tenants", "set", fault.name, "--max-streams=2", "--tokens-per-minute=700")
     stream = Stream(http, billed.gateways[1], fault.name, n=2).until(200)  # It leaves its tenant in debt.
 
-    core.send_signal(fault)
+    coordinator.send_signal(fault)
     stream.until()
     if fault == signal.SIGSTOP:
-        core.resume()
+        coordinator.resume()
     billed.machines.wait_until(billed.is_whole)
 
     assert len(stream.tokens) == 600
@@ -149,8 +149,8 @@ def test_streams_that_are_carried_to_another_core_count_once_and_pass_any_limit(
     record = billed.explain(fault.name)
     assert (record["outcome"], record["output_tokens"]) == ("complete", 600) and record["recoveries"] >= 2
     if fault == signal.SIGSTOP:
-        core.kill()  # Its lease may yet lapse, which no view shows. The next test gets a new life.
-        billed.machines.wait_until(lambda: has_ended(core))
+        coordinator.kill()  # Its lease may yet lapse, which no view shows. The next test gets a new life.
+        billed.machines.wait_until(lambda: has_ended(coordinator))
 
 
 def test_a_resume_is_billed_by_itself_as_its_usage_says(billed):
@@ -286,17 +286,17 @@ def test_the_live_page_shows_an_admin_the_tenants_and_requests_as_text(billed):
 
 
 def test_on_a_full_disk_serving_goes_on_with_an_alert_and_no_usage_is_lost(billed):
-    http, core, through = billed.client("crowded"), billed.core(2), billed.gateways[2]
+    http, coordinator, through = billed.client("crowded"), billed.coordinator(2), billed.gateways[2]
 
     def is_alerting() -> bool:
         return "relay:usage_unsaved 1.0" in billed.admin.get(f"{through.url}/metrics").text
 
-    core.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    coordinator.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     expected = sum((told(Stream(http, through, max_tokens=80).until().usage) for _ in range(3)), Counter())
     assert is_alerting()
     billed.machines.wait_until(lambda: billed.usage("crowded") == expected, 60)
 
-    core.rlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    coordinator.rlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
     billed.machines.wait_until(lambda: not is_alerting(), 60)
     assert [billed.usage("crowded", gateway) for gateway in range(3)] == [expected] * 3
 
@@ -312,7 +312,7 @@ def test_a_gateway_that_is_switched_off_once_it_has_drained_takes_no_usage_with_
     assert found == expected
 
 
-def test_damage_to_a_page_that_no_core_reads_is_repaired_from_the_other_gateways(billed, tmp_path):
+def test_damage_to_a_page_that_no_coordinator_reads_is_repaired_from_the_other_gateways(billed, tmp_path):
     machine, machines = billed.gateways[2], billed.machines
     keys = {f"torn-{number}": secrets.token_hex(16) for number in range(600)}  # Each leaves a row of its own.
     (tmp_path / "keys").write_text("".join(f"{key} {tenant}\n" for tenant, key in keys.items()))

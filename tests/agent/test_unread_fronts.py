@@ -1,4 +1,6 @@
-"""Whoever runs a front, and has no key, cannot fill a core's memory with replies or hold its loop (P87)."""
+"""Whoever runs a front, and has no key, cannot fill a coordinator's memory with replies or hold its loop
+(P87).
+"""
 
 import socket
 import ssl
@@ -27,11 +29,11 @@ def test_links_that_never_read_share_one_bound(machines: Machines) -> None:
     front = machines.join("front", first.token("--front"), "--front")
     machines.wait_until(lambda: status_for(front, "sk-alice-0123456789") == 200)
     power_off(machines, front)
-    core, [pool] = first.child("gateway"), first.folder.roster.catalog.live
-    address = split_address(first.folder.roster.gateways[first.name].core)
+    coordinator, [pool] = first.child("gateway"), first.folder.roster.catalog.live
+    address = split_address(first.folder.roster.gateways[first.name].coordinator)
     hello = Hello("", "a", "http://a:1", 0, demands_keys=True, pool=pool)
     frame = msgspec.msgpack.encode([hello, *[Identify(1, (), "")] * 20_000])
-    before_bytes = most_bytes = core.memory_info().rss
+    before_bytes = most_bytes = coordinator.memory_info().rss
 
     with ExitStack() as stack:
         context = front.folder.worker.client_context()
@@ -40,7 +42,7 @@ def test_links_that_never_read_share_one_bound(machines: Machines) -> None:
         for link in links * ROUNDS:
             with suppress(ConnectionError, ssl.SSLError):
                 link.sendall(header(frame) + frame)
-            most_bytes = max(most_bytes, core.memory_info().rss)
+            most_bytes = max(most_bytes, coordinator.memory_info().rss)
             assert most_bytes - before_bytes < 300e6
 
     machines.wait_until(lambda: status_for(first, "sk-alice-0123456789") == 200)

@@ -76,8 +76,10 @@ def put_back_secrets(first: StateFolder, worker: StateFolder, ports: Ports) -> N
         machines[name] = certificates.key_digest(key.public_key())
     nodes.issue(worker.worker, other, "worker", timedelta(days=1))
     worker.save_identity(Identity(other, pin, is_gateway=False))
-    address, peer, core = (f"127.0.0.1:{ports.reserve()}" for _ in range(3))
-    record = replace(roster.gateways[identity.name], address=address, peer_url=f"https://{peer}", core=core)
+    address, peer, coordinator = (f"127.0.0.1:{ports.reserve()}" for _ in range(3))
+    record = replace(
+        roster.gateways[identity.name], address=address, peer_url=f"https://{peer}", coordinator=coordinator
+    )
     first.save_roster(replace(roster, machines=machines, gateways={identity.name: record}))
 
 

@@ -36,7 +36,7 @@ def needs(stages: int, size_gb: float = 1, **more: object) -> Settings:
 class Gateway:
     catalog: Catalog
     specs: set[str]  # Whose files it has.
-    ordered: Catalog  # What its core and its front go by.
+    ordered: Catalog  # What its coordinator and its front go by.
     steps: Steps = field(default_factory=Steps)
     streams: list[tuple[str, float]] = field(default_factory=list)  # Each one's pool, and when it ends.
     is_synced: bool = True
@@ -44,8 +44,8 @@ class Gateway:
     deaf_until_s: float = 0
     late: tuple[float, Catalog] | None = None  # A step that it was about to record as it was paused.
     pauses_next_for_s: float = 0
-    core: int | None = 0  # Its incarnation, while it is registered.
-    is_core_new: bool = False  # It has yet to say which of its pools are unnamed.
+    coordinator: int | None = 0  # Its incarnation, while it is registered.
+    is_coordinator_new: bool = False  # It has yet to say which of its pools are unnamed.
 
 
 @dataclass
@@ -206,19 +206,23 @@ class World:
         members = [each.member for each in self.workers.values() if each.pool == id]
         for name, gateway in self.up.items():
             is_held = id in gateway.ordered.live and gateway.ordered.pools[id].spec in gateway.specs
-            if is_held and gateway.core is not None:
+            if is_held and gateway.coordinator is not None:
                 is_unnamed, has_streams = (
-                    id not in gateway.ordered.current and not gateway.is_core_new,
+                    id not in gateway.ordered.current and not gateway.is_coordinator_new,
                     any(at == id for at, _ in gateway.streams),
                 )
-                core = Member(
-                    Peer(f"{name}-gateway", gateway.core, "g", ""), "gateway", 0, "", is_unnamed=is_unnamed
+                coordinator = Member(
+                    Peer(f"{name}-gateway", gateway.coordinator, "g", ""),
+                    "gateway",
+                    0,
+                    "",
+                    is_unnamed=is_unnamed,
                 )
                 first_idle = 1 if self.are_streams_computed else 2  # All streams are on the first ring.
-                core = replace(core, idle=tuple(range(first_idle, 9)))
+                coordinator = replace(coordinator, idle=tuple(range(first_idle, 9)))
                 members.append(
                     replace(
-                        core,
+                        coordinator,
                         has_streams=is_unnamed and has_streams,
                         is_ready=is_unnamed and bool(self.rings[id]),
                     )

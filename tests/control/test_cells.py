@@ -196,8 +196,8 @@ def test_a_cell_gets_another_gateway_for_one_that_is_drained_which_keeps_its_str
     roster = regrouped(roster.merge(Roster({each: each for each in names(150)})), Shape(4))
     roster = roster.merge(Roster(catalog=staffing_with_gateways(roster, POOL.id, live)))
     name = min(gateways_of(roster, POOL.id))
-    core = Member(Peer(f"{name}-gateway", 1, site_of(name), ""), "gateway", 0, "", draining=True)
-    drained = draining_gateways([View({core.peer.name: core})])
+    coordinator = Member(Peer(f"{name}-gateway", 1, site_of(name), ""), "gateway", 0, "", draining=True)
+    drained = draining_gateways([View({coordinator.peer.name: coordinator})])
 
     roster = roster.merge(Roster(catalog=staffing_with_gateways(roster, POOL.id, live, drained)))
 

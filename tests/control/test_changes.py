@@ -312,7 +312,7 @@ def test_streams_follow_the_only_ring_to_new_settings_only_if_its_cache_holds_an
 
 @pytest.mark.parametrize("are_computed", [False, True])
 def test_the_only_ring_stays_whole_while_it_has_a_stream_to_compute(are_computed):
-    """Once its workers drain, it takes no stream that is resumed, or that has lost its core."""
+    """Once its workers drain, it takes no stream that is resumed, or that has lost its coordinator."""
     world = World(0, [2] * 2, needs(2))
     world.gateways["g-0"].streams.append((FIRST.id, 200))
     world.are_streams_computed = are_computed
@@ -325,7 +325,7 @@ def test_the_only_ring_stays_whole_while_it_has_a_stream_to_compute(are_computed
     assert world.served() == {"main": "b"}
 
 
-@pytest.mark.parametrize("victim", ["core", "worker"])
+@pytest.mark.parametrize("victim", ["coordinator", "worker"])
 def test_the_only_ring_stays_for_a_stream_that_has_just_lost_a_process(victim):
     world = World(0, [2] * 2, needs(2), gateways=1)
     (gateway := world.gateways["g-0"]).streams.append((FIRST.id, 200))
@@ -338,11 +338,11 @@ def test_the_only_ring_stays_for_a_stream_that_has_just_lost_a_process(victim):
         world.run_for(10)
         world.loading.clear()
     else:
-        streams, gateway.streams, gateway.core = gateway.streams, [], None
+        streams, gateway.streams, gateway.coordinator = gateway.streams, [], None
         world.run_for(8)
-        gateway.core, gateway.is_core_new = 1, True
+        gateway.coordinator, gateway.is_coordinator_new = 1, True
         world.run_for(1)
-        gateway.is_core_new = False
+        gateway.is_coordinator_new = False
         world.run_for(2)  # Until its front has found it.
         gateway.streams = streams
     world.run_for(100)

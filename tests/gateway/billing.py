@@ -1,4 +1,7 @@
-"""A front's receipts and some cores' books, in this process. A test plays the clients and the links."""
+"""A front's receipts and some coordinators' books, in this process.
+
+A test plays the clients and the links.
+"""
 
 import asyncio
 import itertools
@@ -75,24 +78,24 @@ def accounts_in(folder: Path) -> Accounts:
     return Accounts("", folder)
 
 
-async def save(core: Accounts, report: Report) -> None:
+async def save(coordinator: Accounts, report: Report) -> None:
     """However slow this machine's disk is."""
     with suppress(ApiError):
-        await core.on_report(report, ACME)
-    while report.line and not await core.book.saved():  # noqa: ASYNC110
+        await coordinator.on_report(report, ACME)
+    while report.line and not await coordinator.book.saved():  # noqa: ASYNC110
         await asyncio.sleep(0.1)
 
 
 class Gateways:
     def __init__(self, folders: Sequence[Path]) -> None:
-        self.folders, self.cores = folders, list(map(accounts_in, folders))
-        self.running = [asyncio.create_task(each.run()) for each in self.cores]
+        self.folders, self.coordinators = folders, list(map(accounts_in, folders))
+        self.running = [asyncio.create_task(each.run()) for each in self.coordinators]
 
     async def crash(self, at: int) -> None:
         self.running[at].cancel()
         await asyncio.wait([self.running[at]])
-        self.cores[at] = accounts_in(self.folders[at])
-        self.running[at] = asyncio.create_task(self.cores[at].run())
+        self.coordinators[at] = accounts_in(self.folders[at])
+        self.running[at] = asyncio.create_task(self.coordinators[at].run())
 
     async def ask(self, at: int = 0, **fields: object) -> "Request":
         return Request(self, at, fields)
@@ -103,7 +106,7 @@ class Gateways:
 
     async def bill(self) -> Counts:
         """As every gateway gives it, once they have each other's books."""
-        await asyncio.gather(*(each.finish(deadline_s=float("inf")) for each in self.cores))
+        await asyncio.gather(*(each.finish(deadline_s=float("inf")) for each in self.coordinators))
         copies = list(map(Database, self.folders))
         for source, target in itertools.permutations(copies, 2):
             while copy_some(source, target):
@@ -186,8 +189,8 @@ class Request:
         for each in self._endings:
             await self._send(each, self._bill)
 
-    def cores_to_tell(self) -> list[int]:
-        """More than one, if a core's answer is lost."""
+    def coordinators_to_tell(self) -> list[int]:
+        """More than one, if a coordinator's answer is lost."""
         return [self.at]
 
     async def settle(self, report: Report, bill) -> bool:
@@ -201,9 +204,9 @@ class Request:
             self._end(report, bill)
 
     async def _send(self, report: Report, bill) -> None:
-        for at in self.cores_to_tell():
+        for at in self.coordinators_to_tell():
             bill.sends += 1
-            await save(self.cluster.cores[at], replace(report, sends=bill.sends))
+            await save(self.cluster.coordinators[at], replace(report, sends=bill.sends))
 
     def _end(self, report: Report, _bill) -> None:
         self._endings.append(report)

@@ -1,4 +1,4 @@
-"""A core's desk, and a front's request to it."""
+"""A coordinator's desk, and a front's request to it."""
 
 from collections.abc import Iterable
 from types import SimpleNamespace

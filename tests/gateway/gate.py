@@ -1,4 +1,4 @@
-"""A front's gate, before a core that answers at once."""
+"""A front's gate, before a coordinator that answers at once."""
 
 import asyncio
 from collections.abc import Sequence
@@ -18,8 +18,8 @@ KEY, FLOOD = "sk-5d1c7e90ab34f268", 1000
 class Gate:
     def __init__(self) -> None:
         self.valid, self.judged, self.replies = {KEY}, list[Keys](), list[Message]()
-        cores = Mock(tenant_of=self._judge, **{"front.home.key": "operator's"})
-        self._gate = KeyGate(Response(), cores, Mock())
+        coordinators = Mock(tenant_of=self._judge, **{"front.home.key": "operator's"})
+        self._gate = KeyGate(Response(), coordinators, Mock())
 
     async def _judge(self, keys: Keys, path: str) -> str:
         self.judged.append(keys)

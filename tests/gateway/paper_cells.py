@@ -6,7 +6,7 @@ from random import Random
 
 from relay.backend.interface import Sampling
 from relay.control.orders import PoolOrder
-from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import Front
 from relay.front.streams.errands import HeldStream
 from relay.gateway.protocol.messages import Standing
@@ -26,7 +26,9 @@ class PaperCells:
         self.fronts = {Front(Home(FrontTiming())): Spec("weights=a", 2**31) for _ in range(fronts)}
         self.streams, self.now_s, self._rng = Counter[str](), 0.0, Random(0)
         self._open: dict[HeldStream, tuple[Front, str]] = {}
-        orders = [PoolOrder(cell, "a", ("a",), ("core",), 4 * count) for cell, count in self.rings.items()]
+        orders = [
+            PoolOrder(cell, "a", ("a",), ("coordinator",), 4 * count) for cell, count in self.rings.items()
+        ]
         for front, spec in self.fronts.items():
             front.table.follow(orders, {"a": spec}, self.now_s)
             front.table.wake(self.now_s)
@@ -38,7 +40,9 @@ class PaperCells:
             front.tick(self.now_s)
             for cell in front.table.linked:
                 load = PoolLoad(self.rings[cell.order.id], self.streams[cell.order.id])
-                front.receive(cell.cores["core"], [Standing(spec.fingerprint, load=load)], self.now_s)
+                front.receive(
+                    cell.coordinators["coordinator"], [Standing(spec.fingerprint, load=load)], self.now_s
+                )
 
     def serve(self, jobs: Sequence[Job], at_once: int) -> list[str]:
         """The cell of each. They come through any front, and each lasts for about ten seconds."""

@@ -1,4 +1,4 @@
-"""A front's models and streams in virtual time, over pools whose cores only say that they are well."""
+"""A front's models and streams in virtual time, over pools whose coordinators only say that they are well."""
 
 import asyncio
 from pathlib import Path
@@ -9,7 +9,7 @@ import pytest
 
 from relay.control.orders import Orders, OrdersFile, PoolOrder
 from relay.front.models import registry
-from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import Front
 from relay.front.streams.errands import HeldStream
 from relay.gateway.protocol.messages import Standing
@@ -21,11 +21,11 @@ POOLS = "old", "new"
 
 
 class PaperFront:
-    """It stands in for its own `Cores`, and for the clock."""
+    """It stands in for its own `Coordinators`, and for the clock."""
 
     def __init__(self, folder: Path) -> None:
         self.front, self.out_of_time, self._now_s = Front(Home(FrontTiming())), asyncio.Event(), 1000.0
-        self.cores_name = "old"  # The pool that has the model's name, by the cores' orders.
+        self.coordinators_name = "old"  # The pool that has the model's name, by the coordinators' orders.
         self._specs = {pool: Spec(f"weights={pool}", 2**31) for pool in POOLS}
         self._orders = OrdersFile(folder / "orders.json")
         self._models = registry.Models(self._orders, Mock(), self, Mock())
@@ -47,7 +47,7 @@ class PaperFront:
     ) -> None:
         """`named` is the pool that has the model's name, if the agent has any news."""
         if named:
-            pools = (PoolOrder(pool, pool, ("main",) * (pool == named), ("core",)) for pool in POOLS)
+            pools = (PoolOrder(pool, pool, ("main",) * (pool == named), ("coordinator",)) for pool in POOLS)
             self._orders.write(Orders(pools=tuple(pools), names=("main",)))
         for _ in range(round(seconds / HEARTBEAT_S)):
             self._now_s += HEARTBEAT_S
@@ -55,12 +55,12 @@ class PaperFront:
                 self._orders.date(self._now_s)
             for cell in () if is_cut_off else self.front.table.linked:
                 self.front.receive(
-                    cell.cores["core"],
+                    cell.coordinators["coordinator"],
                     [
                         Standing(
                             cell.spec.fingerprint,
                             is_ready=is_ready,
-                            is_named=cell.order.id == self.cores_name,
+                            is_named=cell.order.id == self.coordinators_name,
                         )
                     ],
                     self._now_s,

@@ -40,7 +40,7 @@ def test_so_does_one_that_was_cut_off_but_not_for_ever(absences):
 def test_a_request_that_is_held_through_a_cut_does_not_get_a_replaced_model(cut_off: PaperFront) -> None:
     stream = cut_off.ask()
 
-    cut_off.run_for(1)  # Its cores are heard before its agent has news.
+    cut_off.run_for(1)  # Its coordinators are heard before its agent has news.
     cut_off.run_for(1, named="new")
 
     assert pool_of(stream) is None and stream.failure.reason is Reason.UNAVAILABLE
@@ -58,8 +58,8 @@ def test_it_is_served_if_no_change_is_heard_of(
 
 
 def test_a_front_that_gets_no_orders_on_its_return_does_not_use_a_replaced_model(cut_off: PaperFront) -> None:
-    """The old pool's cores are still there for its last streams."""
-    held, cut_off.cores_name = cut_off.ask(), "new"
+    """The old pool's coordinators are still there for its last streams."""
+    held, cut_off.coordinators_name = cut_off.ask(), "new"
     cut_off.run_for(PATIENCE_S + 1)
 
     later = cut_off.ask()
@@ -69,7 +69,7 @@ def test_a_front_that_gets_no_orders_on_its_return_does_not_use_a_replaced_model
 
 
 def test_nor_if_a_request_comes_while_the_old_ring_is_down(cut_off: PaperFront) -> None:
-    cut_off.cores_name = "new"
+    cut_off.coordinators_name = "new"
     cut_off.run_for(PATIENCE_S + 1)
     cut_off.run_for(1, is_ready=False)
 

@@ -9,7 +9,7 @@ import anthropic
 import openai
 import pytest
 
-from relay.front.cores import Cores
+from relay.front.coordinators import Coordinators
 from relay.front.models.open_model import OpenModel
 from relay.front.prompt.served_model import ServedModel
 from relay.front.request.admission import AdmissionControl
@@ -31,7 +31,9 @@ def gateway():
 
 
 def opened(model: ServedModel, preprocessor) -> OpenModel:
-    return OpenModel(model, preprocessor, Cores(host=None, own_host=None, me=None, home=None), metrics=None)
+    return OpenModel(
+        model, preprocessor, Coordinators(host=None, own_host=None, me=None, home=None), metrics=None
+    )
 
 
 def chat(gateway: ScriptedGateway, **fields) -> str:

@@ -100,7 +100,7 @@ def test_what_a_shutdown_takes_back_from_a_slow_reader_is_not_billed(bill, ends_
     assert bill(story) == due
 
 
-def test_a_stream_whose_front_is_killed_counts_as_far_as_its_core_was_told(bill):
+def test_a_stream_whose_front_is_killed_counts_as_far_as_its_coordinator_was_told(bill):
     async def story(cluster):
         await (lost := await cluster.ask()).generate(30).tell()
         lost.generate(5)
@@ -108,7 +108,7 @@ def test_a_stream_whose_front_is_killed_counts_as_far_as_its_core_was_told(bill)
     assert bill(story) == Counts(1, 10, 0, 30)
 
 
-def test_requests_that_one_core_served_leave_one_row_however_they_ended(bill, tmp_path):
+def test_requests_that_one_coordinator_served_leave_one_row_however_they_ended(bill, tmp_path):
     async def story(cluster):
         for _ in range(10):
             await (left := await cluster.ask()).generate(10).tell()
@@ -135,7 +135,9 @@ def test_a_clock_that_was_wrong_loses_nothing_afterwards(bill, set_clock, days):
     assert bill(story) == Counts(12, 120, 0, 720)
 
 
-def test_a_request_that_cores_put_under_different_days_counts_once_under_the_first(bill, set_clock, tmp_path):
+def test_a_request_that_coordinators_put_under_different_days_counts_once_under_the_first(
+    bill, set_clock, tmp_path
+):
     async def story(cluster):
         set_clock(-5)
         await (carried := await cluster.ask()).generate(30).tell()
@@ -150,7 +152,7 @@ def test_a_request_that_cores_put_under_different_days_counts_once_under_the_fir
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_the_total_is_what_clients_were_told_whichever_cores_are_lost(bill, seed):
+def test_the_total_is_what_clients_were_told_whichever_coordinators_are_lost(bill, seed):
     rng, told = Random(seed), []
 
     async def story(cluster):
@@ -158,7 +160,9 @@ def test_the_total_is_what_clients_were_told_whichever_cores_are_lost(bill, seed
             resumed = rng.choice([0, 0, 7])
             resume = {"token_ids": [400] * resumed} if resumed else None
             request = await cluster.ask(rng.randrange(3), stream=rng.random() < 0.7, resume=resume)
-            request.cores_to_tell = lambda: rng.choices(range(3), [8, 1, 1], k=rng.choice([1, 1, 1, 2]))
+            request.coordinators_to_tell = lambda: rng.choices(
+                range(3), [8, 1, 1], k=rng.choice([1, 1, 1, 2])
+            )
             for _ in range(rng.randint(1, 3)):
                 await request.generate(rng.randint(1, 20)).tell()
                 if rng.random() < 0.1:

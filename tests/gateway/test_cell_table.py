@@ -3,7 +3,7 @@
 import pytest
 
 from relay.control.orders import PoolOrder
-from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import MAX_CELLS_TRIED, Front
 from relay.front.streams.errands import Bill, HeldStream, Item, Question
 from relay.gateway.protocol.bills import Label
@@ -56,9 +56,9 @@ def test_a_request_that_every_cell_refuses_tries_only_a_few():
     (front, spec), tried = *PaperCells([24] * 15, fronts=1).fronts.items(), []
     front.open(stream := HeldStream((), conversation(0, SHORT), [], since_s=0, spec=spec), 0)
 
-    while stream.core:
+    while stream.coordinator:
         tried.append(stream.cell)
-        front.receive(stream.core, [Ended(stream.ticket, Reason.FULL)], 0)
+        front.receive(stream.coordinator, [Ended(stream.ticket, Reason.FULL)], 0)
 
     assert len(set(tried)) == len(tried) == MAX_CELLS_TRIED and stream.failure.reason is Reason.FULL
 
@@ -67,22 +67,22 @@ def test_a_model_is_unhealthy_only_once_each_of_its_cells_has_said_so():
     [(front, spec)], asked = PaperCells([24] * 3, fronts=1).fronts.items(), set()
     front.open(question := Question(Ask(0, (), "/health"), since_s=0, spec=spec), 0)
 
-    while question.core:
-        asked.add(question.core.cell)
-        front.receive(question.core, [Refusal(question.ticket, 503, "unavailable", "No ring")], 0)
+    while question.coordinator:
+        asked.add(question.coordinator.cell)
+        front.receive(question.coordinator, [Refusal(question.ticket, 503, "unavailable", "No ring")], 0)
 
     assert len(asked) == 3 and question.failure.message == "No ring"
 
 
 def test_a_command_does_not_travel_by_a_pool_that_is_about_to_close():
     [(front, spec)] = PaperCells([1, 1], fronts=1).fronts.items()
-    orders = [PoolOrder("0", "a", (), ("core",)), PoolOrder("1", "a", ("a",), ("core",))]
+    orders = [PoolOrder("0", "a", (), ("coordinator",)), PoolOrder("1", "a", ("a",), ("coordinator",))]
     front.table.follow(orders, {"a": spec}, 0)
     front.tick(0)
 
     front.open(question := Question(Ask(0, (), "/admin/models"), since_s=0), 0)
 
-    assert question.core.cell.order.names
+    assert question.coordinator.cell.order.names
 
 
 class Replacement:
@@ -92,11 +92,11 @@ class Replacement:
         self.front, self.now_s = Front(Home(FrontTiming())), 0.0
         self._specs = {"old": Spec("weights=a", 9), "new": Spec("weights=a", 9)}
         self._arithmetic = {"old": "1", "new": arithmetic}
-        self.front.table.follow([PoolOrder("old", "old", ("toy",), ("core",))], self._specs, 0)
+        self.front.table.follow([PoolOrder("old", "old", ("toy",), ("coordinator",))], self._specs, 0)
         self.run_for(1)
         self.stream = stream = self.open("old")
-        self.front.receive(stream.core, [Accepted(stream.ticket, 0), Update(stream.ticket, 0, [5])], 1)
-        self.front.table.follow([PoolOrder("new", "new", (name,), ("core",))], self._specs, 1)
+        self.front.receive(stream.coordinator, [Accepted(stream.ticket, 0), Update(stream.ticket, 0, [5])], 1)
+        self.front.table.follow([PoolOrder("new", "new", (name,), ("coordinator",))], self._specs, 1)
 
     def open(self, spec: str) -> HeldStream:
         stream = HeldStream((), conversation(0, SHORT), [], since_s=self.now_s, spec=self._specs[spec])
@@ -111,13 +111,13 @@ class Replacement:
                 fingerprint = f"weights=a arithmetic={self._arithmetic[cell.order.id]}"
                 said = [Standing(fingerprint, is_ready=not refusing)]
                 said += [Ended(refusing.ticket, Reason.UNAVAILABLE)] if refusing else []
-                self.front.receive(cell.cores["core"], said, self.now_s)
+                self.front.receive(cell.coordinators["coordinator"], said, self.now_s)
 
 
 def test_a_stream_goes_on_in_a_replacement_that_gives_the_same_tokens():
     (change := Replacement(arithmetic="1")).run_for(1)
 
-    assert change.stream.core.cell.order.id == "new" and change.stream.message(0).committed == (5,)
+    assert change.stream.coordinator.cell.order.id == "new" and change.stream.message(0).committed == (5,)
 
 
 @pytest.mark.parametrize(("arithmetic", "name"), [("2", "toy"), ("1", "other")])
@@ -136,16 +136,16 @@ def test_a_request_waits_for_a_pool_that_has_just_taken_the_name_but_not_for_eve
     assert stream.failure.reason is Reason.UNAVAILABLE
 
 
-def test_a_requests_choices_go_to_one_core_though_others_share_a_lost_ones_streams():
+def test_a_requests_choices_go_to_one_coordinator_though_others_share_a_lost_ones_streams():
     front, spec = Front(Home(FrontTiming())), Spec("weights=a", 9)
     front.table.follow([PoolOrder("0", "a", ("toy",), ("lost", "one", "other"))], {"a": spec}, 0)
     front.tick(0)
     for name in ("one", "other"):
-        front.receive(front.table.cells["0"].cores[name], [Standing("weights=a")], 0)
+        front.receive(front.table.cells["0"].coordinators[name], [Standing("weights=a")], 0)
     items = [Item(bill, lambda: None, choice) for bill in (Bill(Label()), Bill(Label())) for choice in (0, 1)]
     streams = [HeldStream((), conversation(0, SHORT), [], item, since_s=0, spec=spec) for item in items]
 
     for stream in streams:
         front.open(stream, 0)
 
-    assert [each.core.address for each in streams] == ["one", "one", "other", "other"]
+    assert [each.coordinator.address for each in streams] == ["one", "one", "other", "other"]

@@ -1,4 +1,4 @@
-"""A core takes another's sealed word that a stream was admitted, and never a front's alone."""
+"""A coordinator takes another's sealed word that a stream was admitted, and never a front's alone."""
 
 import asyncio
 import time
@@ -62,7 +62,7 @@ def test_an_altered_grant_admits_nothing(desk_with, grant, changes):
 
 @pytest.fixture
 def carry(desk_with, grant, tmp_path):
-    """To a core that no longer takes its key."""
+    """To a coordinator that no longer takes its key."""
     desk = desk_with(f"{KEY}0 other", accounts_in(tmp_path))
 
     def run(*committed: int, generated: int = 1) -> None:

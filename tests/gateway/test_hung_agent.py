@@ -1,4 +1,4 @@
-"""A core whose agent hangs hears of a revocation from whichever other agent is in reach."""
+"""A coordinator whose agent hangs hears of a revocation from whichever other agent is in reach."""
 
 import asyncio
 import shutil

@@ -12,9 +12,9 @@ from relay.backend.interface import Sampling
 from relay.cluster.keys.tenants import Tenant
 from relay.coordinator.desk import ModelLimits, RealDesk
 from relay.coordinator.keys.api_keys import ApiKeys
-from relay.gateway.channel import FROM_CORE, FROM_FRONT, MAX_WAITING_BYTES, Channel
+from relay.gateway.channel import FROM_COORDINATOR, FROM_FRONT, MAX_WAITING_BYTES, Channel
 from relay.gateway.interface import StreamError
-from relay.gateway.protocol.messages import Close, Hello, Identify, Start, ToCore
+from relay.gateway.protocol.messages import Close, Hello, Identify, Start, ToCoordinator
 from relay.grammar.lark.grammars import MAX_GRAMMAR_BYTES
 from relay.grammar.spec import Grammar
 from relay.options import ApiOptions
@@ -26,7 +26,7 @@ SMALL = Job("bob", (1,), 5, Sampling(0))
 
 class SlowConnection:
     def __init__(self) -> None:
-        self.is_open, self.unsent_bytes, self._sent = True, 0, list[ToCore]()
+        self.is_open, self.unsent_bytes, self._sent = True, 0, list[ToCoordinator]()
         self._has_sent = asyncio.Event()
 
     def send(self, frame: bytes) -> None:
@@ -37,7 +37,7 @@ class SlowConnection:
     def refuse(self, _: Exception) -> None:
         self.is_open = False
 
-    async def read(self) -> list[ToCore]:
+    async def read(self) -> list[ToCoordinator]:
         await self._has_sent.wait()
         self._has_sent.clear()
         sent, self._sent, self.unsent_bytes = self._sent, [], 0
@@ -46,7 +46,7 @@ class SlowConnection:
 
 def test_a_backlog_of_large_jobs_drops_no_link_holds_up_nobody_and_can_be_withdrawn():
     async def story() -> None:
-        channel = Channel(connection := SlowConnection(), FROM_CORE, asyncio.get_running_loop())
+        channel = Channel(connection := SlowConnection(), FROM_COORDINATOR, asyncio.get_running_loop())
         tickets = range(10, 10 + 2 * MAX_WAITING_BYTES // MAX_GRAMMAR_BYTES)
         for ticket in tickets:
             channel.send(Start(ticket, (), LARGE, ()))
@@ -64,7 +64,7 @@ def test_a_backlog_of_large_jobs_drops_no_link_holds_up_nobody_and_can_be_withdr
     asyncio.run(story())
 
 
-def test_a_tenants_grammars_count_against_its_share_of_a_core(tmp_path):
+def test_a_tenants_grammars_count_against_its_share_of_a_coordinator(tmp_path):
     rings, front = (
         SimpleNamespace(view=SimpleNamespace(plans={})),
         Hello("", "a", "http://a:1", 0, demands_keys=False),

@@ -29,12 +29,12 @@ def status_of(cell: str) -> Status:
     return Status("toy", True, 0, nodes, rings, pools=[PoolSummary(cell, "toy", True, None)])
 
 
-class Cores:
+class Coordinators:
     """Our own holds the first cell, and no gateway of the last answers."""
 
     pools = tuple(PoolOrder(cell, "", ("toy",), is_held=cell == "a") for cell in CELLS)
 
-    async def ask(self, ask: Ask, own_core: bool) -> Answer:
+    async def ask(self, ask: Ask, own_coordinator: bool) -> Answer:
         cell = ask.query.removeprefix("pool=") or "a"
         return Answer(0, 503 if cell == "a.6" else 200, "", msgspec.json.encode(status_of(cell)))
 
@@ -43,7 +43,7 @@ class Cores:
 
 
 def gathered(pool: str | None) -> Status:
-    return asyncio.run(gather_status(Cores(), (), pool))
+    return asyncio.run(gather_status(Coordinators(), (), pool))
 
 
 def test_every_cell_is_described_and_one_that_is_out_of_reach_is_named():

@@ -1,4 +1,4 @@
-"""A front takes up new arithmetic once all its cores have it, and never within a stream."""
+"""A front takes up new arithmetic once all its coordinators have it, and never within a stream."""
 
 import asyncio
 from collections import Counter
@@ -9,7 +9,7 @@ import pytest
 from relay.control.orders import Orders, OrdersFile, PoolOrder
 from relay.front.models import registry
 from relay.front.prompt.served_model import ModelFacts
-from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import Front
 from relay.front.streams.errands import HeldStream
 from relay.gateway.protocol.messages import Standing
@@ -25,8 +25,10 @@ BEFORE, AFTER = "weights=w arithmetic=before", "weights=w arithmetic=after"
 def hear(front: Front, fingerprints: tuple[str, str], seconds: range) -> None:
     for now_s in seconds:
         front.tick(now_s)
-        for core, fingerprint in zip(front.table.cells[POOL.id].cores.values(), fingerprints, strict=True):
-            front.receive(core, [Standing(fingerprint, is_ready=True)], now_s)
+        for coordinator, fingerprint in zip(
+            front.table.cells[POOL.id].coordinators.values(), fingerprints, strict=True
+        ):
+            front.receive(coordinator, [Standing(fingerprint, is_ready=True)], now_s)
 
 
 @pytest.mark.parametrize(
@@ -38,7 +40,7 @@ def hear(front: Front, fingerprints: tuple[str, str], seconds: range) -> None:
         (("weights=other arithmetic=after",) * 2, [], False),
     ],
 )
-def test_only_once_no_core_and_no_stream_has_the_old(fingerprints, tokens, is_outdated) -> None:
+def test_only_once_no_coordinator_and_no_stream_has_the_old(fingerprints, tokens, is_outdated) -> None:
     front, spec = Front(Home(FrontTiming())), Spec("weights=w", 2**31)
     front.table.follow([POOL], {POOL.replica: spec}, 0)
     hear(front, (BEFORE, BEFORE), range(3))
@@ -52,14 +54,16 @@ def test_the_model_is_then_opened_afresh(tmp_path, monkeypatch) -> None:
     monkeypatch.setattr(registry, "FIRST_PAUSE_S", 0.01)
     front, orders, clock = Front(Home(FrontTiming())), OrdersFile(tmp_path / "orders.json"), [0]
     orders.write(Orders(pools=(POOL,)))
-    cores = Mock(front=front, preparing=Counter())
-    cores.follow = lambda orders, specs: front.table.follow(orders.pools, specs, clock[0])
-    cores.is_outdated = lambda spec: front.is_outdated(spec, clock[0])
+    coordinators = Mock(front=front, preparing=Counter())
+    coordinators.follow = lambda orders, specs: front.table.follow(orders.pools, specs, clock[0])
+    coordinators.is_outdated = lambda spec: front.is_outdated(spec, clock[0])
     facts = ModelFacts(["main"], "weights=w", "", 64, frozenset(), [], [], None, {}, {})
     preprocessor = Mock(loaded=AsyncMock(return_value=facts))
 
     async def run() -> None:
-        running = asyncio.create_task(registry.Models(orders, lambda _: preprocessor, cores, Mock()).run())
+        running = asyncio.create_task(
+            registry.Models(orders, lambda _: preprocessor, coordinators, Mock()).run()
+        )
         for fingerprint in BEFORE, AFTER:
             while not any(x.usable and x.spec.fingerprint == fingerprint for x in front.table.linked):
                 await asyncio.sleep(0.01)

@@ -1,4 +1,4 @@
-"""A front keeps its usage until a disk has it, and a core says so only then (P201, P204)."""
+"""A front keeps its usage until a disk has it, and a coordinator says so only then (P201, P204)."""
 
 import asyncio
 from contextlib import closing
@@ -43,7 +43,7 @@ def test_reports_outlast_an_outage_in_which_only_one_at_a_time_asks_again():
 
 
 def test_a_request_is_called_over_only_once_none_of_its_counts_can_be_sent_again():
-    """A core adds it to its sums then. Counts that another core got later would count twice."""
+    """A coordinator adds it to its sums then. Counts that another coordinator got later would count twice."""
 
     async def story() -> None:
         is_answered, steps = asyncio.Event(), []
@@ -64,7 +64,7 @@ def test_a_request_is_called_over_only_once_none_of_its_counts_can_be_sent_again
     asyncio.run(story())
 
 
-def test_a_front_that_must_exit_says_what_no_core_has_saved():
+def test_a_front_that_must_exit_says_what_no_coordinator_has_saved():
     async def story() -> None:
         outbox = Outbox(lambda *_: asyncio.Event().wait(), print)
         outbox.put(report := report_of("lost"), Bill(report.label))
@@ -76,12 +76,14 @@ def test_a_front_that_must_exit_says_what_no_core_has_saved():
     assert "1 request, with 10 prompt tokens and 7 output tokens" in said[0]["notice"]
 
 
-def test_a_core_that_cannot_write_confirms_nothing_and_says_what_it_loses(tmp_path):
+def test_a_coordinator_that_cannot_write_confirms_nothing_and_says_what_it_loses(tmp_path):
     async def story() -> None:
-        running = asyncio.create_task((core := accounts_in(tmp_path / "no such disk" / "accounts")).run())
+        running = asyncio.create_task(
+            (coordinator := accounts_in(tmp_path / "no such disk" / "accounts")).run()
+        )
         with pytest.raises(ApiError):
-            await core.on_report(report_of("lost"), ACME)
-        await core.finish()
+            await coordinator.on_report(report_of("lost"), ACME)
+        await coordinator.finish()
         running.cancel()
 
     with capture_logs() as said:
@@ -92,7 +94,7 @@ def test_a_core_that_cannot_write_confirms_nothing_and_says_what_it_loses(tmp_pa
 
 @pytest.mark.long
 @pytest.mark.parametrize("folder", ["accounts", "no such disk/accounts"])
-def test_a_core_gets_its_book_to_another_gateway_with_neither_its_agent_nor_its_disk(tmp_path, folder):
+def test_a_coordinator_gets_its_book_to_another_gateway_with_neither_its_agent_nor_its_disk(tmp_path, folder):
     async def story(other: Database) -> None:
         async def tell(address: str, books: Books) -> Books:
             if address != "sound":
@@ -100,14 +102,14 @@ def test_a_core_gets_its_book_to_another_gateway_with_neither_its_agent_nor_its_
             other.merge(books.pages)
             return Books(other.versions())
 
-        core = accounts_in(tmp_path / folder)
-        courier = Courier(core.book, lambda: ["own", "dead", "dead", "dead", "sound"], tell)
-        running = asyncio.gather(core.run(), courier.run())
-        await asyncio.gather(core.on_report(report_of("kept"), ACME), return_exceptions=True)
+        coordinator = accounts_in(tmp_path / folder)
+        courier = Courier(coordinator.book, lambda: ["own", "dead", "dead", "dead", "sound"], tell)
+        running = asyncio.gather(coordinator.run(), courier.run())
+        await asyncio.gather(coordinator.on_report(report_of("kept"), ACME), return_exceptions=True)
         async with asyncio.timeout(120):
             while not other.versions():  # noqa: ASYNC110
                 await asyncio.sleep(0.1)
-        assert await core.book.saved()
+        assert await coordinator.book.saved()
         running.cancel()
 
     with closing(Database(tmp_path / "other")) as other:

@@ -11,7 +11,7 @@ from relay.backend.interface import Sampling
 from relay.control.orders import Orders, OrdersFile, PoolOrder
 from relay.front.body.addressee import Addressee
 from relay.front.models.registry import Models
-from relay.front.streams.core_table import Home, Spec
+from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import Front
 from relay.front.streams.errands import HeldStream
 from relay.gateway.protocol.messages import Standing
@@ -59,12 +59,14 @@ def test_a_retiring_pool_is_kept_for_a_stream_that_will_outgrow_the_next(
     room_slots: int, old_slots: tuple[int, ...], is_kept: bool
 ) -> None:
     front, specs = Front(Home(FrontTiming())), {each: Spec("weights=a", 2**31) for each in ("old", "new")}
-    old, new = (PoolOrder(each, each, ("main",), ("core",), 2) for each in specs)
+    old, new = (PoolOrder(each, each, ("main",), ("coordinator",), 2) for each in specs)
     front.table.follow([old], specs, 0)
     front.table.follow([replace(old, names=()), new], specs, 0)
     front.tick(0)
     for pool, slots in ("old", old_slots), ("new", (32,)):
-        front.receive(front.table.cells[pool].cores["core"], [Standing("weights=a", cache_slots=slots)], 0)
+        front.receive(
+            front.table.cells[pool].coordinators["coordinator"], [Standing("weights=a", cache_slots=slots)], 0
+        )
     job = Job("tenant", (1, 2), room_slots - 2, Sampling(0))
 
     front.open(stream := HeldStream((), job, [], since_s=0, spec=specs["old"], room_slots=room_slots), 0)

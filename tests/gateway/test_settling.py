@@ -60,21 +60,21 @@ def test_a_stream_is_kept_alive_while_its_usage_is_saved():
 
 
 @pytest.mark.long
-def test_no_reply_waits_long_for_a_core_that_has_gone():
+def test_no_reply_waits_long_for_a_coordinator_that_has_gone():
     outbox, report = Outbox(lambda *_: asyncio.Event().wait(), print), report_of("waiting")
 
     assert not asyncio.run(asyncio.wait_for(outbox.settle(report, Bill(report.label)), 40 * SETTLE_S))
 
 
-def test_a_core_is_told_a_requests_counts_once_for_all_its_choices():
+def test_a_coordinator_is_told_a_requests_counts_once_for_all_its_choices():
     cells, line = PaperCells([1], fronts=1), report_of("").line
     ((front, spec),) = cells.fronts.items()
     bill, counts = Bill(Label()), iter([line])
     for choice in range(3):
         item = Item(bill, lambda: next(counts), choice)
         front.open(stream := HeldStream((), conversation(0, 9), [], item, since_s=0, spec=spec), 0)
-        front.receive(stream.core, [Accepted(stream.ticket, 0)], 0)
+        front.receive(stream.coordinator, [Accepted(stream.ticket, 0)], 0)
 
     effects = front.tick(cells.now_s + front.home.timing.tell_s)
 
-    assert effects == [Send(stream.core, Told(stream.ticket, line))]
+    assert effects == [Send(stream.coordinator, Told(stream.ticket, line))]

@@ -82,11 +82,13 @@ class Arbiter:
         self.tell("asking", at_s, ended(claim, 0))
         return None
 
-    def allows(self, claim: Use, at_s: float, core: str = "asking", held: tuple[Use, ...] = ()) -> bool:
-        return self.limiter.hear(Call(core, list(held), True, [claim]), at_s).denials == [None]
+    def allows(
+        self, claim: Use, at_s: float, coordinator: str = "asking", held: tuple[Use, ...] = ()
+    ) -> bool:
+        return self.limiter.hear(Call(coordinator, list(held), True, [claim]), at_s).denials == [None]
 
-    def tell(self, core: str, at_s: float, *uses: Use) -> None:
-        self.limiter.hear(Call(core, list(uses), True), at_s)
+    def tell(self, coordinator: str, at_s: float, *uses: Use) -> None:
+        self.limiter.hear(Call(coordinator, list(uses), True), at_s)
 
     async def __call__(self, call: Call) -> Ruling:
         if not self.is_reachable:
@@ -102,13 +104,13 @@ def ended(claim: Use, output: int) -> Use:
     return replace(running(claim, output), reserved_tokens=None)
 
 
-def test_a_greedy_tenant_gets_its_tokens_a_minute_through_three_cores_and_little_more():
+def test_a_greedy_tenant_gets_its_tokens_a_minute_through_three_coordinators_and_little_more():
     arbiter, rng, by_second = Arbiter(tokens_per_minute=60_000), Random(0), Counter()
     for tick in range(6000):
-        claim, core = arbiter.new(rng.randrange(2000)), f"core {tick % 3}"
-        if arbiter.allows(claim, tick / 20, core):
+        claim, coordinator = arbiter.new(rng.randrange(2000)), f"coordinator {tick % 3}"
+        if arbiter.allows(claim, tick / 20, coordinator):
             by_second[tick // 20] += claim.prompt_tokens
-            arbiter.tell(core, tick / 20, ended(claim, 0))
+            arbiter.tell(coordinator, tick / 20, ended(claim, 0))
 
     minutes = [sum(by_second[start + second] for second in range(60)) for start in range(240)]
     assert min(minutes) > 0.95 * 60_000 and max(minutes) < 1.2 * 60_000
@@ -197,16 +199,16 @@ def test_a_resume_that_never_comes_back_loses_its_turn():
 def test_a_prompt_that_was_refunded_does_not_hide_a_later_one():
     arbiter = Arbiter(tokens_per_minute=600)
     queued = arbiter.new(590)
-    assert arbiter.allows(queued, 0, "core")
+    assert arbiter.allows(queued, 0, "coordinator")
     for at_s in range(20):
-        arbiter.tell("core", at_s, queued)
-    arbiter.tell("core", 20, replace(queued, reserved_tokens=None))
+        arbiter.tell("coordinator", at_s, queued)
+    arbiter.tell("coordinator", 20, replace(queued, reserved_tokens=None))
     assert not arbiter.refusal(arbiter.new(590), 21)
 
     assert arbiter.refusal(arbiter.new(590), 75) and not arbiter.refusal(arbiter.new(590), 81)
 
 
-def test_a_new_arbiter_learns_what_is_open_and_forgets_a_core_that_is_lost():
+def test_a_new_arbiter_learns_what_is_open_and_forgets_a_coordinator_that_is_lost():
     arbiter = Arbiter(max_streams=2)
     arbiter.tell("lost", 0, running(arbiter.new(), 1), running(arbiter.new(), 1))
 
@@ -217,26 +219,26 @@ def test_a_new_arbiter_learns_what_is_open_and_forgets_a_core_that_is_lost():
 def test_a_changed_limit_holds_beside_an_older_stream(before, after, is_allowed):
     arbiter = Arbiter(tokens_per_minute=before)
     older = arbiter.new()
-    assert arbiter.allows(older, 0, "core")
+    assert arbiter.allows(older, 0, "coordinator")
 
     arbiter.tenant = Tenant("acme", tokens_per_minute=after)
     newer = arbiter.new(500)
     assert arbiter.allows(newer, 1)
     arbiter.tell("asking", 1, ended(newer, 0))
-    arbiter.tell("core", 1.9, running(older, 5))
+    arbiter.tell("coordinator", 1.9, running(older, 5))
 
     assert arbiter.allows(arbiter.new(), 2) == is_allowed
 
 
-def test_a_requests_choices_count_once_though_they_come_by_two_cores():
+def test_a_requests_choices_count_once_though_they_come_by_two_coordinators():
     arbiter = Arbiter(max_streams=3, tokens_per_minute=600)
     first = arbiter.new(141, reserved=5, choices=2)
     choices = {"one": first, "other": replace(first, choice=1)}
 
-    assert all(arbiter.allows(choice, 0, core) for core, choice in choices.items())
+    assert all(arbiter.allows(choice, 0, coordinator) for coordinator, choice in choices.items())
     for second in range(1, 6):
-        for core, choice in choices.items():
-            arbiter.tell(core, second, running(choice, 1))
+        for coordinator, choice in choices.items():
+            arbiter.tell(coordinator, second, running(choice, 1))
 
     assert not arbiter.allows(arbiter.new(), 5) and arbiter.allows(arbiter.new(), 5.11)
 
@@ -254,7 +256,7 @@ def test_a_carried_stream_counts_once_and_is_charged_once(gap_s):
     assert not arbiter.allows(arbiter.new(), 39) and arbiter.allows(arbiter.new(), 41)
 
 
-def test_a_stream_that_two_cores_have_takes_one_place():
+def test_a_stream_that_two_coordinators_have_takes_one_place():
     arbiter = Arbiter(max_streams=2)
     stream = arbiter.new()
     assert arbiter.allows(stream, 0, "paused") and arbiter.allows(stream, 1, "next")
@@ -265,25 +267,25 @@ def test_a_stream_that_two_cores_have_takes_one_place():
 def test_a_resume_is_not_refused_for_the_debt_of_its_own_check():
     arbiter = Arbiter(max_streams=1, tokens_per_minute=600)
     resume = arbiter.resume(5000)
-    assert arbiter.allows(resume, 0, "core")
+    assert arbiter.allows(resume, 0, "coordinator")
     for second in range(60):
-        arbiter.tell("core", second, running(resume, second))
-    arbiter.tell("core", 60, ended(resume, 60))
+        arbiter.tell("coordinator", second, running(resume, second))
+    arbiter.tell("coordinator", 60, ended(resume, 60))
 
     assert not arbiter.allows(arbiter.new(), 61) and arbiter.allows(resume, 61)
 
 
 def test_a_stream_whose_end_was_told_to_another_arbiter_gives_up_its_place():
     arbiter = Arbiter(max_streams=1)
-    assert arbiter.allows(arbiter.new(), 0, "core")
+    assert arbiter.allows(arbiter.new(), 0, "coordinator")
 
-    arbiter.tell("core", 0.5)
+    arbiter.tell("coordinator", 0.5)
 
     assert arbiter.allows(arbiter.new(), 0.5)
 
 
 @pytest.mark.parametrize("wakes_s", [None, 0.5, FORGET_S + 1])
-def test_a_carried_stream_holds_its_place_until_it_ends_at_its_latest_core(wakes_s):
+def test_a_carried_stream_holds_its_place_until_it_ends_at_its_latest_coordinator(wakes_s):
     claim, at_s = (arbiter := Arbiter(max_streams=1)).new(), wakes_s or 0.5
     carried = replace(claim, ticket=1)
     arbiter.tell("first", 0, running(claim, 1))
@@ -307,7 +309,7 @@ async def starts(limits: Limits, held: ExitStack, prompt: int = 1) -> bool:
     return True
 
 
-def with_a_core(arbiter: Arbiter, story):
+def with_a_coordinator(arbiter: Arbiter, story):
     async def run():
         limits = Limits(arbiter, arbiter.look_up, lambda: arbiter.name)
         calling = asyncio.create_task(limits.run())
@@ -319,22 +321,22 @@ def with_a_core(arbiter: Arbiter, story):
     return asyncio.run(run())
 
 
-def test_a_core_that_cannot_reach_the_arbiter_holds_the_limit_alone():
+def test_a_coordinator_that_cannot_reach_the_arbiter_holds_the_limit_alone():
     async def story(limits: Limits, held: ExitStack) -> list[bool]:
         first, arbiter.is_reachable = await starts(limits, held), False
         return [first, await starts(limits, held), await starts(limits, held)]
 
     arbiter = Arbiter(max_streams=2)
-    assert with_a_core(arbiter, story) == [True, True, False]
+    assert with_a_coordinator(arbiter, story) == [True, True, False]
 
 
-def test_a_core_that_cannot_reach_the_arbiter_admits_only_what_fits():
+def test_a_coordinator_that_cannot_reach_the_arbiter_admits_only_what_fits():
     async def story(limits: Limits, held: ExitStack) -> list[bool]:
         first, arbiter.is_reachable = await starts(limits, held, 50), False
         return [first, *[await starts(limits, held, prompt) for prompt in (5000, 590, 20)]]
 
     arbiter = Arbiter(tokens_per_minute=600)
-    assert with_a_core(arbiter, story) == [True, False, False, True]
+    assert with_a_coordinator(arbiter, story) == [True, False, False, True]
 
 
 def test_a_slow_arbiter_is_waited_for():
@@ -346,10 +348,10 @@ def test_a_slow_arbiter_is_waited_for():
 
     arbiter = Slow(max_streams=1)
     assert arbiter.allows(arbiter.new(), 0, "other")
-    assert not with_a_core(arbiter, starts) and arbiter.slack_s > 1.5
+    assert not with_a_coordinator(arbiter, starts) and arbiter.slack_s > 1.5
 
 
-def test_a_core_whose_calls_are_slow_is_not_forgotten_between_them():
+def test_a_coordinator_whose_calls_are_slow_is_not_forgotten_between_them():
     arbiter = Arbiter(max_streams=1)
     arbiter.limiter.hear(Call("slow", [running(arbiter.new(), 1)], True, slack_s=3), 0)
 
@@ -357,10 +359,10 @@ def test_a_core_whose_calls_are_slow_is_not_forgotten_between_them():
 
 
 @pytest.mark.parametrize("ticks_first", [False, True])
-def test_an_arbiter_that_has_stalled_does_not_take_that_for_the_cores_silence(ticks_first):
+def test_an_arbiter_that_has_stalled_does_not_take_that_for_the_coordinators_silence(ticks_first):
     arbiter = Arbiter(max_streams=1)
     arbiter.limiter.tick(-TICK_S)
-    arbiter.tell("core", 0, running(arbiter.new(), 1))
+    arbiter.tell("coordinator", 0, running(arbiter.new(), 1))
     if ticks_first:
         arbiter.limiter.tick(5)
     assert not arbiter.allows(arbiter.new(), 5)
@@ -370,7 +372,7 @@ def test_an_arbiter_that_has_stalled_does_not_take_that_for_the_cores_silence(ti
     assert arbiter.allows(arbiter.new(), 5 + FORGET_S)
 
 
-def test_a_new_arbiter_rules_only_once_other_cores_have_had_time_to_tell_it_their_streams():
+def test_a_new_arbiter_rules_only_once_other_coordinators_have_had_time_to_tell_it_their_streams():
     async def story(limits: Limits, held: ExitStack) -> bool:
         await asyncio.sleep(0)
         arbiter.name = "second"
@@ -378,7 +380,7 @@ def test_a_new_arbiter_rules_only_once_other_cores_have_had_time_to_tell_it_thei
         return await starts(limits, held)
 
     arbiter = Arbiter(max_streams=1)
-    assert not with_a_core(arbiter, story)
+    assert not with_a_coordinator(arbiter, story)
 
 
 def test_a_request_that_waited_for_a_lost_arbiter_goes_to_its_successor():
@@ -392,7 +394,7 @@ def test_a_request_that_waited_for_a_lost_arbiter_goes_to_its_successor():
 
     arbiter = Lost(max_streams=2)
     assert arbiter.allows(arbiter.new(), 0, "other")
-    assert with_a_core(arbiter, story) == [True, False]
+    assert with_a_coordinator(arbiter, story) == [True, False]
 
 
 def test_the_arbiter_hears_of_a_hang_up_without_waiting_for_a_timer():
@@ -404,7 +406,7 @@ def test_the_arbiter_hears_of_a_hang_up_without_waiting_for_a_timer():
         return arbiter.allows(arbiter.new(), 0)
 
     arbiter = Arbiter(max_streams=1)
-    assert with_a_core(arbiter, story)
+    assert with_a_coordinator(arbiter, story)
 
 
 def test_a_request_that_outruns_the_news_of_a_hang_up_is_not_refused():
@@ -417,7 +419,7 @@ def test_a_request_that_outruns_the_news_of_a_hang_up_is_not_refused():
     arbiter = Late(max_streams=1)
     left = arbiter.new()
     assert arbiter.allows(left, 0, "far")
-    assert with_a_core(arbiter, starts)
+    assert with_a_coordinator(arbiter, starts)
 
 
 @pytest.mark.parametrize("tokens_per_s", [10, 20, 50])
@@ -429,11 +431,11 @@ def test_long_answers_that_start_together_keep_to_the_limit(tokens_per_s):
             hold.record.tokens += [1] * tokens_per_s
             hold.is_open = len(hold.record.tokens) < 4000
         by_second.append(len(holds) * tokens_per_s)
-        arbiter.tell("core", at_s, *(hold.take_use() for hold in holds))
+        arbiter.tell("coordinator", at_s, *(hold.take_use() for hold in holds))
         holds = [hold for hold in holds if hold.is_open]
-        while arbiter.limiter.hear(Call("core", [], False, [(new := Hold(start)).claim]), at_s).denials == [
-            None
-        ]:
+        while arbiter.limiter.hear(
+            Call("coordinator", [], False, [(new := Hold(start)).claim]), at_s
+        ).denials == [None]:
             new.on_told()
             new.record = Record(start.job, [], 0, 0)
             holds.append(new)
@@ -445,23 +447,28 @@ def test_long_answers_that_start_together_keep_to_the_limit(tokens_per_s):
 def sent_by_second(
     tokens_per_s: int, length: int, prompt: int = 1, every_s: float = 0, seconds: int = 300
 ) -> tuple[Counter[int], float]:
-    """To a tenant with 60,000 a minute, through three cores. Also the longest that a ready token waited."""
+    """To a tenant with 60,000 a minute, through three coordinators.
+
+    Also the longest that a ready token waited.
+    """
     arbiter, by_second, waits = Arbiter(tokens_per_minute=60_000), Counter[int](), Counter[Hold]()
     start = Start(1, (), Job("acme", (1,) * prompt, 100_000, Sampling(1)), (), Label())
-    cores, longest_s = {name: list[Hold]() for name in "abc"}, 0.0
+    coordinators, longest_s = {name: list[Hold]() for name in "abc"}, 0.0
     for tick in range(6 * seconds):
-        at_s, holds = tick / 6, cores[core := "abc"[tick % 3]]
-        for hold in (hold for each in cores.values() for hold in each if hold.is_open):
+        at_s, holds = tick / 6, coordinators[coordinator := "abc"[tick % 3]]
+        for hold in (hold for each in coordinators.values() for hold in each if hold.is_open):
             before, made = hold.pace.sent, hold.record.tokens
             made += [1] * (min(len(made) + tokens_per_s // 6, before + 512, length) - len(made))
             sent = hold.pace.let_through(len(made), at_s)
             by_second[int(at_s)] += sent - before
             hold.is_open, waits[hold] = sent < length, (waits[hold] + 1) * (sent == before)
             longest_s = max(longest_s, (waits[hold] + (sent < len(made))) / 6)
-        ruling = arbiter.limiter.hear(Call(core, [hold.take_use() for hold in holds], True), at_s)
+        ruling = arbiter.limiter.hear(Call(coordinator, [hold.take_use() for hold in holds], True), at_s)
         holds[:] = [hold for hold in holds if hold.is_open]
         for _ in range(at_s % every_s == 0 if every_s else 100):
-            ruling = arbiter.limiter.hear(Call(core, [], False, [(new := Hold(start, 60_000)).claim]), at_s)
+            ruling = arbiter.limiter.hear(
+                Call(coordinator, [], False, [(new := Hold(start, 60_000)).claim]), at_s
+            )
             if ruling.denials != [None]:
                 break
             new.on_told()
@@ -540,7 +547,7 @@ def test_a_slowed_stream_is_charged_as_it_is_sent_however_far_its_ring_has_run_a
 
 
 def worst_minute(monkeypatch, change: Callable[[Arbiter, float], None], tokens_per_s: int = 3000) -> int:
-    """Of one long stream, through a core. Its tenant begins with 60,000 a minute."""
+    """Of one long stream, through a coordinator. Its tenant begins with 60,000 a minute."""
 
     class Timed(Arbiter):
         async def __call__(self, call: Call) -> Ruling:
@@ -596,7 +603,7 @@ def test_a_first_limit_counts_the_streams_that_are_open():
         return [await starts(limits, held), await starts(limits, held)]
 
     arbiter = Arbiter()
-    assert with_a_core(arbiter, story) == [True, False]
+    assert with_a_coordinator(arbiter, story) == [True, False]
 
 
 def test_a_debt_outlives_a_change_of_arbiter():
@@ -608,22 +615,22 @@ def test_a_debt_outlives_a_change_of_arbiter():
         return await starts(limits, held)
 
     arbiter = Arbiter(tokens_per_minute=600)
-    assert not with_a_core(arbiter, story)
+    assert not with_a_coordinator(arbiter, story)
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_a_tenant_is_refused_just_when_it_has_its_streams_however_they_move_between_cores(seed):
+def test_a_tenant_is_refused_just_when_it_has_its_streams_however_they_move_between_coordinators(seed):
     arbiter, rng = Arbiter(max_streams=5), Random(seed)
-    cores: dict[str, list[Use]] = {name: [] for name in "abc"}
+    coordinators: dict[str, list[Use]] = {name: [] for name in "abc"}
     for tick in range(300):
-        at_s, (name, held) = tick / 2, rng.choice(list(cores.items()))
+        at_s, (name, held) = tick / 2, rng.choice(list(coordinators.items()))
         if (chance := rng.random()) < 0.5:
-            claim, has_room = arbiter.new(), len({use for each in cores.values() for use in each}) < 5
+            claim, has_room = arbiter.new(), len({use for each in coordinators.values() for use in each}) < 5
             assert arbiter.allows(claim, at_s, name, tuple(held)) == has_room
             held += [running(claim, 1)] * has_room
-        elif held and chance < 0.65:  # It is carried, and its old core has yet to notice.
-            rng.choice(list(cores.values())).append(rng.choice(held))
+        elif held and chance < 0.65:  # It is carried, and its old coordinator has yet to notice.
+            rng.choice(list(coordinators.values())).append(rng.choice(held))
         elif held:
             del held[: rng.randrange(1, 4)]
-        for name, held in cores.items():
+        for name, held in coordinators.items():
             arbiter.tell(name, at_s, *held)

@@ -50,11 +50,13 @@ def other(tmp_path):
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(10))
-def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_total_falls(seed, tmp_path):
+def test_reports_that_go_to_any_coordinators_any_number_of_times_count_once_and_no_total_falls(
+    seed, tmp_path
+):
     async def story() -> None:
         rng, folders = Random(seed), [tmp_path / name for name in "abc"]
-        copies, cores = list(map(Database, folders)), [accounts_in(folder) for folder in folders]
-        running = [asyncio.create_task(core.run()) for core in cores]
+        copies, coordinators = list(map(Database, folders)), [accounts_in(folder) for folder in folders]
+        running = [asyncio.create_task(coordinator.run()) for coordinator in coordinators]
         sent, seen = Counts(), [Counts()] * 3
         for number in range(60):
             label, at, sends = Label(f"request {number}"), rng.randrange(3), 0
@@ -64,11 +66,11 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
                 for _ in range(1 + (rng.random() < 0.1)):  # Its answer was lost.
                     at, sends = rng.randrange(3) if rng.random() < 0.15 else at, sends + 1
                     told = (None, COMPLETE) if tokens is None else (line, None)
-                    await save(cores[at], Report(0, (), "", label, *told, sends))
+                    await save(coordinators[at], Report(0, (), "", label, *told, sends))
                 if rng.random() < 0.05:  # It crashes.
                     running[at].cancel()
-                    cores[at] = accounts_in(folders[at])
-                    running[at] = asyncio.create_task(cores[at].run())
+                    coordinators[at] = accounts_in(folders[at])
+                    running[at] = asyncio.create_task(coordinators[at].run())
                 copy_some(*rng.sample(copies, 2))
                 most, before, seen = (
                     sent.plus(Counts(1, 10, 4, line.output_tokens)),
@@ -80,7 +82,7 @@ def test_reports_that_go_to_any_cores_any_number_of_times_count_once_and_no_tota
                     for last, now in zip(before, seen, strict=True)
                 )
             sent = most
-        await asyncio.gather(*(core.finish() for core in cores))
+        await asyncio.gather(*(coordinator.finish() for coordinator in coordinators))
         for source, target in zip(copies * 2, (copies * 2)[1:], strict=False):
             copy_some(source, target)
 
@@ -145,15 +147,15 @@ def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_on
     monkeypatch.setattr("relay.accounts.book.PATIENCE_S", 600)  # A busy machine is no stalled disk.
     monkeypatch.setattr(Book, "saved", partialmethod(Book.saved, 600))
 
-    async def tell(core: Accounts, tenant: str, key: str | None = None):
-        await core.on_report(report_of(tenant), Caller(tenant, key, "toy", ""))
+    async def tell(coordinator: Accounts, tenant: str, key: str | None = None):
+        await coordinator.on_report(report_of(tenant), Caller(tenant, key, "toy", ""))
 
     async def story() -> None:
-        crowded, quiet = cores = [accounts_in(tmp_path / name) for name in ("one", "other")]
-        running = [asyncio.create_task(core.run()) for core in cores]
+        crowded, quiet = coordinators = [accounts_in(tmp_path / name) for name in ("one", "other")]
+        running = [asyncio.create_task(coordinator.run()) for coordinator in coordinators]
         await asyncio.gather(*(tell(crowded, f"user {number}") for number in range(MAX_USERS_A_DAY + 50)))
         await asyncio.gather(tell(crowded, "acme", "key"), tell(crowded, "carried"), tell(quiet, "carried"))
-        await asyncio.gather(*(core.finish(deadline_s=float("inf")) for core in cores))
+        await asyncio.gather(*(coordinator.finish(deadline_s=float("inf")) for coordinator in coordinators))
         for task in running:
             task.cancel()
 

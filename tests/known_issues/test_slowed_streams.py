@@ -12,7 +12,7 @@ from tools.simulator.models import tiny_checkpoint
 
 @pytest.mark.long
 @known_issue("H1091")
-def test_a_slowed_stream_that_has_been_computed_outlives_its_core_and_its_ring(monkeypatch):
+def test_a_slowed_stream_that_has_been_computed_outlives_its_coordinator_and_its_ring(monkeypatch):
     monkeypatch.setattr(nodes._Unmetered, "let_through", lambda _, tokens: min(tokens, int(sim.clock.now_s)))
     sim = Simulation(
         stages=1,
@@ -24,10 +24,10 @@ def test_a_slowed_stream_that_has_been_computed_outlives_its_core_and_its_ring(m
     )
     stream = sim.submit_job(Job("a", (1, 2, 3), 100, Sampling(1)), 0, retries=False)
     sim.run_for(20)
-    (core,) = (name for name, each in sim.gateways.items() if each._readers)
+    (coordinator,) = (name for name, each in sim.gateways.items() if each._readers)
 
     sim.crash(sim.stage(0))
-    sim.crash(core)
+    sim.crash(coordinator)
     sim.finish()
 
     assert not stream.failures

@@ -56,8 +56,8 @@ def first_token_beside_floods_s(tenants: int, paused_share: float) -> float:
     return max(map(wait_s, quiet))
 
 
-def gap_at_other_fronts_s(paused_share: float, *, loses_a_core: bool = True) -> float:
-    """Every front survives, but one of them has its streams on the core that loses power."""
+def gap_at_other_fronts_s(paused_share: float, *, loses_a_coordinator: bool = True) -> float:
+    """Every front survives, but one of them has its streams on the coordinator that loses power."""
     sim = cluster(40e-6, gateway_count=3, front_count=3, poison=False)
     for number in range(30):
         sim.submit_job(job(sim.rng, f"t{number}", 20, 40), number / 100)
@@ -65,7 +65,7 @@ def gap_at_other_fronts_s(paused_share: float, *, loses_a_core: bool = True) -> 
     keep_pausing(sim, paused_share, for_s=8, names=[*sim.gateways, *sim.fronts])
     sim.run_for(1)
 
-    if loses_a_core:
+    if loses_a_coordinator:
         sim.crash(sim.etcd.planner.name, power_loss=True)
     sim.finish()
 

@@ -12,6 +12,6 @@ def test_a_first_token_comes_within_two_seconds(tenants, paused_share):
     assert first_token_beside_floods_s(tenants, paused_share) <= 2
 
 
-@pytest.mark.parametrize(("loses_a_core", "paused_share"), [(True, 0), (False, 0.7)])
-def test_no_stream_of_a_surviving_front_waits_two_seconds(loses_a_core, paused_share):
-    assert gap_at_other_fronts_s(paused_share, loses_a_core=loses_a_core) <= 2
+@pytest.mark.parametrize(("loses_a_coordinator", "paused_share"), [(True, 0), (False, 0.7)])
+def test_no_stream_of_a_surviving_front_waits_two_seconds(loses_a_coordinator, paused_share):
+    assert gap_at_other_fronts_s(paused_share, loses_a_coordinator=loses_a_coordinator) <= 2

@@ -1,4 +1,6 @@
-"""A stream that a front carries to another core keeps what it was admitted with: its room and its place."""
+"""A stream that a front carries to another coordinator keeps what it was admitted with: its room and its
+place.
+"""
 
 import pytest
 from msgspec.structs import replace
@@ -17,7 +19,7 @@ from tools.simulator.models import tiny_checkpoint
 
 pytestmark = pytest.mark.long
 
-CORE = "gateway-0"
+COORDINATOR = "gateway-0"
 LARGE, SMALL = 600, 520  # Pages.
 CONTEXT = 2 * LARGE * PAGE_SLOTS
 
@@ -52,7 +54,7 @@ def restart_to_load_for(sim: Simulation, seconds: float) -> None:
     sim.workers[name].engine.task = Activity(0, is_loading=True)
 
 
-def test_a_stream_with_no_token_yet_is_not_cut_short_at_a_core_that_knows_only_the_shrunken_cache():
+def test_a_stream_with_no_token_yet_is_not_cut_short_at_a_coordinator_that_knows_only_the_shrunken_cache():
     sim = cluster(layer_row_us=500)
     stream = sim.submit_job(job(SMALL * PAGE_SLOTS - 20, 100), retries=False)
     sim.run_until(lambda: stream.accepted_s)
@@ -60,27 +62,27 @@ def test_a_stream_with_no_token_yet_is_not_cut_short_at_a_core_that_knows_only_t
     sim.run_until(lambda: sim.plans[0].capacity_pages == SMALL)
     assert not stream.tokens
 
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     sim.finish(limit_s=200)
 
     assert (len(stream.tokens), reasons(stream)) == (20, [Reason.CACHE_TOO_SMALL])
 
 
-def test_a_stream_that_began_after_the_cache_shrank_ends_with_length_though_its_core_is_lost():
+def test_a_stream_that_began_after_the_cache_shrank_ends_with_length_though_its_coordinator_is_lost():
     sim = cluster(layer_row_us=10)
     sim.crash(sim.stage(1))
     sim.run_for(10)
     stream = sim.submit_job(job(SMALL * PAGE_SLOTS - 60, 100), retries=False)
     sim.run_until(lambda: stream.tokens)
 
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     sim.finish(limit_s=100)
 
     assert stream.is_out_of_room and not stream.failures
     assert stream.tokens == sim.unsplit(replace(stream.job, max_tokens=60))
 
 
-def test_accepted_streams_are_not_refused_by_a_core_at_which_their_tenant_has_a_backlog():
+def test_accepted_streams_are_not_refused_by_a_coordinator_at_which_their_tenant_has_a_backlog():
     sim = cluster(layer_row_us=3000, max_queue_s=120, stall_s=10)
     other = sim.gateways["gateway-1"]
     carried = [sim.submit_job(job(300, 2, text), retries=False) for text in range(25)]
@@ -89,18 +91,18 @@ def test_accepted_streams_are_not_refused_by_a_core_at_which_their_tenant_has_a_
     sim.run_for(35)
     assert all(each.accepted_s for each in carried) and sum(not each.tokens for each in carried) > 5
 
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     sim.run_until(lambda: all(each.ended() for each in carried), limit_s=200)
 
     assert [each.failures for each in carried if each.failures] == []
 
 
-def test_the_time_that_a_stream_was_queued_at_a_lost_core_counts_towards_the_bound():
+def test_the_time_that_a_stream_was_queued_at_a_lost_coordinator_counts_towards_the_bound():
     sim = cluster(layer_row_us=3000, max_queue_s=40)
     streams = [sim.submit_job(job(300, 2, text), retries=False) for text in range(80)]
     sim.run_for(30)
 
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     sim.finish(limit_s=200)
 
     waits_s = [at_s - each.sent_s for each in streams for at_s, _ in each.failures]
@@ -108,21 +110,21 @@ def test_the_time_that_a_stream_was_queued_at_a_lost_core_counts_towards_the_bou
     assert 39 < min(waits_s) <= max(waits_s) < 45
 
 
-def test_a_stream_whose_core_is_lost_still_waits_for_a_replacement_that_is_loading():
+def test_a_stream_whose_coordinator_is_lost_still_waits_for_a_replacement_that_is_loading():
     sim = Simulation(stages=2, spares=0, stall_s=10, gateway_count=2, front_count=1, poison=False)
     stream = sim.submit_job(job(20, 50), retries=False)
     sim.run_until(lambda: stream.tokens)
     restart_to_load_for(sim, 50)
     sim.run_for(20)
 
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     sim.finish(limit_s=100)
 
     assert (stream.tokens, stream.failures) == (sim.unsplit(stream.job), [])
 
 
 @pytest.mark.parametrize(("gateways", "returns"), [(1, False), (1, True), (2, False)])
-def test_the_time_that_a_stream_was_stalled_at_a_lost_core_counts_towards_its_limit(gateways, returns):
+def test_the_time_that_a_stream_was_stalled_at_a_lost_coordinator_counts_towards_its_limit(gateways, returns):
     sim = Simulation(stages=2, spares=0, stall_s=30, gateway_count=gateways, front_count=1, poison=False)
     stream = sim.submit_job(job(20, 50), retries=False)
     sim.run_until(lambda: stream.tokens)
@@ -130,16 +132,16 @@ def test_the_time_that_a_stream_was_stalled_at_a_lost_core_counts_towards_its_li
     sim.crash(sim.stage(0))
     sim.run_for(20)
 
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     if returns:
-        sim.restart(CORE)
+        sim.restart(COORDINATOR)
     sim.finish(limit_s=100)
 
     ((at_s, reason),) = stream.failures
     assert reason is Reason.STALLED and 30 <= at_s - stream.arrivals_s[-1] < 32
 
 
-def test_the_deadline_for_any_wait_does_not_start_afresh_at_the_next_core():
+def test_the_deadline_for_any_wait_does_not_start_afresh_at_the_next_coordinator():
     sim = Simulation(
         stages=2, spares=0, stall_s=10, max_queue_s=10, gateway_count=2, front_count=1, poison=False
     )
@@ -148,14 +150,14 @@ def test_the_deadline_for_any_wait_does_not_start_afresh_at_the_next_core():
     restart_to_load_for(sim, 1000)
     sim.run_for(200)
 
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     sim.finish()
 
     ((at_s, reason),) = stream.failures
     assert reason is Reason.STALLED and 300 <= at_s - stream.arrivals_s[-1] < 305
 
 
-def test_a_request_that_no_core_will_take_until_a_new_pool_is_up_has_its_200_in_time():
+def test_a_request_that_no_coordinator_will_take_until_a_new_pool_is_up_has_its_200_in_time():
     sim = Simulation(stages=2, spares=0, front_count=1, poison=False)
     sim.crash(name := sim.stage(1))
     sim.run_for(10)
@@ -197,8 +199,8 @@ def test_a_carried_stream_that_fits_no_ring_gets_a_busy_ring_its_larger_machine_
     (large := sim.node(sim.stage(1)).process).pause()
     sim.run_until(lambda: sim.plans[0].capacity_pages == SMALL, limit_s=5)
 
-    sim.crash(CORE)
-    sim.run_for(LEASE_S + 1)  # By then, nothing that the lost core had asked for counts.
+    sim.crash(COORDINATOR)
+    sim.run_for(LEASE_S + 1)  # By then, nothing that the lost coordinator had asked for counts.
     large.resume()
     sim.run_until(stream.ended, limit_s=100)
 

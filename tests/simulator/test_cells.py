@@ -10,7 +10,7 @@ from statistics import median
 import pytest
 from msgspec.structs import replace
 
-from relay.front.cores import Cells
+from relay.front.coordinators import Cells
 from relay.gateway.protocol.messages import Ask
 from relay.gateway.protocol.timing import FrontTiming
 from tests.simulator.cells import STRUCK, cluster, home_of, job_of, speed, strike

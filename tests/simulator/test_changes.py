@@ -1,4 +1,6 @@
-"""Models are replaced, added and removed among random faults, with the real cores, workers and front."""
+"""Models are replaced, added and removed among random faults, with the real coordinators,
+workers and front.
+"""
 
 import dataclasses
 from functools import partial

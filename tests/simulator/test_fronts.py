@@ -1,4 +1,6 @@
-"""Through a front that survives, the loss of a core, its machine or its city fails no request (P110)."""
+"""Through a front that survives, the loss of a coordinator, its machine or its city fails no
+request (P110).
+"""
 
 from collections.abc import Callable
 from itertools import pairwise
@@ -18,7 +20,7 @@ from tools.simulator.invariants import FINGERPRINT
 
 pytestmark = pytest.mark.long
 
-CORE = "gateway-0"  # In the front's own city, and so its first choice.
+COORDINATOR = "gateway-0"  # In the front's own city, and so its first choice.
 
 
 def cluster(**options) -> Simulation:
@@ -50,35 +52,35 @@ def assert_unharmed(sim: Simulation, streams: list[Stream], longest_gap_s: float
 
 
 FAULTS: dict[str, Callable[[Simulation], object]] = {
-    "killed": lambda sim: sim.crash(CORE),
-    "powered off": lambda sim: sim.crash(CORE, power_loss=True),
-    "paused": lambda sim: sim.gateways[CORE].process.pause(),
-    "cut off": lambda sim: sim.network.cut([(CORE, None), (None, CORE)]),
-    "cut from the rings": lambda sim: sim.network.cut([(name, CORE) for name in sim.workers]),
-    "deaf to the front": lambda sim: sim.network.cut([("front-0", CORE)]),
-    "draining": lambda sim: sim.drain(CORE),
+    "killed": lambda sim: sim.crash(COORDINATOR),
+    "powered off": lambda sim: sim.crash(COORDINATOR, power_loss=True),
+    "paused": lambda sim: sim.gateways[COORDINATOR].process.pause(),
+    "cut off": lambda sim: sim.network.cut([(COORDINATOR, None), (None, COORDINATOR)]),
+    "cut from the rings": lambda sim: sim.network.cut([(name, COORDINATOR) for name in sim.workers]),
+    "deaf to the front": lambda sim: sim.network.cut([("front-0", COORDINATOR)]),
+    "draining": lambda sim: sim.drain(COORDINATOR),
 }
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-def test_streams_go_on_through_another_core(fault):
+def test_streams_go_on_through_another_coordinator(fault):
     sim = cluster()
     assert_unharmed(sim, under_load(sim, FAULTS[fault]), 3)
 
 
-def test_streams_wait_for_the_only_core_to_come_back():
+def test_streams_wait_for_the_only_coordinator_to_come_back():
     def restart(sim: Simulation) -> None:
-        sim.crash(CORE)
+        sim.crash(COORDINATOR)
         sim.run_for(2)
-        sim.restart(CORE)
+        sim.restart(COORDINATOR)
 
     sim = cluster(gateway_count=1)
     assert_unharmed(sim, under_load(sim, restart), 2 + 1.5)
 
 
-def test_requests_outlast_the_cut_of_a_city_that_held_their_core_and_a_stage():
+def test_requests_outlast_the_cut_of_a_city_that_held_their_coordinator_and_a_stage():
     sim = cluster()
-    site, front = sim.gateways[CORE].process.site, "front-0"
+    site, front = sim.gateways[COORDINATOR].process.site, "front-0"
     there = {name for name in sim.names if sim.node(name).process.site == site} - {front}
     paths = [(a, b) for a in there for b in {*sim.names, sim.etcd.process.name} - there]
 
@@ -87,9 +89,9 @@ def test_requests_outlast_the_cut_of_a_city_that_held_their_core_and_a_stage():
     assert_unharmed(sim, streams, 15)
 
 
-def test_a_core_that_differs_from_most_says_so_and_starts_no_stream():
+def test_a_coordinator_that_differs_from_most_says_so_and_starts_no_stream():
     sim = cluster()
-    odd = sim.gateways[CORE]
+    odd = sim.gateways[COORDINATOR]
     odd.membership.member = replace(odd.membership.member, fingerprint=f"{FINGERPRINT} arithmetic=other")
     sim.start_gateway("gateway-3", sim.profile.sites[0])  # It compares itself when the members change.
     sim.run_for(2)
@@ -103,14 +105,14 @@ def test_a_core_that_differs_from_most_says_so_and_starts_no_stream():
     assert sim.gateways["gateway-1"].ready
 
 
-def test_no_stream_goes_on_through_a_core_of_another_fingerprint():
+def test_no_stream_goes_on_through_a_coordinator_of_another_fingerprint():
     sim = cluster(gateway_count=2, stall_s=LEASE_S + 4)
     other = sim.gateways["gateway-1"].membership
     other.member = replace(other.member, fingerprint=f"{other.member.fingerprint} arithmetic=other")
     stream = sim.submit_job(Job("a", (1, 2), 100, Sampling(0)), retries=False)
     sim.run_until(lambda: len(stream.tokens) > 5)
 
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     sim.run_until(lambda: sim.gateways["gateway-1"].ready)  # It is outvoted until the lease has lapsed.
     sim.run_for(3)
     assert not stream.ended()
@@ -120,9 +122,9 @@ def test_no_stream_goes_on_through_a_core_of_another_fingerprint():
     assert sim.gateways["gateway-1"].ready and not sim.fronts["front-0"].carried
 
 
-def test_long_after_the_last_core_has_gone_a_request_is_refused_at_once():
+def test_long_after_the_last_coordinator_has_gone_a_request_is_refused_at_once():
     sim = cluster(gateway_count=1)
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     early, late = (sim.submit_job(Job("a", (1,), 5, Sampling(0)), at_s, retries=False) for at_s in (1, 20))
 
     sim.finish()
@@ -144,7 +146,7 @@ def test_a_lost_fronts_streams_are_freed(power_loss):
 
 def test_a_request_that_comes_as_a_front_ends_does_not_wait_for_a_core():
     sim = cluster(gateway_count=1)
-    sim.crash(CORE)
+    sim.crash(COORDINATOR)
     sim.drain("front-0")
     sim.run_for(0.1)
     front = sim.fronts["front-0"]

@@ -6,7 +6,7 @@ from contextlib import suppress
 from itertools import pairwise
 
 from relay.backend.interface import Sampling
-from relay.front.cores import WAKES_A_PASS
+from relay.front.coordinators import WAKES_A_PASS
 from relay.gateway.interface import StreamError
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig

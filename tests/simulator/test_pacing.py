@@ -86,14 +86,16 @@ def test_the_only_worker_does_not_leave_before_a_slowed_stream_has_its_tokens(mo
 
 def test_a_retiring_pool_computes_a_slowed_stream_at_once_and_then_needs_no_ring(monkeypatch):
     sim, stream = slowed_stream(monkeypatch)
-    (core,) = sim.gateways.values()
+    (coordinator,) = sim.gateways.values()
     monkeypatch.setattr(
-        type(core), "fronts_naming", property(lambda _: {False}, lambda *_: None), raising=False
+        type(coordinator), "fronts_naming", property(lambda _: {False}, lambda *_: None), raising=False
     )
-    core.is_named = False
+    coordinator.is_named = False
 
-    sim.run_until(lambda: core.placer.monitor.rings[0].placements and not core.membership.member.idle)
-    sim.run_until(lambda: core.membership.member.idle)
+    sim.run_until(
+        lambda: coordinator.placer.monitor.rings[0].placements and not coordinator.membership.member.idle
+    )
+    sim.run_until(lambda: coordinator.membership.member.idle)
     assert sim.clock.now_s < SLOW_S and len(stream.tokens) < SLOW_S
     sim.crash(sim.stage(0))
 

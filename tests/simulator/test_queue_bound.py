@@ -137,7 +137,7 @@ def test_a_request_that_only_a_lost_ring_could_hold_keeps_none_waiting_for_one_t
     assert all(each.tokens for each in (*ahead, behind)) and not large.tokens
 
 
-def test_a_queued_request_has_its_200_in_time_though_its_core_is_lost():
+def test_a_queued_request_has_its_200_in_time_though_its_coordinator_is_lost():
     sim = cluster(gateway_count=2, front_count=1, poison=False)
     front = sim.fronts["front-0"]
     opening = [front.process.loop.create_task(front.start(job(sim.rng, "a", 300, 4), [])) for _ in range(120)]

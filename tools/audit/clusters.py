@@ -83,7 +83,7 @@ def kill(processes: list[psutil.Process]) -> None:
                 process.send_signal(number)
 
 
-def core_of(gateway: dict) -> dict:
+def coordinator_of(gateway: dict) -> dict:
     """Harm to it spares the front, and excuses no broken connection."""
     return gateway | {"front": None, "url": None}
 
@@ -141,7 +141,7 @@ class Cluster:
         return key | {"Content-Type": "application/json"}
 
     async def status(self) -> dict:
-        """A gateway is one node here. Its `pid` is its core's, and its `front` is its other half."""
+        """A gateway is one node here. Its `pid` is its coordinator's, and its `front` is its other half."""
         for url in self.urls:
             code, status, _ = await self.call("/status", url=url)
             if code == 200:

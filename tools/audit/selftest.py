@@ -87,7 +87,11 @@ def carried(lines: list[dict]) -> dict:
 def refuse_a_stock_client(lines: list[dict]) -> None:
     """With a 503 that any other promise allows."""
     attempt = carried(lines)
-    attempt |= {"status": 503, "retry_after": "1", "data": [[attempt["ended"], '{"error":{"message":"no core"}}']]}
+    attempt |= {
+        "status": 503,
+        "retry_after": "1",
+        "data": [[attempt["ended"], '{"error":{"message":"no coordinator"}}']],
+    }
 
 
 def cold_turn(lines: list[dict]) -> None:
@@ -271,8 +275,8 @@ LIES = {
     "a slow handover": ("P93", lambda lines: delay(lines, 1.5, everyone=False, after="drain")),
     "a silence with no keep-alive": ("P28", lambda lines: delay(lines, 7, everyone=False)),
     "a stream with no 200 for 27 s": ("P28", late_200),
-    "a lost core that cuts a stock client off": ("P110", lambda lines: cut_short(carried(lines), cut="broken")),
-    "a lost core that a stock client hears of": ("P110", refuse_a_stock_client),
+    "a lost coordinator that cuts a stock client off": ("P110", lambda lines: cut_short(carried(lines), cut="broken")),
+    "a lost coordinator that a stock client hears of": ("P110", refuse_a_stock_client),
     "a turn that went to another ring": ("P112", cold_turn),
     "every stream a little late": ("P41", lambda lines: delay(lines, 2.5, everyone=True)),
     "wrong text for the right tokens": ("P13", swap('"text":"', '"text":"x')),

@@ -19,7 +19,7 @@ class Drill(NamedTuple):
     # Clients resume only if the drill must end their streams, and it fails unless it did so in these ways.
     provokes: tuple[End, ...] = ()
     stall_s: float = ServingOptions.stall_s  # The gateways' deadline: shorter if the drill must outlast it.
-    loses_a_core: bool = False  # Then it fails unless a front carried some stream on.
+    loses_a_coordinator: bool = False  # Then it fails unless a front carried some stream on.
     timed: bool = True  # Whether streams are promised to resume in time.
     twin_gap_s: float = TWIN_GAP_S  # The longest that it may leave, if the ring has a twin.
 
@@ -51,7 +51,7 @@ def drills(index: int, stages: int) -> dict[str, Drill]:
         "etcd-leader": Drill([step("stop", leader), kill], twin_gap_s=1.2),
         "etcd-quorum": Drill(no_quorum, started_share=0.3),
         "no-spare": Drill(no_workers, provokes=("error", "refused"), stall_s=SHORT_STALL_S, timed=False),
-        "planner": Drill([step("stop", planner), kill], loses_a_core=True, twin_gap_s=2.5),
+        "planner": Drill([step("stop", planner), kill], loses_a_coordinator=True, twin_gap_s=2.5),
         "drain-gateway": Drill([step("drain", planner)]),
     }
 

@@ -25,7 +25,7 @@ class Findings(Struct):
     figures: Figures
     faults: list[Fault] = field(default_factory=list)
     replaced: list[str] = field(default_factory=list)  # Of the workers that began as stages.
-    carried: int = 0  # Streams that a front took to another core.
+    carried: int = 0  # Streams that a front took to another coordinator.
     stall: Stall | None = None
     misses: list[Miss] | None = None  # None if no bound on time applies.
     load_average: float | None = None

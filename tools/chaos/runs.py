@@ -114,8 +114,8 @@ def _untested(drill: Drill, findings: Findings) -> Iterator[Breach]:
         yield Breach(Promise.UNTESTED, "the drill", "a fault found no node to land on")
     if findings.stall is None:
         yield Breach(Promise.UNTESTED, "the drill", "no stream went on across the fault")
-    if drill.loses_a_core and not findings.carried:
-        yield Breach(Promise.UNTESTED, "the drill", "no stream was carried to another core")
+    if drill.loses_a_coordinator and not findings.carried:
+        yield Breach(Promise.UNTESTED, "the drill", "no stream was carried to another coordinator")
     for end in drill.provokes:
         if end not in findings.ends:
             yield Breach(Promise.UNTESTED, "the drill", f"no exchange ended as {end}")

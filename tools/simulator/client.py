@@ -7,7 +7,7 @@ from contextlib import closing
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.coordinator.rings import Reader
-from relay.front import cores
+from relay.front import coordinators
 from relay.gateway.interface import Progress, StreamError
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.placement.terms import Reason
@@ -79,7 +79,7 @@ class Stream:
             self._clock.after(RETRY_S, self._send)
 
     async def _read(self, gateway: Gateway | Front) -> None:
-        """In a front's process, where its HTTP handler would be. With no fronts, in the core's."""
+        """In a front's process, where its HTTP handler would be. With no fronts, in the coordinator's."""
         if not self.tokens:
             self.promised_slots = _most_slots(gateway)
         try:
@@ -107,8 +107,8 @@ class Stream:
             raise SimulationError(f"an answer was cut at {self.length} tokens, and called finished")
 
 
-async def _next_progress(reader: Reader | cores.Stream) -> Progress:
-    if isinstance(reader, cores.Stream):
+async def _next_progress(reader: Reader | coordinators.Stream) -> Progress:
+    if isinstance(reader, coordinators.Stream):
         return await reader.read(READ_WAIT_S)
     while not (progress := reader.take()):
         reader.on_news = (news := asyncio.Event()).set
@@ -117,6 +117,6 @@ async def _next_progress(reader: Reader | cores.Stream) -> Progress:
 
 
 def _most_slots(gateway: Gateway | Front) -> int:
-    """By the account of the core that knows of the fewest."""
+    """By the account of the coordinator that knows of the fewest."""
     pages = ([plan.capacity_pages for plan in view.plans.values() if plan.stages] for view in gateway.views)
     return PAGE_SLOTS * min(max(each, default=0) for each in pages)

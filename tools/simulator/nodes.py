@@ -1,4 +1,4 @@
-"""The real worker, core and front (less its HTTP and keys), each in a process of virtual time."""
+"""The real worker, coordinator and front (less its HTTP and keys), each in a process of virtual time."""
 
 import asyncio
 import itertools
@@ -17,8 +17,8 @@ from relay.control.planner.settings import Settings
 from relay.coordinator.fronts import Fronts
 from relay.coordinator.rings import Rings
 from relay.coordinator.switchboard import Switchboard
-from relay.front.cores import Cores
-from relay.front.streams.core_table import Home, Spec
+from relay.front.coordinators import Coordinators
+from relay.front.streams.coordinator_table import Home, Spec
 from relay.gateway.errors import not_serving
 from relay.gateway.protocol.bills import Line
 from relay.gateway.protocol.grants import Grant
@@ -203,7 +203,7 @@ class Gateway(Rings):
             self._perform(self.placer.fail(record, Reason.SHUTDOWN))
 
 
-class Front(Cores):
+class Front(Coordinators):
     def __init__(
         self,
         server: Etcd,

@@ -64,7 +64,8 @@ class Simulation:
     standby: bool = False
     names_sites: bool = True  # As `--sites` does. Otherwise the planner makes the shortest rings.
     gateway_count: int = 1  # One to a city, in turn.
-    front_count: int = 0  # Likewise. With none, clients call the cores themselves, which is quicker to run.
+    # Likewise. With none, clients call the coordinators themselves, which is quicker to run.
+    front_count: int = 0
     cells: int = 1  # Each has all the above but the fronts. `etcd`, `plans` and `stage` are the first's.
     profile: Profile = field(default_factory=lambda: load_profile(DEFAULT_PROFILE))
     speculation: SpeculationConfig = field(default_factory=SpeculationConfig)
@@ -107,7 +108,7 @@ class Simulation:
         for number in range(self.front_count):
             self.start_front(f"front-{number}", sites[number % len(sites)])
         for front in self.fronts.values():
-            self.run_until(front.has_a_core.is_set, "the fronts to reach a core")
+            self.run_until(front.has_a_coordinator.is_set, "the fronts to reach a coordinator")
 
     def _start_cell(self, prefix: str) -> None:
         sites = self.profile.sites
@@ -199,7 +200,7 @@ class Simulation:
     def drain(self, name: str) -> None:
         """Send a worker SIGTERM. It exits once it is not needed, or at once if it has not yet joined.
 
-        A core hands its streams over, and a front's time to drain runs out at once. Neither exits.
+        A coordinator hands its streams over, and a front's time to drain runs out at once. Neither exits.
         """
         process = self.node(name).process
         if name in self.gateways:
@@ -297,7 +298,7 @@ class Simulation:
         )
 
     def _pick_gateway(self) -> Gateway | Front | None:
-        fronts = (each for each in self.fronts.values() if each.has_a_core.is_set())
+        fronts = (each for each in self.fronts.values() if each.has_a_coordinator.is_set())
         doors: Iterable[Gateway | Front] = fronts if self.front_count else self.gateways.values()
         running = [each for each in doors if each.process.running]
         return self.rng.choice(running) if running else None

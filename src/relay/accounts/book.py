@@ -1,4 +1,4 @@
-"""A core's own book. Changes gather in memory, one thread writes them, and another syncs them.
+"""A coordinator's own book. Changes gather in memory, one thread writes them, and another syncs them.
 
 What must always hold: no disk stops a stream, and usage is called saved only once a disk has it. While this
 gateway's is full, stalled or damaged, there is a notice, and another gateway's will do.
@@ -45,7 +45,7 @@ log = structlog.get_logger()
 
 
 class BookLostError(Exception):
-    """The core must start again, with a new book. Its fronts will repeat what it has not confirmed."""
+    """The coordinator must start again, with a new book. Its fronts will repeat what it has not confirmed."""
 
 
 class Book:

@@ -1,8 +1,10 @@
-"""Takes a core's own book to its two other holders, from memory. So neither its agent nor its disk need work.
+"""Takes a coordinator's own book to its two other holders, from memory.
+
+So neither its agent nor its disk need work.
 
 A *route* goes to each. While one of them works, the agents find a stand-in for a holder that is lost. If both
-fail, each tries the gateways that come next. While the core cannot write, one more route goes to its own
-agent, which must know that its totals are short.
+fail, each tries the gateways that come next. While the coordinator cannot write, one more route goes to its
+own agent, which must know that its totals are short.
 """
 
 import asyncio

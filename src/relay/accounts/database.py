@@ -1,6 +1,6 @@
-"""A gateway's SQLite file: the books that it holds, and the records of its own core's requests.
+"""A gateway's SQLite file: the books that it holds, and the records of its own coordinator's requests.
 
-The core writes its own book, and the agent copies in the others'. Every method blocks, and raises
+The coordinator writes its own book, and the agent copies in the others'. Every method blocks, and raises
 `sqlite3.Error` or OSError.
 
 What must always hold: a book's copy has every closed row that was last written at or before its version, and
@@ -63,7 +63,9 @@ class Database:
             schema.create(self._sql)
 
     def _use_a_log(self) -> None:
-        """The core and the agent may both be making a new file, and for this lock SQLite does not wait."""
+        """The coordinator and the agent may both be making a new file, and for this lock SQLite does not
+        wait.
+        """
         deadline_s = time.monotonic() + LOCK_TIMEOUT_S
         while True:
             try:
@@ -84,7 +86,10 @@ class Database:
             yield
 
     def write(self, book: str, after: int, version: int, changed: list[Entry], records: Records) -> int:
-        """For a core's own book. Returns the version that this copy has now, which may still be earlier."""
+        """For a coordinator's own book.
+
+        Returns the version that this copy has now, which may still be earlier.
+        """
         with self._transaction():
             if after <= (held := self._version_of(book)) < version:
                 self._put(book, held := version, changed)

@@ -1,7 +1,8 @@
 """Which gateways hold each book. It follows from the book's name and the roster, so nobody has to be told.
 
-A book's name begins with its *owner*, the gateway whose core wrote it. All of one owner's books have the same
-holders: itself while it is in the cluster, and then the gateways that it would turn to, a site at a time.
+A book's name begins with its *owner*, the gateway whose coordinator wrote it. All of one owner's books have
+the same holders: itself while it is in the cluster, and then the gateways that it would turn to, a site at a
+time.
 """
 
 import secrets

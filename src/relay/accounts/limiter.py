@@ -1,8 +1,11 @@
-"""Decides, for all the cores that ask it, whether a tenant may start a request, and how fast it goes. No I/O.
+"""Decides, for all the coordinators that ask it, whether a tenant may start a request, and how fast it goes.
 
-What must always hold: a limit is looked up as it is applied, and a stream counts once, whichever cores have
-it. Cores name their streams and give whole counts, so a repeat does no harm. They say all that they have open
-twice a second, and remember tenants' debts and last minutes, so a limiter that starts empty is soon right.
+No I/O.
+
+What must always hold: a limit is looked up as it is applied, and a stream counts once, whichever coordinators
+have it. Coordinators name their streams and give whole counts, so a repeat does no harm. They say all that
+they have open twice a second, and remember tenants' debts and last minutes, so a limiter that starts empty is
+soon right.
 """
 
 import math
@@ -18,19 +21,20 @@ from relay.cluster.keys.tenants import Tenant
 BURST_S = 10.0  # A tenant saves up this long's tokens at most.
 MINUTES_SHARE = 1.05  # A request starts only if it and the last minute are within so many times the limit.
 PACED_SHARE = 1.2  # Its open streams slow down as what it was sent in the last minute nears this.
-PACED_OVER_S = 3.0  # At their pace, they would take this long to get there. Cores ask much more often.
+PACED_OVER_S = 3.0  # At their pace, they would take this long to get there. Coordinators ask much more often.
 SLOWEST_PER_S = 1.0  # No stream stops.
 SLICE_S = 2  # A minute is handed on in slices of this length, each as if it were all sent at its end.
-FORGET_S = 2.0  # A core that is silent so long has lost its streams, or its fronts have moved them.
-KEPT_S = 20.0  # A request with no stream is remembered this long, since one may be on its way to a core.
+FORGET_S = 2.0  # A coordinator that is silent so long has lost its streams, or its fronts have moved them.
+# A request with no stream is remembered this long, since one may be on its way to a coordinator.
+KEPT_S = 20.0
 RETRY_WITHIN_S = 5.0  # A refused resume keeps its turn this long past the time that it was told to wait.
 SWEEP_EVERY_S = 1.0
 TICK_S = 0.25
-_AWAITED = ""  # In a core's place, for a choice that has yet to reach one.
+_AWAITED = ""  # In a coordinator's place, for a choice that has yet to reach one.
 
 
 class Use(Struct, frozen=True, array_like=True, gc=False):
-    """What one core knows of one stream."""
+    """What one coordinator knows of one stream."""
 
     tenant: str
     serial: str  # Of its request.
@@ -54,7 +58,7 @@ class Use(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Call(Struct, frozen=True):
-    core: str
+    coordinator: str
     uses: list[Use]  # Those that have ended, or are new here...
     is_whole: bool  # ...and with this, all that are open.
     claims: list[Use] = []  # Each gets a `Denial`, or None.
@@ -85,7 +89,8 @@ class Load(Struct, frozen=True, array_like=True):
 
 
 class Ruling(Struct, frozen=True):
-    denials: list[Denial | None] | None  # None if this core must first tell all its streams and balances.
+    # None if this coordinator must first tell all its streams and balances.
+    denials: list[Denial | None] | None
     balances: dict[str, float]  # Of the call's tenants, were all that is only reserved refunded.
     loads: dict[str, Load] = {}  # Of the same.
 
@@ -157,12 +162,12 @@ class _Request:
     tenant: str
     serial: str
     since_s: float
-    ended_s: float = 0  # When a core last let a stream of it go.
+    ended_s: float = 0  # When a coordinator last let a stream of it go.
     tickets: dict[int, int] = field(default_factory=dict)  # By choice, the latest.
     passes: int = 0  # Claims that its own debt may yet not refuse.
     prompt_tokens: int = 0
     outputs: dict[int, int] = field(default_factory=dict)  # By choice, once it is accepted.
-    reserved: dict[int, dict[str, int]] = field(default_factory=dict)  # By open choice and core.
+    reserved: dict[int, dict[str, int]] = field(default_factory=dict)  # By open choice and coordinator.
     sent: dict[int, int] = field(default_factory=dict)  # By choice, as in `Use`.
     # These four are as its tenant's sums have them.
     streams: int = 0
@@ -182,8 +187,10 @@ class _Request:
         }
         return self.outputs | most
 
-    def release(self, choice: int, core: str) -> None:
-        if (by_core := self.reserved.get(choice, {})).pop(core, None) is not None and not by_core:
+    def release(self, choice: int, coordinator: str) -> None:
+        if (by_coordinator := self.reserved.get(choice, {})).pop(
+            coordinator, None
+        ) is not None and not by_coordinator:
             del self.reserved[choice]
 
     def await_no_more(self) -> None:
@@ -195,8 +202,9 @@ class Limiter:
     def __init__(self, look_up: Callable[[str], Tenant]) -> None:
         self._look_up = look_up
         self._requests: dict[tuple[str, str], _Request] = {}  # By tenant and serial.
-        self._lost_s: dict[str, float] = {}  # When each core will have been silent for too long.
-        self._held: dict[str, set[tuple[_Request, int]]] = defaultdict(set)  # Each core's open choices.
+        self._lost_s: dict[str, float] = {}  # When each coordinator will have been silent for too long.
+        # Each coordinator's open choices.
+        self._held: dict[str, set[tuple[_Request, int]]] = defaultdict(set)
         self._recent: set[_Request] = set()  # Those that await a choice, or may be over.
         self._streams, self._refundable = Counter[str](), Counter[str]()
         self._balances: dict[str, _Balance] = {}  # Of the tenants that have less than they may save up.
@@ -206,27 +214,33 @@ class Limiter:
         self._swept_s, self._tick_due_s = -math.inf, math.inf
 
     def tick(self, now_s: float) -> None:
-        """Every `TICK_S`. While that is late this process has not been listening, so no core is silent."""
+        """Every `TICK_S`.
+
+        While that is late this process has not been listening, so no coordinator is silent.
+        """
         self._excuse_silence(now_s)
         self._tick_due_s = now_s + TICK_S
 
     def _excuse_silence(self, now_s: float) -> None:
         if (late_s := now_s - self._tick_due_s) > 0:
-            self._lost_s = {core: at_s + late_s for core, at_s in self._lost_s.items()}
+            self._lost_s = {coordinator: at_s + late_s for coordinator, at_s in self._lost_s.items()}
             self._tick_due_s = now_s
 
     def hear(self, call: Call, now_s: float) -> Ruling:
         self._sweep(now_s)
-        is_first, self._lost_s[call.core] = call.core not in self._lost_s, now_s + FORGET_S + call.slack_s
+        is_first, self._lost_s[call.coordinator] = (
+            call.coordinator not in self._lost_s,
+            now_s + FORGET_S + call.slack_s,
+        )
         self._adopt(call.balances or {}, now_s)
         self._take_over(call, now_s)
-        before = self._held.pop(call.core, set()) if call.is_whole else set()
-        for request in {self._note(call.core, use, now_s) for use in call.uses}:
+        before = self._held.pop(call.coordinator, set()) if call.is_whole else set()
+        for request in {self._note(call.coordinator, use, now_s) for use in call.uses}:
             self._charge(request, now_s)
-        self._release(call.core, before - self._held[call.core], now_s)
+        self._release(call.coordinator, before - self._held[call.coordinator], now_s)
         if is_first and not (call.is_whole and call.balances is not None):
             return Ruling(None, {})
-        denials = [self._judge(call.core, claim, now_s) for claim in call.claims]
+        denials = [self._judge(call.coordinator, claim, now_s) for claim in call.claims]
         names = {use.tenant for use in (*call.uses, *call.claims)}
         balances = {name: self._unreserved(name, now_s) for name in names & self._balances.keys()}
         limited = (name for name in names if self._look_up(name).tokens_per_minute)
@@ -263,7 +277,7 @@ class Limiter:
         self._sweep(now_s)
         return {name: self._unreserved(name, now_s) for name in self._balances}
 
-    def _note(self, core: str, use: Use, now_s: float) -> _Request:
+    def _note(self, coordinator: str, use: Use, now_s: float) -> _Request:
         if (request := self._requests.get(name := (use.tenant, use.serial))) is None:
             request = self._requests[name] = _Request(*name, now_s)
             request.charged = 0 if use.paid_tokens is None else use.prompt_tokens
@@ -279,25 +293,26 @@ class Limiter:
             request.sent[choice] = max(request.sent.get(choice, 0), use.sent_tokens)
         if use.ticket < request.tickets.setdefault(choice, use.ticket):
             return request
-        if use.ticket > request.tickets[choice]:  # It has been carried, perhaps from a core that is lost.
+        # It has been carried, perhaps from a coordinator that is lost.
+        if use.ticket > request.tickets[choice]:
             request.tickets[choice] = use.ticket
             for other in request.reserved.pop(choice, ()):
                 self._held.get(other, set()).discard((request, choice))
         request.release(choice, _AWAITED)
         if use.reserved_tokens is None:
-            request.release(choice, core)
+            request.release(choice, coordinator)
             request.await_no_more()
-            self._held[core].discard((request, choice))
+            self._held[coordinator].discard((request, choice))
             self._recent.add(request)
             request.ended_s = now_s
         else:
-            self._held[core].add((request, choice))
-            request.reserved.setdefault(choice, {})[core] = use.reserved_tokens
+            self._held[coordinator].add((request, choice))
+            request.reserved.setdefault(choice, {})[coordinator] = use.reserved_tokens
         return request
 
-    def _release(self, core: str, choices: set[tuple[_Request, int]], now_s: float) -> None:
+    def _release(self, coordinator: str, choices: set[tuple[_Request, int]], now_s: float) -> None:
         for request, choice in choices:
-            request.release(choice, core)
+            request.release(choice, coordinator)
             self._charge(request, now_s)
             self._recent.add(request)
             request.ended_s = now_s
@@ -321,16 +336,17 @@ class Limiter:
         request.streams, request.charged, request.refundable = streams, cost, refundable
         request.unsent = unsent
 
-    def _judge(self, core: str, claim: Use, now_s: float) -> Denial | None:
+    def _judge(self, coordinator: str, claim: Use, now_s: float) -> Denial | None:
         """A request is judged once, for all its choices, by the first that comes."""
         known = self._requests.get((claim.tenant, claim.serial))
         is_counted = known is not None and claim.choice in known.reserved
         if not is_counted and (denial := self._denial(claim, known, now_s)):
             return denial
-        request = self._note(core, claim, now_s)
+        request = self._note(coordinator, claim, now_s)
         request.passes -= not is_counted
         if known is None:
-            request.passes = 2 * claim.choices  # Each may lose its core, and a `resume` be checked first.
+            # Each may lose its coordinator, and a `resume` be checked first.
+            request.passes = 2 * claim.choices
             self._recent.add(request)
             for choice in range(claim.choices):
                 request.reserved.setdefault(choice, {_AWAITED: claim.reserved_tokens or 0})
@@ -407,9 +423,9 @@ class Limiter:
 
     def _sweep(self, now_s: float) -> None:
         self._excuse_silence(now_s)
-        for core in [core for core, at_s in self._lost_s.items() if at_s <= now_s]:
-            del self._lost_s[core]
-            self._release(core, self._held.pop(core), now_s)
+        for coordinator in [coordinator for coordinator, at_s in self._lost_s.items() if at_s <= now_s]:
+            del self._lost_s[coordinator]
+            self._release(coordinator, self._held.pop(coordinator), now_s)
         if now_s < self._swept_s + SWEEP_EVERY_S:
             return
         self._swept_s = now_s

@@ -1,7 +1,9 @@
-"""A core's side of tenants' limits. All cores ask one gateway's agent, the *arbiter*, so bursts are held too.
+"""A coordinator's side of tenants' limits.
+
+All coordinators ask one gateway's agent, the *arbiter*, so bursts are held too.
 
 What must always hold: only a new request is ever refused, and a tenant with no limit waits for nothing. A new
-request waits for an arbiter that is slow, or new. Only while that is lost does this core hold its own
+request waits for an arbiter that is slow, or new. Only while that is lost does this coordinator hold its own
 requests to the whole of each limit. A stream keeps its last pace until another comes, so it awaits no call.
 """
 
@@ -24,12 +26,12 @@ from relay.placement.record import Record
 RESERVED_TOKENS = 512
 CALL_EVERY_S = 0.5
 TIMEOUT_S = 3.5  # The agents take a gateway that is silent so long for lost, and have chosen another arbiter.
-SETTLE_S = 1.5  # For every core to hear of a new arbiter, and to tell it its streams.
+SETTLE_S = 1.5  # For every coordinator to hear of a new arbiter, and to tell it its streams.
 # On slow machines those two have some *slack*: so many times what a recent call took beyond `SLOW_S`.
 SLACK, SLOW_S, MAX_SLACK_S, SLACK_KEPT_S = 6, 0.3, 8.0, 60.0
 MAX_HELD_S = 10.0  # While arbiters keep changing, a request waits this long at most for one to settle.
 RELEASE_S = 1.0  # The end of a reply waits this long at most for the arbiter to hear of it.
-HANG_UP_S = 0.3  # For the news of one to reach the arbiter, by way of another front and core.
+HANG_UP_S = 0.3  # For the news of one to reach the arbiter, by way of another front and coordinator.
 ALONE_S = 2.0  # After a call has failed. By then the agents have chosen another arbiter.
 assert 2 * CALL_EVERY_S < SETTLE_S < FORGET_S
 
@@ -180,7 +182,7 @@ class Limits:
             }
 
     def _has_new_arbiter(self, now_s: float) -> bool:
-        """One that may have yet to hear of other cores' streams."""
+        """One that may have yet to hear of other coordinators' streams."""
         if (chosen := self._chosen()) != self._last_chosen:
             self._last_chosen, self._changed_s, self._alone_until_s, self._is_unknown = chosen, now_s, 0, True
         return now_s < self._changed_s + SETTLE_S + self._slack_s

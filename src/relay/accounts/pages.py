@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from relay.accounts.totals import Entry
 
-PAGE_ROWS = 2000  # Copying so many holds up the core's writes for some tens of milliseconds.
+PAGE_ROWS = 2000  # Copying so many holds up the coordinator's writes for some tens of milliseconds.
 COPY_EVERY_S = 2.0
 
 
@@ -25,7 +25,8 @@ class Books(Struct, frozen=True):
 
     versions: dict[str, int]  # Of every book that the sender has.
     pages: list[Page] = []  # Some of what the receiver was last known to lack.
-    unwritten: dict[str, int] = {}  # How far that gateway's own core has got, if it cannot write its book.
+    # How far that gateway's own coordinator has got, if it cannot write its book.
+    unwritten: dict[str, int] = {}
 
     def note(self, page: Page) -> None:
         if page.after <= self.versions.get(page.book, 0) < page.version:

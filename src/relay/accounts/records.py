@@ -29,17 +29,17 @@ class RequestRecord(Struct, frozen=True, kw_only=True):
     cached_tokens: int = 0
     output_tokens: int = 0
     resumed_tokens: int = 0
-    generated_tokens: int = 0  # By the cores' own count. A few may follow a stop string, or a hang-up.
+    generated_tokens: int = 0  # By the coordinators' own count. A few may follow a stop string, or a hang-up.
     accepted_drafts: int = 0
-    recoveries: int = 0  # On another ring, or through another core.
-    carried: int = 0  # Those of them that were through another core.
+    recoveries: int = 0  # On another ring, or through another coordinator.
+    carried: int = 0  # Those of them that were through another coordinator.
     front: str = ""  # Its URL.
     gateways: tuple[str, ...] = ()
     rings: tuple[int, ...] = ()
 
 
 class Part(Struct, frozen=True):
-    """What one core knows. Its `recoveries` are only those on rings."""
+    """What one coordinator knows. Its `recoveries` are only those on rings."""
 
     since: datetime  # When it first heard of the request.
     record: RequestRecord

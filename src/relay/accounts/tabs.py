@@ -1,4 +1,6 @@
-"""The requests that a core knows of, in all its pools. Each has a *tab*, until its front says it is over.
+"""The requests that a coordinator knows of, in all its pools.
+
+Each has a *tab*, until its front says it is over.
 
 What must always hold: a request joins the book's sums only if no other book can have a line of it.
 """
@@ -29,7 +31,7 @@ from relay.placement.record import Record
 from relay.ring.messages import Job
 from relay.system.logs import USAGE_LOST
 
-AWAITED_S = 20.0  # A core that is stopping waits no longer for the end of a tab with no stream.
+AWAITED_S = 20.0  # A coordinator that is stopping waits no longer for the end of a tab with no stream.
 ABANDONED_S = 600.0  # Longer than a slow reader takes. Its front is lost or has left us, so its line stays.
 SWEEP_EVERY_S = 5.0
 MAX_USERS_A_DAY = 20_000  # Without keys, clients name their own tenants. Later names are counted as...
@@ -136,7 +138,7 @@ class Accounts:
         return not all(tab.is_idle_for(AWAITED_S) for tab in self._tabs.values())
 
     async def finish(self, deadline_s: float = 0) -> None:
-        """Before the core exits."""
+        """Before the coordinator exits."""
         while not (is_saved := await self.book.saved()) and time.monotonic() < deadline_s:  # noqa: ASYNC110
             await asyncio.sleep(RETRY_S)
         if not is_saved:
@@ -173,7 +175,7 @@ class Accounts:
         if report.line:
             self.on_told(tab, report.line)
         if report.summary:
-            # A report with a line may be repeated to another core, if our answer to it is lost.
+            # A report with a line may be repeated to another coordinator, if our answer to it is lost.
             self._close(tab, is_alone=tab.sends == report.sends and not report.line)
             self.write_record(tab, report.summary)
         if report.line and not await self.book.saved():

@@ -1,4 +1,6 @@
-"""The end of a core's own book, in memory, from which any copy that is not far behind is brought up. No I/O.
+"""The end of a coordinator's own book, in memory, from which any copy that is not far behind is brought up.
+
+No I/O.
 
 What must always hold: it has every open row, and every other that was written after `floor`.
 """

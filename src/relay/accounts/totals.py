@@ -1,8 +1,9 @@
 """What the books hold, and how it adds up to each tenant's usage. No I/O.
 
-Each life of a core writes its own *book*, and no other. An open request has a *line* there, with its whole
-counts so far. When it ends, it joins the book's sums, unless another core may have a line of it too. Then the
-lines stay, and the latest of them counts. No clock decides whether anything counts, but only under which day.
+Each life of a coordinator writes its own *book*, and no other. An open request has a *line* there, with its
+whole counts so far. When it ends, it joins the book's sums, unless another coordinator may have a line of it
+too. Then the lines stay, and the latest of them counts. No clock decides whether anything counts, but only
+under which day.
 
 What must always hold: any set of books, each of any age, adds up to no more than clients were sent.
 """
@@ -114,7 +115,8 @@ class Subtotal(Struct, frozen=True):
 
     versions: dict[str, int]
     sums: list[tuple[Heading, Counts]]
-    # From `packed`. Of any day, since another core's clock may have put the same request under another.
+    # From `packed`. Of any day, since another coordinator's clock may have put the same request under
+    # another.
     lines: list[bytes]
 
 
@@ -144,7 +146,10 @@ def total(subtotals: Sequence[Subtotal], scope: Scope) -> list[Usage]:
 
 
 def _once_each(lines: Iterable[Row]) -> Iterator[tuple[Heading, Counts]]:
-    """Each request's latest counts, under the first day that any core gave it. They come in order of name."""
+    """Each request's latest counts, under the first day that any coordinator gave it.
+
+    They come in order of name.
+    """
     for _, group in groupby(lines, attrgetter("name")):
         rows = list(group)
         yield min(row.heading for row in rows), max(rows, key=lambda row: row.recency).counts

@@ -3,7 +3,7 @@
 SQLite starts its log again only at a moment when nobody reads it, and by itself never makes the file smaller.
 
 What must always hold: no other gateway's page is written to a log that has passed `FULL_BYTES`. Beyond that
-it grows only by the pages under way, and by this gateway's own core until its readers have finished.
+it grows only by the pages under way, and by this gateway's own coordinator until its readers have finished.
 """
 
 import sqlite3

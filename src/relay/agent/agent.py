@@ -36,7 +36,8 @@ if TYPE_CHECKING:
     from relay.agent.gateway_services import GatewayServices
     from relay.agent.serve.served import Served
 
-# For a core to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of that.
+# For a coordinator to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of
+# that.
 GATEWAY_GRACE_S = 8.0
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
@@ -130,7 +131,9 @@ class Agent:
                 chores = await self.services.begin(stack, self._persist)
                 gc.freeze()  # Or each full collection would walk every module while etcd's heartbeats wait.
                 self.services.accountant.pause = self._pause.ask
-                self._follower.own_core = self.machine.listeners.from_here(self.services.ports.core)
+                self._follower.own_coordinator = self.machine.listeners.from_here(
+                    self.services.ports.coordinator
+                )
                 if self._served:
                     gossiper, lost = self.services.gossiper, self.services.lost_specs
                     chores.append(partial(self._served.run, gossiper, lost.is_taking_back))

@@ -194,7 +194,7 @@ class GatewayServices:
     def _announce(self) -> None:
         """Put this gateway on the roster, with last time's ports if they are free."""
         machine, before = self._machine, self.gossiper.roster.gateways.get(self._name)
-        last = (before.address, before.peer_url, before.core) if before else ("", "", "")
+        last = (before.address, before.peer_url, before.coordinator) if before else ("", "", "")
         last_ports = (split_address(each)[1] if each else None for each in last)
         self.ports = GatewayPorts(
             *(machine.listeners.claim(machine.worker_port + 1, last=each) for each in last_ports)
@@ -202,13 +202,13 @@ class GatewayServices:
         self._claim()
 
     def _claim(self) -> None:
-        registrar, peer, core = map(self._machine.address, self.ports)
+        registrar, peer, coordinator = map(self._machine.address, self.ports)
         announcement = self.gossiper.roster.announcement(
             self._name,
             registrar,
             f"https://{peer}",
             time.time(),
-            core,
+            coordinator,
             has_worker=bool(self._machine.compute),
         )
         self._announced = announcement.gateways[self._name]

@@ -167,7 +167,7 @@ def _claim_ports(folder: StateFolder, listeners: Listeners, node_port: int) -> i
                 f"port {registrar}, at which the other machines look for this gateway, is in use; free it, "
                 "or give another --node-port, and then give each `relay join` a new token"
             )
-        for address in filter(None, (entry.peer_url, entry.core)):
+        for address in filter(None, (entry.peer_url, entry.coordinator)):
             listeners.keep(split_address(address)[1])
     return listeners.claim(node_port, last=last)
 

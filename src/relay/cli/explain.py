@@ -59,7 +59,7 @@ def _in_words(record: RequestRecord) -> Iterator[str]:
     if on_rings := record.recoveries - record.carried:
         yield f"It recovered from a ring that stalled or was lost, {_times(on_rings)}."
     if record.carried:
-        yield f"It lost or left a gateway's core and went on, {_times(record.carried)}."
+        yield f"It lost or left a gateway's coordinator and went on, {_times(record.carried)}."
     yield _ending(record)
 
 

@@ -1,4 +1,4 @@
-"""`relay front`: serve the HTTP API, through any gateway's core."""
+"""`relay front`: serve the HTTP API, through any gateway's coordinator."""
 
 import os
 import socket
@@ -21,7 +21,9 @@ def front(
     orders: node.Orders,
     port: node.ApiPort,
     advertise: node.ApiUrl,
-    core: Annotated[str | None, Option(help="HOST:PORT of the core on this machine, if it has one.")] = None,
+    coordinator: Annotated[
+        str | None, Option(help="HOST:PORT of the coordinator on this machine, if it has one.")
+    ] = None,
     proxy: node.Proxy = None,
     drain_s: node.DrainLimit = 600,
 ) -> None:
@@ -31,14 +33,14 @@ def front(
     from relay.control.host import RealHost
     from relay.control.orders import OrdersFile
     from relay.coordinator.keys.api_keys import is_exposed
-    from relay.front.cores import Cores
+    from relay.front.coordinators import Coordinators
     from relay.front.loader import Loader
     from relay.front.models.registry import Models
     from relay.front.monitoring.request_metrics import FrontMetrics
     from relay.front.monitoring.shared_counts import SharedCounts
     from relay.front.server import open_listener, serve
     from relay.front.siblings import run_siblings
-    from relay.front.streams.core_table import Home
+    from relay.front.streams.coordinator_table import Home
     from relay.gateway.own_key import own_key
     from relay.gateway.protocol.messages import Hello
     from relay.gateway.protocol.timing import FrontTiming
@@ -56,9 +58,11 @@ def front(
     def run(number: int, listener: socket.socket) -> None:
         counts.become(number)
         host = partial(RealHost, credentials, [], datagrams=False)
-        home = Home(FrontTiming(notice_s=api.shutdown_delay_s), core, own_key(port) if core else None)
-        cores = Cores(host(proxy), host(), me, home)
-        models = Models(latest_orders, loader.open_preprocessor, cores, FrontMetrics(counts))
+        home = Home(
+            FrontTiming(notice_s=api.shutdown_delay_s), coordinator, own_key(port) if coordinator else None
+        )
+        coordinators = Coordinators(host(proxy), host(), me, home)
+        models = Models(latest_orders, loader.open_preprocessor, coordinators, FrontMetrics(counts))
         uvloop.run(serve(listener, credentials, models, api, drain_s))
 
     run_siblings(listeners, run)

@@ -1,4 +1,4 @@
-"""`relay gateway`: a gateway's core, which runs its fronts' streams on the rings."""
+"""`relay gateway`: a gateway's coordinator, which runs its fronts' streams on the rings."""
 
 from pathlib import Path
 from typing import Annotated
@@ -35,7 +35,7 @@ def gateway(
     from relay.coordinator.keys.access import AgentsWord
     from relay.coordinator.keys.api_keys import ApiKeys
     from relay.coordinator.pools import GatewaySettings, Pools
-    from relay.coordinator.process import run_core
+    from relay.coordinator.process import run_coordinator
     from relay.system import logs
     from relay.transport.tcp import split_address
     from relay.transport.tls import Credentials
@@ -48,4 +48,4 @@ def gateway(
     )
     pools = Pools(host, GatewaySettings(name, site, advertise, emulated), OrdersFile(orders))
     accounts = Accounts(name, accounts_dir)
-    uvloop.run(run_core(host, pools, ApiKeys(api, port, word), word, accounts, drain_s))
+    uvloop.run(run_coordinator(host, pools, ApiKeys(api, port, word), word, accounts, drain_s))

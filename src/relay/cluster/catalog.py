@@ -79,7 +79,7 @@ def suffix_of(id: str) -> str:
 
 class Holding(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int
-    gateways: tuple[str, ...]  # The machines whose cores hold a cell.
+    gateways: tuple[str, ...]  # The machines whose coordinators hold a cell.
 
 
 class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):

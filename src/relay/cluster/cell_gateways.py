@@ -1,4 +1,4 @@
-"""Which gateways' cores hold each cell. No I/O.
+"""Which gateways' coordinators hold each cell. No I/O.
 
 Every gateway holds a cell, and only one if there are enough. Every cell has at least two, at different sites.
 The choice is recorded and amended, since a hash would move several for each that came or went.

@@ -31,11 +31,13 @@ class DutyTable:
             if not has_front:
                 return PoolDuty(id, catalog.pools[id].spec)
             holders, names = self._gateways[id], catalog.names_of(id)
-            cores = tuple(each.core for at, each in nearest.items() if at != machine and at in holders)
+            coordinators = tuple(
+                each.coordinator for at, each in nearest.items() if at != machine and at in holders
+            )
             size, departed = self._sizes[id], tuple(self._departed[id])
-            cores = tuple(filter(None, cores))
+            coordinators = tuple(filter(None, coordinators))
             spec = catalog.pools[id].spec
-            return PoolDuty(id, spec, names, cores, machine in holders, size, departed)
+            return PoolDuty(id, spec, names, coordinators, machine in holders, size, departed)
 
         pools = tuple(map(duty, catalog.live if has_front else filter(None, [own])))
         next_spec = self._next_spec(own) if own and machine in self._pools else ""

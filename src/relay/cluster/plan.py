@@ -65,7 +65,8 @@ class Member(Struct, frozen=True):
     idle: Generations = ()  # If none does: the generations with no stream.
     protocols: Protocols = SPOKEN
     lacks_room: bool = False  # This gateway has a stream that no ring's KV cache now holds.
-    front_is_stopping: bool = False  # This gateway's machine has had SIGTERM, which reaches its core last.
+    # This gateway's machine has had SIGTERM, which reaches its coordinator last.
+    front_is_stopping: bool = False
     fetched_spec: Text = ""  # See `Orders`.
     failed_layer: Count | None = None  # The first of the layers that this spare last failed to load.
 

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from itertools import chain
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from relay.cluster.catalog import Catalog
@@ -24,7 +24,7 @@ class Gateway(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int  # Of two records of one thing, that with the higher stamp is the later.
     address: str  # HOST:PORT of its registrar.
     peer_url: str  # Of its member of etcd.
-    core: str = ""  # HOST:PORT, for fronts.
+    coordinator: str = field(name="core", default="")  # HOST:PORT, for fronts.
     has_worker: bool = True
 
 
@@ -119,11 +119,18 @@ class Roster(Struct, frozen=True, omit_defaults=True):
         return {gateway.address: name for name, gateway in oldest_first}
 
     def announcement(
-        self, name: str, address: str, peer_url: str, now_s: float, core: str = "", *, has_worker: bool = True
+        self,
+        name: str,
+        address: str,
+        peer_url: str,
+        now_s: float,
+        coordinator: str = "",
+        *,
+        has_worker: bool = True,
     ) -> "Roster":
         """What the gateway that has this roster adds to it, to say where it is."""
         last = max((each.stamp for each in self.gateways.values()), default=0)
-        record, successors = Gateway(next_stamp(last, now_s), address, peer_url, core, has_worker), {}
+        record, successors = Gateway(next_stamp(last, now_s), address, peer_url, coordinator, has_worker), {}
         if name not in self.gateways and address in self.holders:
             successors[self.holders[address]] = record
         used = frozenset({(name, address)})
@@ -172,7 +179,7 @@ def rumour_of(gateways: Mapping[str, str]) -> Roster:
 
 
 def machine_of(node: str) -> str:
-    """A machine's worker bears its name, and its core and its front that name with a suffix."""
+    """A machine's worker bears its name, and its coordinator and its front that name with a suffix."""
     return node.removesuffix(GATEWAY_SUFFIX).removesuffix(FRONT_SUFFIX)
 
 

@@ -28,7 +28,7 @@ def _model_fingerprint(checkpoint: Checkpoint) -> str:
 
 
 def with_arithmetic(fingerprint: str, checkpoint: Checkpoint) -> str:
-    """It compiles the kernels, so a front leaves this part to its cores."""
+    """It compiles the kernels, so a front leaves this part to its coordinators."""
     from relay.backend.probe import probe_arithmetic  # It needs Numba, which is slow to import.
 
     return f"{fingerprint} arithmetic={probe_arithmetic(checkpoint)}"

@@ -1,7 +1,7 @@
-"""What a core decides about each request of a front: whose it is, whether it may run, and any answer.
+"""What a coordinator decides about each request of a front: whose it is, whether it may run, and any answer.
 
 A front is believed only about what its clients were sent. So this takes the tenant from the key or from a
-core's grant, and holds every job to the limits that an honest front has already held it to.
+coordinator's grant, and holds every job to the limits that an honest front has already held it to.
 """
 
 import hashlib
@@ -41,13 +41,13 @@ from relay.placement.terms import Reason
 from relay.ring.checks import check_submit
 from relay.ring.messages import Job, ProtocolError, Submit
 
-FRONTS_SHARES = 2  # A tenant may have open at one core what this many fronts would each allow it.
+FRONTS_SHARES = 2  # A tenant may have open at one coordinator what this many fronts would each allow it.
 MAX_KNOWN_FORMS = 4096
 TOKEN_BYTES = 32  # Of memory, for one in a decoded job. A bias takes three times that.
 JOBS_PATH = "/v1/completions"  # A key that opens this opens every route that makes a job.
 # The reason names machines, and there is no telling yet who is an operator.
 CATCHING_UP = Problem("this gateway is catching up with its cluster; its terminal says more")
-_OWN_SECRET = secrets.token_bytes(32)  # Seals the grants of a core that has no agent.
+_OWN_SECRET = secrets.token_bytes(32)  # Seals the grants of a coordinator that has no agent.
 
 
 @dataclass(frozen=True, slots=True)

@@ -39,7 +39,7 @@ from relay.gateway.protocol.messages import (
     Report,
     Standing,
     Start,
-    ToCore,
+    ToCoordinator,
     Told,
     Update,
     Waited,
@@ -81,7 +81,7 @@ class Admitted(Protocol):
 
 
 class Desk(Protocol):
-    """All that a core decides about a front's requests. Each method raises ApiError or StreamError."""
+    """All that a coordinator decides about a front's requests. Each method raises ApiError or StreamError."""
 
     def standing(self) -> Standing: ...
 
@@ -106,7 +106,7 @@ class Desk(Protocol):
 class _Link:
     name: str
     hello: Hello
-    channel: Channel[ToCore]
+    channel: Channel[ToCoordinator]
     silence: HeartbeatTimer
     differs: bool  # In its fingerprint. It is told ours, and nothing else.
     open: dict[int, ExitStack] = field(default_factory=dict)  # By ticket, what is undone as each ends.
@@ -224,7 +224,7 @@ class Fronts:
             for ticket in list(link.open):
                 link.end(ticket)
 
-    def _on_message(self, link: _Link, message: ToCore) -> None:
+    def _on_message(self, link: _Link, message: ToCoordinator) -> None:
         if isinstance(message, Hello):
             link.hello = message
         elif isinstance(message, Close):
@@ -346,7 +346,7 @@ class Fronts:
 
 
 def _small(ask: Ask) -> Ask:
-    """Only an admin's key makes a core hold much for a question. Raises ApiError."""
+    """Only an admin's key makes a coordinator hold much for a question. Raises ApiError."""
     if (
         ask.has_more
         or len(ask.body) > MAX_PLAIN_BODY_BYTES

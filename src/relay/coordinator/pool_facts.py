@@ -1,7 +1,7 @@
-"""What a core must know of a pool's model: its fingerprint, its limits, and what it asks of machines.
+"""What a coordinator must know of a pool's model: its fingerprint, its limits, and what it asks of machines.
 
 Finding that out parses a tokenizer and compiles kernels, which would hold the interpreter for seconds. So a
-core has it done by a process of its own, which is this module's `__main__`.
+coordinator has it done by a process of its own, which is this module's `__main__`.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""The status and the metrics of all a core's pools, as one document of each."""
+"""The status and the metrics of all a coordinator's pools, as one document of each."""
 
 from collections.abc import Iterator
 

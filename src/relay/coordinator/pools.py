@@ -1,4 +1,4 @@
-"""A core's pools, each opened and closed as its orders say. Whatever befalls one, the others go on."""
+"""A coordinator's pools, each opened and closed as its orders say. Whatever befalls one, the others go on."""
 
 import asyncio
 import dataclasses

@@ -1,4 +1,4 @@
-"""The process of a gateway's core: its place in the cluster, its port for fronts, and how it stops.
+"""The process of a gateway's coordinator: its place in the cluster, its port for fronts, and how it stops.
 
 It holds nothing that its fronts do not, so it may end at any moment without a word to them.
 """
@@ -21,20 +21,20 @@ from relay.coordinator.keys.api_keys import ApiKeys
 from relay.coordinator.keys.notices import KeyNotices
 from relay.coordinator.pool_reports import PoolMetrics, describe_all
 from relay.coordinator.pools import OpenPool, Pools
-from relay.coordinator.routes import CoreRoutes
+from relay.coordinator.routes import CoordinatorRoutes
 from relay.coordinator.switchboard import Switchboard
 from relay.gateway.event_loop import LAG_SECONDS, prepare_loop, settle_memory, watch_lag
 from relay.gateway.status import Status
 
 DRAIN_POLL_S = 0.1
 LAST_REPORTS_S = 7.0  # Ctrl-C stops our front too, which says what its clients' errors held, and then leaves.
-OTHERS_REPORTS_S = 1.0  # Any other front keeps its reports for the next core.
+OTHERS_REPORTS_S = 1.0  # Any other front keeps its reports for the next coordinator.
 SAVING_S = 10.0  # After a drain, for some disk to take the last usage.
 
 log = structlog.get_logger()
 
 
-async def run_core(
+async def run_coordinator(
     host: RealHost,
     pools: Pools,
     keys: ApiKeys,
@@ -53,7 +53,7 @@ async def run_core(
     courier = Courier(accounts.book, host.credentials.gateways, word.tell_books)
     key_notices = KeyNotices(keys, registry)
     registry.register(accounts.book.gauge)
-    meaning = "How late a timer ran in the core."
+    meaning = "How late a timer ran in the coordinator."
     lag = Histogram("relay:core_loop_lag_seconds", meaning, registry=registry, buckets=LAG_SECONDS)
 
     def status(pool: str) -> Status | None:
@@ -62,7 +62,7 @@ async def run_core(
 
     def desk_for(pool: OpenPool) -> RealDesk:
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)
-        routes = CoreRoutes(pool.rings, word, limits.context, status, registry)
+        routes = CoordinatorRoutes(pool.rings, word, limits.context, status, registry)
         return RealDesk(
             pool.rings, keys, limits, form_checker, routes.answer, accounts, tenants_limits, pool.facts.name
         )

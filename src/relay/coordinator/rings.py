@@ -1,4 +1,4 @@
-"""A core's shell towards one pool: links to its workers, etcd and the clock, around a `Placer`."""
+"""A coordinator's shell towards one pool: links to its workers, etcd and the clock, around a `Placer`."""
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Container, Mapping, Sequence
@@ -119,9 +119,9 @@ class Rings:
         self._readers: dict[Record, Reader] = {}
         self.is_retired = False
         self.front_has_streams = (
-            False  # That of this machine, through whichever core; or it may yet take some.
+            False  # That of this machine, through whichever coordinator; or it may yet take some.
         )
-        self.is_named = True  # New requests go to this pool, by this core's orders...
+        self.is_named = True  # New requests go to this pool, by this coordinator's orders...
         self.fronts_naming: set[bool] = set()  # ...and whether they do by those of each front that it hears.
         self.is_used_by_fronts = False  # Some front has a stream for it, or may yet have.
         self.departed: frozenset[str] = frozenset()  # Machines that have moved to other pools.

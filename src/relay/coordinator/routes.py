@@ -1,4 +1,6 @@
-"""The requests that only a core can answer: health, status, the rings' metrics, and those for its agent."""
+"""The requests that only a coordinator can answer: health, status, the rings' metrics, and those for its
+agent.
+"""
 
 import asyncio
 from collections.abc import Callable
@@ -20,7 +22,7 @@ ADMIN_TIMEOUT = httpx.Timeout(900.0, connect=5.0)  # A route answers only once i
 JSON = "application/json"
 
 
-class CoreRoutes:
+class CoordinatorRoutes:
     def __init__(
         self,
         rings: Rings,

@@ -1,4 +1,4 @@
-"""A core's one port for fronts. Each link is handed to the pool that its `Hello` names."""
+"""A coordinator's one port for fronts. Each link is handed to the pool that its `Hello` names."""
 
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, closing, contextmanager
@@ -38,7 +38,7 @@ class Switchboard:
             connection.refuse(error)
 
     def _greet(self, connection: Connection, frame: bytes) -> Fronts | None:
-        """A front may hear of a pool before its core has opened it, and then goes on saying hello."""
+        """A front may hear of a pool before its coordinator has opened it, and then goes on saying hello."""
         holder = connection.holder
         if holder.role != "front":
             raise ProtocolError(f"{holder.name} is no front")

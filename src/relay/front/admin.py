@@ -1,14 +1,14 @@
-"""`/admin`: a front only carries these. A core checks the key, and its agent does the rest."""
+"""`/admin`: a front only carries these. A coordinator checks the key, and its agent does the rest."""
 
 from fastapi import APIRouter, Request, Response
 
-from relay.front.cores import Cores
+from relay.front.coordinators import Coordinators
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES
 from relay.gateway.protocol.messages import Ask
 
 
-def admin_router(cores: Cores) -> APIRouter:
+def admin_router(coordinators: Coordinators) -> APIRouter:
     router = APIRouter()
 
     @router.api_route(
@@ -18,7 +18,7 @@ def admin_router(cores: Cores) -> APIRouter:
         scope, body = request.scope, await _body_of(request)
         query = scope["query_string"].decode("latin-1")
         ask = Ask(0, scope["keys"], ADMIN_PREFIX + path, scope["method"], query, body)
-        answer = await cores.ask(ask, own_core=True)
+        answer = await coordinators.ask(ask, own_coordinator=True)
         headers = {"Cache-Control": "no-store"}  # It may hold a new key.
         return Response(answer.body, answer.status, headers, answer.content_type)
 

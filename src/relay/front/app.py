@@ -21,17 +21,17 @@ from relay.gateway.fairness import TurnGate
 
 
 def build_app(models: Models, allowed_origins: Sequence[str], *, any_host: bool) -> FastAPI:
-    cores = models.cores
+    coordinators = models.coordinators
     # FastAPI's own documentation pages load their scripts from elsewhere.
     app = FastAPI(title="Relay", version=version("relay-wan"), docs_url=None, redoc_url=None)
     app.include_router(Api(models).router())
-    app.include_router(monitoring_router(cores, models.metrics))
-    app.include_router(admin_router(cores))
+    app.include_router(monitoring_router(coordinators, models.metrics))
+    app.include_router(admin_router(coordinators))
     app.exception_handler(ApiError)(_refuse)
     app.exception_handler(HTTPException)(_refuse_route)
     app.add_middleware(TurnGate)  # A request meets the last of these first.
-    app.add_middleware(KeyGate, cores, BrowserRules(allowed_origins, any_host=any_host))
-    app.add_middleware(Receipts, models.cores, ROUTES)
+    app.add_middleware(KeyGate, coordinators, BrowserRules(allowed_origins, any_host=any_host))
+    app.add_middleware(Receipts, models.coordinators, ROUTES)
     if allowed_origins:  # Outermost, because a browser asks for leave without sending the key.
         app.add_middleware(
             CORSMiddleware,

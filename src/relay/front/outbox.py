@@ -1,7 +1,7 @@
-"""A front's reports of usage, on their way to a core's book.
+"""A front's reports of usage, on their way to a coordinator's book.
 
-What must always hold: a report is kept, through any outage, until a core has said that a disk has it. And
-no counts of a request are sent after its summary, on which a core may add them to its sums.
+What must always hold: a report is kept, through any outage, until a coordinator has said that a disk has it.
+And no counts of a request are sent after its summary, on which a coordinator may add them to its sums.
 """
 
 import asyncio
@@ -21,8 +21,9 @@ from relay.system.logs import USAGE_LOST
 
 SETTLE_S = 3.0  # No client waits longer than this for its usage to be saved.
 RETRY_S, POLL_S = 0.5, 0.05
-AT_ONCE = 200  # Of those that have waited, once a core has taken one.
-MAX_WAITING = 200_000  # Only a core that serves, and can save nothing, leaves so many. It has them too.
+AT_ONCE = 200  # Of those that have waited, once a coordinator has taken one.
+# Only a coordinator that serves, and can save nothing, leaves so many. It has them too.
+MAX_WAITING = 200_000
 
 log = structlog.get_logger()
 
@@ -31,7 +32,10 @@ class Outbox:
     def __init__(
         self, send: Callable[[Report, Bill], Awaitable[object]], end: Callable[[Report, Bill], None]
     ) -> None:
-        """`send` returns once a core has saved it, or raises ApiError. `end` sends one with no counts."""
+        """`send` returns once a coordinator has saved it, or raises ApiError.
+
+        `end` sends one with no counts.
+        """
         self._send, self._end = send, end
         self._unsaved: dict[str, tuple[Report, Bill]] = {}  # The latest of each request, by its serial.
         self._waiting: dict[str, None] = {}  # Those that are not being sent just now, the next first.
@@ -50,7 +54,7 @@ class Outbox:
         return self._sending[serial]
 
     async def run(self) -> None:
-        """For ever. While cores fail, only one report at a time asks again."""
+        """For ever. While coordinators fail, only one report at a time asks again."""
         while True:
             await asyncio.sleep(RETRY_S)
             most = 1

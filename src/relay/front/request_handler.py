@@ -15,7 +15,7 @@ import structlog
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
-from relay.front.cores import AtOnce, Stream
+from relay.front.coordinators import AtOnce, Stream
 from relay.front.monitoring.request_metrics import ChoiceTimer, RequestMetrics
 from relay.front.reply.choice import PIECE_TOKENS, Choice, Piece
 from relay.front.reply.receipts import Receipt
@@ -294,7 +294,9 @@ def _unscored(choice: Choice) -> int:
 def _write_if_plain(
     choice: Choice, writer: Writer, buffer: SendBuffer, timer: ChoiceTimer, progress: Progress
 ) -> bool:
-    """Nearly every token comes this way, from the core's link to the client's socket, and wakes no task."""
+    """Nearly every token comes this way, from the coordinator's link to the client's socket, and wakes no
+    task.
+    """
     buffer.check_share()
     if len(progress.tokens) > PIECE_TOKENS or (piece := choice.take_if_plain(progress)) is None:
         return False

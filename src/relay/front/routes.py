@@ -103,7 +103,7 @@ class Api:
 
     async def health(self, request: Request, model: str | None = None) -> Response:
         """Of that model, or else of any. A load balancer must not give up the others for one that is down."""
-        if self._models.cores.is_stopping:
+        if self._models.coordinators.is_stopping:
             raise not_serving(DRAINING, to_operator=False)
         chosen = await self._models.named(model or self._models.first_that_is_up)
         answer = await chosen.admissions.cluster.ask(Ask(0, request.scope["keys"], "/health"))

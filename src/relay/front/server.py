@@ -1,4 +1,4 @@
-"""A front's process: its listening socket, its links to the cores, and how it stops."""
+"""A front's process: its listening socket, its links to the coordinators, and how it stops."""
 
 import asyncio
 import contextlib
@@ -31,7 +31,7 @@ LAST_WRITES_S = 5  # For endings to reach slow readers, once the drain is over.
 LAST_REPORTS_S, DRAINED_REPORTS_S = (
     6.5,
     30.0,
-)  # For a core to save its usage: after SIGINT, and after a drain.
+)  # For a coordinator to save its usage: after SIGINT, and after a drain.
 DRAIN_POLL_S = 0.1
 # The kernel would take megabytes for a slow reader, and then have no room for an ending.
 KERNEL_UNSENT_BYTES = 256 * 2**10
@@ -82,25 +82,31 @@ async def serve(
 ) -> None:
     """Returns after SIGTERM once the open replies have been sent, or after SIGINT at once."""
     prepare_loop()
-    cores = models.cores
+    coordinators = models.coordinators
     async with asyncio.TaskGroup() as group:
-        chores = credentials.keep_fresh(), cores.run(), cores.outbox.run(), models.run(), collect_garbage()
+        chores = (
+            credentials.keep_fresh(),
+            coordinators.run(),
+            coordinators.outbox.run(),
+            models.run(),
+            collect_garbage(),
+        )
         tasks, deadlines_s = [group.create_task(chore) for chore in chores], list[float]()
-        log.info("waiting for a core")
-        await cores.has_a_core.wait()
+        log.info("waiting for a coordinator")
+        await coordinators.has_a_coordinator.wait()
         any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
         origins = listed(api.allowed_origins)
         server = _Server(build_app(models, origins, any_host=any_host), api)
 
         async def drain() -> None:
             log.info("draining", limit_s=drain_s)
-            await cores.give_notice()
+            await coordinators.give_notice()
             await server.replies_sent(drain_s)
             stop(DRAINED_REPORTS_S)
 
         def stop(reports_s: float = LAST_REPORTS_S) -> None:
             deadlines_s.append(time.monotonic() + reports_s)
-            cores.shut_down()
+            coordinators.shut_down()
             server.flush_to_kernel()
             server.should_exit = True
 
@@ -113,7 +119,7 @@ async def serve(
         log.info("listening")
         sockets = [listener.dup() for _ in range(ACCEPTS_A_PASS)]
         await _ended_by(stop, asyncio.create_task(server.serve(sockets)))
-        await cores.outbox.finish(lambda: time.monotonic() < min(deadlines_s, default=0))
+        await coordinators.outbox.finish(lambda: time.monotonic() < min(deadlines_s, default=0))
         for task in tasks:
             task.cancel()
     log.info("stopped")

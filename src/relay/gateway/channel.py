@@ -1,4 +1,7 @@
-"""One link between a front and a core. Whatever is said in one pass of the event loop leaves as one frame."""
+"""One link between a front and a coordinator.
+
+Whatever is said in one pass of the event loop leaves as one frame.
+"""
 
 import asyncio
 from collections import deque
@@ -8,7 +11,7 @@ from weakref import WeakSet
 import msgspec
 from msgspec.structs import replace
 
-from relay.gateway.protocol.messages import PART_BYTES, Answer, Ask, Close, Start, ToCore, ToFront
+from relay.gateway.protocol.messages import PART_BYTES, Answer, Ask, Close, Start, ToCoordinator, ToFront
 from relay.ring.messages import ProtocolError
 from relay.ring.scheduling.fair_queue import FairQueue
 from relay.transport.connection import Connection
@@ -20,8 +23,8 @@ FULL_PAUSE_S = 0.002
 
 Heard = TypeVar("Heard")
 
-FROM_FRONT = msgspec.msgpack.Decoder(list[ToCore])
-FROM_CORE = msgspec.msgpack.Decoder(list[ToFront])
+FROM_FRONT = msgspec.msgpack.Decoder(list[ToCoordinator])
+FROM_COORDINATOR = msgspec.msgpack.Decoder(list[ToFront])
 _encode = msgspec.msgpack.Encoder().encode
 _COUNT_BYTES = {b"\xdc": 2, b"\xdd": 4}  # After these, MessagePack gives the length of a long list.
 
@@ -69,7 +72,7 @@ class Channel(Generic[Heard]):
     def decode(self, frame: bytes) -> list[Heard]:
         return decode(self._decoder, frame)
 
-    def send(self, message: ToCore | ToFront) -> None:
+    def send(self, message: ToCoordinator | ToFront) -> None:
         if not self.connection.is_open:
             return
         parts_held = self.held_bytes // PART_BYTES
@@ -85,7 +88,7 @@ class Channel(Generic[Heard]):
         self._waiting, self._bulk, self._waiting_bytes = deque(), deque(), 0
         self.connection.refuse(ProtocolError("the peer is not reading"))
 
-    def _queue(self, message: ToCore | ToFront) -> None:
+    def _queue(self, message: ToCoordinator | ToFront) -> None:
         if not self._is_flushing:
             self._is_flushing = True
             self._loop.call_soon(self._flush)

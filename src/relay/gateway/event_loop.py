@@ -1,4 +1,4 @@
-"""What a front and a core both do to keep their event loops prompt, and to see whether they are."""
+"""What a front and a coordinator both do to keep their event loops prompt, and to see whether they are."""
 
 import asyncio
 import gc

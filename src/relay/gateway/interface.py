@@ -1,4 +1,7 @@
-"""What the HTTP API is told of the cluster. Failover, of stages and of cores, is on the far side of this."""
+"""What the HTTP API is told of the cluster.
+
+Failover, of stages and of coordinators, is on the far side of this.
+"""
 
 from collections.abc import Sequence
 from typing import NamedTuple

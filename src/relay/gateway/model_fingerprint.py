@@ -1,4 +1,4 @@
-"""The fingerprint that a front would give a model, which a core must find without a front."""
+"""The fingerprint that a front would give a model, which a coordinator must find without a front."""
 
 from pathlib import Path
 

@@ -1,4 +1,4 @@
-"""The limits on a request. A front tells its client of them, and a core holds the front to them."""
+"""The limits on a request. A front tells its client of them, and a coordinator holds the front to them."""
 
 from typing import Annotated
 

@@ -24,7 +24,7 @@ class _Waits:
     clock_s: float = 0
     fresh: OrderedDict[Record, float] = field(default_factory=OrderedDict)
     late: OrderedDict[Record, float] = field(default_factory=OrderedDict)
-    is_in_order: bool = True  # One that has waited at another core is older than those before it.
+    is_in_order: bool = True  # One that has waited at another coordinator is older than those before it.
 
     def put_in_order(self) -> None:
         for among in () if self.is_in_order else (self.fresh, self.late):

@@ -56,7 +56,7 @@ class Deadline:
     """For a record's next token, whatever it is waiting for. Nothing but a token puts it off."""
 
     from_s: float
-    carried_s: float = 0  # It had waited this long by then, before it came to this core.
+    carried_s: float = 0  # It had waited this long by then, before it came to this coordinator.
     reading_s: float | None = None  # Time for the prompts that it may be behind. It is granted only once.
 
 

@@ -19,12 +19,12 @@ class Reason(StrEnum):
 
 
 class Terms(NamedTuple):
-    """What a stream brings to a core, from its front and from any core that has had it."""
+    """What a stream brings to a coordinator, from its front and from any coordinator that has had it."""
 
     silent_s: float = 0  # How long its client has been waiting for a token.
     room_slots: int = 0  # The context that it was admitted to, if that is known.
     queued_s: float | None = 0  # Its time behind others. None once `--max-queue-s` no longer applies to it.
-    was_queued: bool = False  # At another core, so it is no new request.
+    was_queued: bool = False  # At another coordinator, so it is no new request.
     is_accepted: bool = False
     request: str = ""  # The same for all the choices of one.
     stalled_s: float = 0  # How much of `--stall-s` it has used up.

@@ -23,7 +23,7 @@ from structlog.typing import EventDict, Processor
 _CHATTY_LIBRARIES = ("httpx", "httpcore", "uvicorn", "numba")
 
 WATCHED, PULSE = "RELAY_WATCHED", b"next pulse within "
-USAGE_LOST = "usage lost"  # The event by which a core or a front tells its agent so, as it exits.
+USAGE_LOST = "usage lost"  # The event by which a coordinator or a front tells its agent so, as it exits.
 STANDARD_ERROR = 2
 MAX_LOG_BYTES = 16 * 2**20  # A longer log is set aside, in place of the one before it.
 MAX_WAITING_WRITES = 256

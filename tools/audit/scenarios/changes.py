@@ -8,7 +8,7 @@ import sys
 import time
 from pathlib import Path
 
-from clusters import CITIES, RELAY, Machine, Machines, command, core_of, eventually, must
+from clusters import CITIES, RELAY, Machine, Machines, command, coordinator_of, eventually, must
 from replies import COMPLETIONS
 from run import TOY, Run
 from scenarios.machines import COST, power_cut
@@ -87,8 +87,8 @@ async def replacements(run: Run) -> None:
             await asyncio.sleep(4)
             other.start()
 
-        async def kill_the_nearest_core() -> None:
-            os.kill(core["pid"], signal.SIGKILL)
+        async def kill_the_nearest_coordinator() -> None:
+            os.kill(coordinator["pid"], signal.SIGKILL)
 
         asked = {"prompt": "def main(", "seed": run.seed, "ignore_eos": True, "return_token_ids": True}
         _, begun, _ = await cluster.call(COMPLETIONS, asked | {"max_tokens": 8}, limit_s=30)
@@ -101,8 +101,10 @@ async def replacements(run: Run) -> None:
                 run.saw("P111", f"the old model's stream is resumed {how} its fingerprint", status, 400)
             victims = await cluster.nodes_of(other)
             await operator.replace("toy", third, "and a gateway loses power", victims, during=reboot_a_gateway)
-            (core,) = map(core_of, await cluster.nodes(role="gateway", site="sydney"))
-            await operator.replace(operator.tuned, commanded, "and a core is killed", after=kill_the_nearest_core)
+            (coordinator,) = map(coordinator_of, await cluster.nodes(role="gateway", site="sydney"))
+            await operator.replace(
+                operator.tuned, commanded, "and a coordinator is killed", after=kill_the_nearest_coordinator
+            )
         await asyncio.sleep(2)
         await power_cut(run, cluster, None, "power cut of every machine", *cluster.machines)
         await asyncio.gather(*(run.ask(cluster, plain(run.rng, max_tokens=40)) for _ in range(12)))

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from clusters import RELAY, Up, command, core_of, eventually, living, must
+from clusters import RELAY, Up, command, coordinator_of, eventually, living, must
 from replies import readings
 from run import TOY, Run
 from workload import excerpt, plain
@@ -119,7 +119,7 @@ async def gateways(run: Run) -> None:
             async with run.fault(up, None, f"{how} a gateway", [node := await any_gateway()]):
                 await up.harm(how, node, seconds)
         for how in "kill", "pause":
-            async with run.fault(up, None, f"{how} a core alone", [node := core_of(await any_gateway())]):
+            async with run.fault(up, None, f"{how} a coordinator alone", [node := coordinator_of(await any_gateway())]):
                 await up.harm(how, node, 5)
         await own_client(run, up, await any_gateway())
         await drain_gateway(run, up, await any_gateway())
@@ -240,7 +240,7 @@ async def overlapping(run: Run, up: Up, count: int) -> None:
             nodes = [node for node in await up.nodes() if node["role"] in ("stage", "gateway")]
             if len(nodes := [node for node in nodes if node["name"] not in harmed]) > 1:
                 node, other = run.rng.sample(nodes, 2)
-                node = core_of(node) if run.rng.random() < 0.5 else node
+                node = coordinator_of(node) if run.rng.random() < 0.5 else node
                 group.create_task(one(run.rng.choice(hows), node, run.rng.uniform(0.3, 8), other))
             await asyncio.sleep(run.rng.uniform(0.5, 6))
 

@@ -1,4 +1,4 @@
-"""Fronts lose their cores, or are harmed themselves. All but `long_queue` need root."""
+"""Fronts lose their coordinators, or are harmed themselves. All but `long_queue` need root."""
 
 import asyncio
 import contextlib
@@ -6,7 +6,7 @@ import os
 import signal
 import time
 
-from clusters import CITIES, Machines, Up, core_of, eventually
+from clusters import CITIES, Machines, Up, coordinator_of, eventually
 from replies import readings
 from run import Run
 from scenarios.machines import COST, EVERY_LINK
@@ -15,13 +15,13 @@ from workload import mixed, plain
 
 
 async def fronts(run: Run) -> None:
-    """The core that the front prefers is killed and paused, and then loses its machine and its city."""
+    """The coordinator that the front prefers is killed and paused, and then loses its machine and its city."""
     near, far = run.rng.sample(["melbourne", "brisbane"], 2)
     run.is_metered = True
     joiners = ["perth", "perth", CITIES[0]]
     async with run.cluster(Machines, gateways=[near, far], joiners=joiners, node_flags=COST) as cluster:
         first, preferred, *_ = cluster.machines
-        # It is beside the clients, but names another site, so that its core's city can be cut off without them.
+        # It is beside the clients, but names another site, so that its coordinator's city can be cut off without them.
         front = cluster.add("sydney", "join", await cluster.admin(first, "token", "--front"), "--front", site=near)
         await cluster.started()
         await eventually(cluster.is_home, 30)
@@ -37,13 +37,13 @@ async def fronts(run: Run) -> None:
             before = await carried()
             async with run.fault(cluster, None, what, victims):
                 yield
-            run.saw("", f"streams that changed core when {what}", await carried() - before)
-            await asyncio.sleep(5)  # For new streams to go to the preferred core again.
+            run.saw("", f"streams that changed coordinator when {what}", await carried() - before)
+            await asyncio.sleep(5)  # For new streams to go to the preferred coordinator again.
 
         async with run.load(cluster, 30, stock):
             for number in signal.SIGKILL, signal.SIGSTOP:
                 (node,) = await cluster.nodes(role="gateway", site=near)
-                async with losing(f"the core gets {number.name}", [core_of(node)]):
+                async with losing(f"the coordinator gets {number.name}", [coordinator_of(node)]):
                     os.kill(node["pid"], number)
                     await asyncio.sleep(6)
                     if number == signal.SIGSTOP:
@@ -93,7 +93,10 @@ async def lone_front(run: Run) -> None:
 
 
 async def long_queue(run: Run) -> None:
-    """One tenant's batch waits at three gateways. A core stops once new requests of that tenant would be refused."""
+    """One tenant's batch waits at three gateways.
+
+    A coordinator stops once new requests of that tenant would be refused.
+    """
     run.write("scenario", max_queue_s=(max_queue_s := 100), stall_s=(stall_s := 10))
     run.is_metered = True
     flags = f"--max-queue-s={max_queue_s}", f"--stall-s={stall_s}", "--profile=lan,layer_row_us=2000"
@@ -107,7 +110,9 @@ async def long_queue(run: Run) -> None:
         )
         await asyncio.sleep(max_queue_s / 4 + 3)
         node, at = run.rng.choice(await up.nodes(role="gateway")), time.time()
-        async with run.fault(up, None, "a core is paused under a long queue", [core_of(node)]):
-            await up.harm("pause", core_of(node), 2 * stall_s)
+        async with run.fault(up, None, "a coordinator is paused under a long queue", [coordinator_of(node)]):
+            await up.harm("pause", coordinator_of(node), 2 * stall_s)
         its = (each for request in await batch for each in readings(request) if each.attempt["url"] == node["url"])
-        run.saw("", "streams that waited at that core", sum(each.attempt["ended"] > at + stall_s for each in its))
+        run.saw(
+            "", "streams that waited at that coordinator", sum(each.attempt["ended"] > at + stall_s for each in its)
+        )

@@ -8,7 +8,7 @@ import shutil
 import signal
 import time
 
-from clusters import Unequal, Up, core_of, eventually
+from clusters import Unequal, Up, coordinator_of, eventually
 from replies import WITH_IDS, readings
 from run import PATIENCE_S, TOY, Run, attempt, may_need_fingerprint, resumption
 from workload import excerpt, plain, rich
@@ -127,7 +127,10 @@ async def choices(run: Run) -> None:
 
 
 async def smaller_spare(run: Run) -> None:
-    """A long request's worker is lost before its first token, and then its core. The spare cannot hold its answer."""
+    """A long request's worker is lost before its first token, and then its coordinator.
+
+    The spare cannot hold its answer.
+    """
     lengthen_the_context(run)
     flags, options = ("--sites=sydney", "--no-worker"), {"joiners": ["sydney"], "memory_gb": [1, 0.45, 1]}
     async with run.cluster(Unequal, *flags, node_flags=["--layer-row-us=100"], **options) as cluster:
@@ -151,16 +154,16 @@ async def smaller_spare(run: Run) -> None:
         cluster.size += 1
         await leave_the_small_one()
         await cluster.started()
-        (core,) = map(core_of, await cluster.nodes(role="gateway"))
+        (coordinator,) = map(coordinator_of, await cluster.nodes(role="gateway"))
         request = plain(run.rng, prompt=[run.rng.randrange(1, 4000) for _ in range(room - 50)], max_tokens=150)
         asking = asyncio.create_task(run.ask(cluster, request))
         await asyncio.sleep(2)
         async with run.fault(
-            cluster, None, "a worker is lost beside a smaller spare, and then the core", [], room=room
+            cluster, None, "a worker is lost beside a smaller spare, and then the coordinator", [], room=room
         ):
             cluster.power_off(large)
             run.saw("", "the small worker took over", await eventually(is_small, 30))
-            os.kill(core["pid"], signal.SIGKILL)
+            os.kill(coordinator["pid"], signal.SIGKILL)
             await asyncio.wait([asking], timeout=30)
             large.start()
             await leave_the_small_one()

@@ -8,7 +8,7 @@ import signal
 import time
 
 from bills import LOST_DISK_S
-from clusters import Machines, Up, core_of, eventually
+from clusters import Machines, Up, coordinator_of, eventually
 from run import Run
 from scenarios.faults import drill
 from scenarios.machines import COST, EVERY_LINK, power_cut
@@ -24,7 +24,7 @@ def billed_alone(rng) -> dict:
 
 
 async def usage(run: Run) -> None:
-    """Gateways lose cores, links, power and books. Each is asked for the usage after every fault."""
+    """Gateways lose coordinators, links, power and books. Each is asked for the usage after every fault."""
     run.is_metered = True
     options = {"gateways": ["melbourne", "brisbane"], "joiners": ["perth", "perth", "sydney"], "node_flags": COST}
     async with run.cluster(Machines, **options) as cluster:
@@ -39,8 +39,8 @@ async def usage(run: Run) -> None:
         await eventually(cluster.is_home, 30)
         async with run.load(cluster, 30, billed_alone):
             for number in signal.SIGKILL, signal.SIGSTOP:
-                node = core_of(run.rng.choice(await cluster.nodes(role="gateway")))
-                async with fault(f"a core gets {number.name}", [node]):
+                node = coordinator_of(run.rng.choice(await cluster.nodes(role="gateway")))
+                async with fault(f"a coordinator gets {number.name}", [node]):
                     os.kill(node["pid"], number)
                     await asyncio.sleep(6)
                     if number == signal.SIGSTOP:
@@ -96,8 +96,8 @@ async def weights(run: Run) -> None:
             pass
         async with measuring("through faults"):
             await drill(run, up, None, "kill", run.rng.randrange(4))
-            node = core_of(run.rng.choice(await up.nodes(role="gateway")))
-            async with run.fault(up, None, "kill a core", [node]):
+            node = coordinator_of(run.rng.choice(await up.nodes(role="gateway")))
+            async with run.fault(up, None, "kill a coordinator", [node]):
                 await up.harm("kill", node, 5)
         given = await weigh(a=1, b=2, c=4)
         await run.outlast_open_streams()  # A weight holds only for new requests.
@@ -106,7 +106,9 @@ async def weights(run: Run) -> None:
 
 
 async def limits(run: Run) -> None:
-    """Two tenants press on their limits at three gateways, while cores fail and the limits fall under open streams."""
+    """Two tenants press on their limits at three gateways, while coordinators fail and the limits fall under open
+    streams.
+    """
     run.is_metered = True
     pressing = {"retries": False, "think_s": 0.5, "is_never_cut_by": "P114"}
     async with run.cluster(Up, gateways=3) as up:
@@ -129,9 +131,12 @@ async def limits(run: Run) -> None:
             run.write("limits", tenant="metered", tokens_per_minute=tokens, **span)
             for how, node in zip(("kill", "pause", "cut"), run.rng.sample(await up.nodes(role="gateway"), 3)):
                 async with run.fault(
-                    up, None, f"the limits fall under open streams, and then: {how} a core", [core_of(node)]
+                    up,
+                    None,
+                    f"the limits fall under open streams, and then: {how} a coordinator",
+                    [coordinator_of(node)],
                 ):
                     await limit(1, 700)
-                    await up.harm(how, core_of(node), 5)
+                    await up.harm(how, coordinator_of(node), 5)
                 await limit(streams, tokens)
                 await asyncio.sleep(5)

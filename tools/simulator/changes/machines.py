@@ -1,4 +1,4 @@
-"""Machines that follow a catalog, around the real worker, core, front and steps.
+"""Machines that follow a catalog, around the real worker, coordinator, front and steps.
 
 Only the agent is the simulator's own. Its files take a random time to come, and its calls are not delayed.
 """
@@ -28,8 +28,8 @@ from relay.coordinator.pool_facts import PoolFacts
 from relay.coordinator.pools import GatewaySettings, OpenPool, Pools
 from relay.coordinator.rings import Rings
 from relay.coordinator.switchboard import Switchboard
-from relay.front.cores import Cores
-from relay.front.streams.core_table import Home, Spec
+from relay.front.coordinators import Coordinators
+from relay.front.streams.coordinator_table import Home, Spec
 from relay.gateway.protocol.messages import Hello
 from relay.gateway.protocol.timing import FrontTiming
 from relay.model.checkpoint import Checkpoint
@@ -91,7 +91,7 @@ class Machine:
 
     def _orders(self) -> Orders:
         pools = (
-            PoolOrder(d.id, d.spec, d.names, d.cores, d.machines, d.is_held, d.departed)
+            PoolOrder(d.id, d.spec, d.names, d.coordinators, d.machines, d.is_held, d.departed)
             for d in self.duties.pools
         )
         return Orders(pools=tuple(pools))
@@ -156,13 +156,13 @@ class GatewayMachine(Machine):
     def start(self) -> None:
         self._host = VirtualHost(self.run.etcds[""], Holder(self.name + GATEWAY_SUFFIX, "gateway"), self.site)
         self.process, self.is_synced = self._host.process, False
-        self._spawn(self._core(), self._gossip(), self._steward())
+        self._spawn(self._coordinator(), self._gossip(), self._steward())
 
     def _host_in(self, pool: str) -> VirtualHost:
         (host := copy.copy(self._host)).server = self.run.etcds[pool]
         return host
 
-    async def _core(self) -> None:
+    async def _coordinator(self) -> None:
         async with (switchboard := Switchboard(self._host)).listening():
             await _Pools(self._orders, self._open).run(switchboard, lambda pool: OpenDesk(pool.rings))
 
@@ -210,8 +210,8 @@ class FrontMachine(Machine):
         host = VirtualHost(self.run.etcds[""], Holder(self.name, "front"), self.site)
         self.process, self.specs = host.process, dict[str, Spec]()
         me = Hello("", self.site, f"http://{self.name}:8000", 0, demands_keys=False)
-        self.cores = Cores(host, host, me, Home(FrontTiming()))
-        self._spawn(self._follow(), self.cores.run())
+        self.coordinators = Coordinators(host, host, me, Home(FrontTiming()))
+        self._spawn(self._follow(), self.coordinators.run())
 
     def spec_named(self, name: str) -> str | None:
         return next((each.spec for each in self.duties.pools if name in each.names), None)
@@ -227,5 +227,5 @@ class FrontMachine(Machine):
                     or Spec(each.planning.fingerprint, each.checkpoint.config.vocabulary)
                     for id, each in wanted.items()
                 }
-                self.cores.follow(last, self.specs)
+                self.coordinators.follow(last, self.specs)
             await asyncio.sleep(POLL_S)

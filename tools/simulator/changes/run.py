@@ -201,7 +201,7 @@ class ChangeRun:
     async def _read(self, request: Request) -> None:
         try:
             with closing(
-                await self.front.cores.open(self.front.specs[request.spec], request.job, ())
+                await self.front.coordinators.open(self.front.specs[request.spec], request.job, ())
             ) as stream:
                 while len(request.tokens) < request.job.max_tokens:
                     request.tokens += (await stream.read(10)).tokens

@@ -61,9 +61,9 @@ class Drains:
                     await etcd.ask("kv/txn", success=await _requests(etcd, members))
                 await asyncio.sleep(LOOK_EVERY_S)
 
-    async def has_a_core(self, machine: str) -> bool:
-        """One that runs. etcd may have no quorum, or may hear of a core that we cannot reach."""
-        name, address = machine + GATEWAY_SUFFIX, self._gossiper.roster.gateways[machine].core
+    async def has_a_coordinator(self, machine: str) -> bool:
+        """One that runs. etcd may have no quorum, or may hear of a coordinator that we cannot reach."""
+        name, address = machine + GATEWAY_SUFFIX, self._gossiper.roster.gateways[machine].coordinator
         found, is_member = await asyncio.gather(self._own.name_at(address), self._outlasts_its_lease(name))
         return found == name or is_member
 

@@ -284,10 +284,10 @@ class Models:
     async def _gateways_behind(self, catalog: Catalog, lineage: int) -> list[str]:
         behind = set[str]()
         for id in (id for id, pool in catalog.open.items() if pool.lineage == lineage):
-            for core in (await self._steward.view(id)).gateways:
-                gives_none = core.is_unnamed and not core.is_partly_named
-                if core.is_unnamed if id in catalog.current else not gives_none:
-                    behind.add(core.peer.name)
+            for coordinator in (await self._steward.view(id)).gateways:
+                gives_none = coordinator.is_unnamed and not coordinator.is_partly_named
+                if coordinator.is_unnamed if id in catalog.current else not gives_none:
+                    behind.add(coordinator.peer.name)
         return sorted(behind)
 
     def _describe(self, id: str, *, is_settled: bool) -> PoolInfo:

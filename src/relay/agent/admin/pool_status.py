@@ -1,6 +1,6 @@
-"""Fetches, for a core, the status of a pool that other gateways hold.
+"""Fetches, for a coordinator, the status of a pool that other gateways hold.
 
-It goes by the agents, which trust each other, since an operator's own key is good only at one core.
+It goes by the agents, which trust each other, since an operator's own key is good only at one coordinator.
 """
 
 import asyncio
@@ -37,7 +37,10 @@ class PoolStatus:
         return [web.get("/status", answer)]
 
     async def linked_fronts(self) -> list[str]:
-        """Those that have a link to this gateway's core, or hung with one. None, if that cannot be asked."""
+        """Those that have a link to this gateway's coordinator, or hung with one.
+
+        None, if that cannot be asked.
+        """
         with suppress(NotYetError, msgspec.DecodeError):
             status = msgspec.json.decode(await self._ask_own_front(""), type=Status)
             return [node.name for node in status.nodes if node.role == "front"] + status.hung_fronts

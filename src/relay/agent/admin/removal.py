@@ -51,7 +51,7 @@ async def remove(
 
 
 async def _check_silent_gateway(guard: UsageGuard, gossiper: Gossiper, name: str) -> None:
-    if await guard.drains.has_a_core(name):
+    if await guard.drains.has_a_coordinator(name):
         why = f"{name} still serves, but its agent does not answer, so its latest usage would be lost"
         raise ApiError(503, "not_confirmed", f"{why}; stop it first")
     if may_be_all_holders(silent := gossiper.silent, gossiper.roster):

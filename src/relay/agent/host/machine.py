@@ -27,7 +27,7 @@ class HttpApi:
 class GatewayPorts(NamedTuple):
     registrar: int
     etcd_peer: int
-    core: int
+    coordinator: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,7 +72,7 @@ class Machine:
             tls_dir=self.folder.gateway.directory,
             agent=self.listeners.from_here(ports.registrar),
             accounts_dir=self.folder.accounts,
-            listen=join_address(self.listeners.bind, ports.core),
+            listen=join_address(self.listeners.bind, ports.coordinator),
             port=api.port,
             advertise=api.url(self.listeners.advertise),
         )
@@ -84,7 +84,7 @@ class Machine:
             tls_dir=self.fronts_credentials.directory,
             port=api.port,
             advertise=api.url(self.listeners.advertise),
-            core=self.listeners.from_here(ports.core) if ports else None,
+            coordinator=self.listeners.from_here(ports.coordinator) if ports else None,
         )
         options = replace(api.options, front_processes=self._front_processes(api.options.front_processes))
         return [*RELAY, "front", *own, *arguments(options), *self._common]

@@ -1,4 +1,4 @@
-"""Keeps this machine's files those of its pools, and gives its core and its front their orders.
+"""Keeps this machine's files those of its pools, and gives its coordinator and its front their orders.
 
 A fetch may take hours, so it holds up nothing else, and is given up as soon as its spec is no longer wanted.
 A pool is in the orders only once its files are here.
@@ -32,7 +32,7 @@ class Follower:
         self, folder: StateFolder, model_files: ModelFiles, terminal: Terminal, printer: StatusPrinter
     ) -> None:
         self._folder, self._files, self._terminal, self._printer = folder, model_files, terminal, printer
-        self.own_core: str | None = None  # Where this machine's front finds it.
+        self.own_coordinator: str | None = None  # Where this machine's front finds it.
         self.workers_spec = ""  # That of the worker which is running, and may be leaving.
         self.orders, self.has_ordered = Orders(), asyncio.Event()
         self._duties = Duties()
@@ -180,15 +180,19 @@ class Follower:
         if duty.spec in self._files.replicas:
             return duty.spec
         alike = (id for id in self._files.replicas if give_same_tokens(id, duty.spec))
-        return next(alike, None) if duty.spec in self._failed and duty.cores and not self.own_core else None
+        return (
+            next(alike, None)
+            if duty.spec in self._failed and duty.coordinators and not self.own_coordinator
+            else None
+        )
 
     def _order(self, duty: PoolDuty, names: tuple[str, ...]) -> PoolOrder:
-        own_core = [self.own_core] if self.own_core and duty.is_held else []
+        own_coordinator = [self.own_coordinator] if self.own_coordinator and duty.is_held else []
         return PoolOrder(
             duty.id,
             str(self._folder.record_of(self._spec_for(duty) or duty.spec)),
             names,
-            cores=(*own_core, *duty.cores),
+            coordinators=(*own_coordinator, *duty.coordinators),
             machines=duty.machines,
             is_held=duty.is_held,
             departed=duty.departed,

@@ -23,7 +23,7 @@ from relay.gateway.errors import ApiError
 
 ENDING_S = 0.3  # A request's record is written within this time of its reply.
 HAND_OVER_TRIES = 3  # A busy gateway may miss one call.
-PAUSING_S = 60.0  # For a gateway's front and core to stop.
+PAUSING_S = 60.0  # For a gateway's front and coordinator to stop.
 
 
 class UsageQuery(Struct, frozen=True, forbid_unknown_fields=True):
@@ -86,7 +86,8 @@ class Accountant:
     async def _try_hand_over(self, machine: str) -> str | None:
         """Why it failed."""
         try:
-            # First, since a core that can write again has this on its own disk before it stops saying so.
+            # First, since a coordinator that can write again has this on its own disk before it stops saying
+            # so.
             if (await self.copies.books_at(machine)).unwritten:
                 books = await self.totals.survey()
                 if machine not in books or machine in short_of_disk(books):

@@ -39,12 +39,12 @@ class AccountsFolder:
     async def run(self) -> None:
         """For ever."""
         while True:
-            with suppress(ApiError):  # The core tells of a disk that fails.
+            with suppress(ApiError):  # The coordinator tells of a disk that fails.
                 await self.tend()
             await asyncio.sleep(COPY_EVERY_S)
 
     async def close(self) -> None:
-        """Once the core has exited. The first call may only join one that began before that."""
+        """Once the coordinator has exited. The first call may only join one that began before that."""
         with suppress(ApiError):
             for _ in range(2):
                 await self.tend()

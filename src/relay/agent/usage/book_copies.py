@@ -1,7 +1,8 @@
 """Keeps each book that this gateway has on that book's holders, and drops those that it need not hold.
 
-A core's courier copies its book as it is written. This mends what that leaves: the books of cores that have
-ended, a holder that is new or has lost its disk, and one that is lost, for which another stands in.
+A coordinator's courier copies its book as it is written. This mends what that leaves: the books of
+coordinators that have ended, a holder that is new or has lost its disk, and one that is lost, for which
+another stands in.
 
 What must always hold: a copy is dropped only once all three of the book's holders have said that they have
 it. So a holder never drops one, and a stand-in keeps its copy until the lost gateway is back or removed.
@@ -28,7 +29,7 @@ LOST_S = 10.0  # Another stands in for a gateway that has been silent, or has ta
 PAGES_A_ROUND = 5  # For each gateway, so that a large copy is spread out, and holds up no other.
 PAGE_S = 15.0  # For a gateway to save one. A busy one is slow, and is not lost.
 MAX_PAGES = 10_000  # In a hand-over.
-UNWRITTEN_S = 5 * COPY_EVERY_S  # A core that cannot write says so more often than this.
+UNWRITTEN_S = 5 * COPY_EVERY_S  # A coordinator that cannot write says so more often than this.
 
 Versions = Mapping[str, int]  # By book.
 
@@ -43,11 +44,12 @@ class BookCopies:
         self._failing_since_s: dict[str, float] = {}
         self._stood_in_for: list[str] = []
         self._giving = defaultdict[str, asyncio.Lock](asyncio.Lock)  # Or the same page would go many times.
-        self._unwritten, self._unwritten_s = dict[str, int](), 0.0  # As our core last said, and until when.
+        # As our coordinator last said, and until when.
+        self._unwritten, self._unwritten_s = dict[str, int](), 0.0
 
     @property
     def unwritten(self) -> dict[str, int]:
-        """How far our own core has got, if it cannot write its book."""
+        """How far our own coordinator has got, if it cannot write its book."""
         return self._unwritten if time.monotonic() < self._unwritten_s else {}
 
     async def hear(self, theirs: Books) -> Books:
@@ -74,7 +76,7 @@ class BookCopies:
         """For ever."""
         while True:
             await asyncio.sleep(ROUND_S)
-            with suppress(ApiError):  # The core tells of a disk that fails.
+            with suppress(ApiError):  # The coordinator tells of a disk that fails.
                 await self.mend(time.monotonic())
 
     async def mend(self, now_s: float) -> None:

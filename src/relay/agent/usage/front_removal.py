@@ -23,14 +23,14 @@ class FrontSeen(StrEnum):
     """What one gateway knows of that machine."""
 
     STOPPED = "stopped"  # Its agent has said so.
-    LINKED = "linked"  # Its front has a link to this gateway's core, or hung in a request on one.
+    LINKED = "linked"  # Its front has a link to this gateway's coordinator, or hung in a request on one.
     CALLING = "calling"  # Its agent has lately called. It may have been killed since.
     ABSENT = "absent"
 
 
 class FrontStopper:
     def __init__(self, others: OtherGateways, linked: Callable[[], Awaitable[Collection[str]]]) -> None:
-        """`linked` gives the fronts that have a link to this gateway's core."""
+        """`linked` gives the fronts that have a link to this gateway's coordinator."""
         self._others, self._linked = others, linked
         self._asked_s: dict[str, float] = {}
         self._heard: dict[str, tuple[float, bool]] = {}  # When each last called, and whether it had stopped.
@@ -38,7 +38,7 @@ class FrontStopper:
     async def stop(self, machine: str) -> None:
         """Returns once it says that it has stopped, or if it is gone. Otherwise it raises ApiError.
 
-        A core drops the link of a front that hangs, so a link that ends is no proof of a stop.
+        A coordinator drops the link of a front that hangs, so a link that ends is no proof of a stop.
         """
         was_linked = False
         with suppress(TimeoutError):

@@ -24,7 +24,7 @@ from relay.gateway.errors import ApiError
 from relay.migrations.accounts.totals import ImportedUsage
 
 TRIES = 4  # A gateway may be lost, or drop a copy, between two of our calls.
-ON_ITS_WAY_S = 0.3  # What a core cannot write, it gives to another gateway within this time.
+ON_ITS_WAY_S = 0.3  # What a coordinator cannot write, it gives to another gateway within this time.
 COPYING_S = 3.0
 
 SILENT = "it does not answer, so what no other gateway has a copy of is missing until it is back"
@@ -136,6 +136,6 @@ def _imported_in(versions: Versions) -> dict[str, int]:
 
 
 def short_of_disk(books: Mapping[str, Books]) -> list[str]:
-    """The gateways whose cores have got further than any disk."""
+    """The gateways whose coordinators have got further than any disk."""
     saved = newest([each.versions for each in books.values()])
     return [name for name, each in books.items() if not covers(saved, each.unwritten)]

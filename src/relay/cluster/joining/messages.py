@@ -118,7 +118,7 @@ class PoolDuty(Struct, frozen=True, omit_defaults=True):
     id: PoolId
     spec: SpecId
     names: tuple[str, ...] = ()
-    cores: tuple[str, ...] = ()
+    coordinators: tuple[str, ...] = ()
     is_held: bool = False
     machines: int = 0
     departed: tuple[str, ...] = ()

@@ -18,7 +18,7 @@ class Sight:
     views: Mapping[str, View]  # Of each live pool, fresh from etcd.
     planning: Mapping[str, Settings]  # Of each spec whose files this gateway has.
     holdings: Mapping[str, Collection[str]]  # The specs of this gateway, and of each other that answers.
-    gateways_of: Mapping[str, Collection[str]]  # By pool, the machines whose cores should hold it.
+    gateways_of: Mapping[str, Collection[str]]  # By pool, the machines whose coordinators should hold it.
     unsound: Mapping[str, str] = field(default_factory=dict)  # By spec, why nobody could give us its files.
 
     @cached_property
@@ -72,8 +72,8 @@ class Sight:
             each.peer.name for each in self.views[pool].gateways if each.has_streams or not each.is_unnamed
         ]
 
-    def missing_cores(self, pool: str) -> list[str]:
-        """The gateways that are up and have its files, but whose cores are not in it."""
+    def missing_coordinators(self, pool: str) -> list[str]:
+        """The gateways that are up and have its files, but whose coordinators are not in it."""
         spec, registered = self.catalog.pools[pool].spec, self.views[pool].gateways
         holders = {name for name in self.gateways_of[pool] if spec in self.holdings.get(name, ())}
         return sorted(holders - {machine_of(member.peer.name) for member in registered})

@@ -96,7 +96,7 @@ def release(id: str, sight: Sight) -> Catalog:
     catalog, view, rings = sight.catalog, sight.views[id], sight.sound_rings(id)
     plans = [plan for plan in view.plans.values() if plan.stages]
     may_get_requests, heir = sight.may_get_requests(id), catalog.heir_of(id)
-    if may_get_requests or sight.missing_cores(id) or not (heir and rings) or len(rings) < len(plans):
+    if may_get_requests or sight.missing_coordinators(id) or not (heir and rings) or len(rings) < len(plans):
         return Catalog()
     stages = [spec for plan in sight.busy_rings(id) or rings[:1] for spec in plan.stages]
     staged, partners = {spec.worker for spec in stages}, {spec.partner for spec in stages}

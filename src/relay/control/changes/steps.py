@@ -59,7 +59,7 @@ LIMITS_S: dict[Condition, float] = {
     "ringless": 25,  # A model has no ring, and the pool that took its spares does not serve either.
     "in use": 30,  # A ring that is to be taken still has streams. Its workers then wait for those themselves.
     "computing": 600,  # Likewise, if it is working on its last ones. Once it drains, it resumes none.
-    "quiet": 5,  # No stream is on a retiring pool. A front whose core has restarted is back by then.
+    "quiet": 5,  # No stream is on a retiring pool. A front whose coordinator has restarted is back by then.
     "vanished": 10,  # A worker that was in its pool has gone, and is no longer counted on.
     "absent": 60,  # Likewise one that has yet to arrive.
     "lingering": 300,  # Likewise one that has yet to leave its last pool. It fetches a drafter first.
@@ -183,7 +183,7 @@ class Steps:
         sight, has = self._sight, [each.peer.name for each in own]
         late = {name for name, each in sight.present.items() if each.fetched_spec != pool.spec} - set(has)
         recruits = staff(id, pool, own, sight, Loss.SERVICE, barring=late).recruits or cheapest
-        may_hide_streams = self._has_restarting_core(id)
+        may_hide_streams = self._has_restarting_coordinator(id)
         if pool.phase is Phase.STARTING:
             if fetching := ", ".join(sorted(late.intersection(recruits))):
                 if self._has_lasted("unfetched", id):
@@ -197,18 +197,21 @@ class Steps:
             return Step("the last model is finishing its streams")
         return self._post(recruits, id)
 
-    def _has_restarting_core(self, id: str) -> bool:
+    def _has_restarting_coordinator(self, id: str) -> bool:
         """In a pool that this replaces. Until its fronts are back, it shows none of their streams."""
         sight, are_past = self._sight, list[bool]()
         for old in sight.replaced_by(id):
-            are_past += (self._has_lasted("in use", f"{old} {x} core") for x in sight.missing_cores(old))
+            are_past += (
+                self._has_lasted("in use", f"{old} {x} coordinator") for x in sight.missing_coordinators(old)
+            )
             are_past += (self._has_lasted("quiet", f"{old} {x.peer}") for x in sight.views[old].gateways)
         return not all(are_past)
 
     def _awaits_streams(self, id: str, may_hide_streams: bool) -> bool:
         sight, replaced = self._sight, self._sight.replaced_by(id)
         is_late, is_very_late = self._has_lasted("in use", id), self._has_lasted("computing", id)
-        if any(map(sight.may_get_requests, replaced)):  # A core that has just restarted may say so too.
+        # A coordinator that has just restarted may say so too.
+        if any(map(sight.may_get_requests, replaced)):
             return not (self._has_lasted("in use", f"{id} named") or is_very_late)
         has_streams = may_hide_streams or any(map(sight.gateways_using, replaced))
         if sight.catalog.takes_over_streams(id) or not has_streams:
@@ -241,8 +244,11 @@ class Steps:
 
     def _await_service(self, id: str) -> Step:
         sight, view = self._sight, self._sight.views[id]
-        cores = [each for each in view.gateways if not each.draining]
-        ready, everyone = sum(each.is_ready for each in cores), len(cores) + len(sight.missing_cores(id))
+        coordinators = [each for each in view.gateways if not each.draining]
+        ready, everyone = (
+            sum(each.is_ready for each in coordinators),
+            len(coordinators) + len(sight.missing_coordinators(id)),
+        )
         serves = ready > 0 and bool(sight.sound_rings(id)) and not self._awaits_more_rings(id)
         is_mostly_ready = self._has_lasted("mostly ready", id, serves and 2 * ready >= everyone)
         if self._has_lasted("ready", id, serves and ready == everyone) or is_mostly_ready:
@@ -270,9 +276,9 @@ class Steps:
         return Step(what)
 
     def _confirm(self, id: str) -> Step:
-        sight, cores = self._sight, self._sight.views[id].gateways
-        switched = sum(each.is_partly_named or not each.is_unnamed for each in cores)
-        have_most = 2 * switched > len(cores) + len(sight.missing_cores(id))
+        sight, coordinators = self._sight, self._sight.views[id].gateways
+        switched = sum(each.is_partly_named or not each.is_unnamed for each in coordinators)
+        have_most = 2 * switched > len(coordinators) + len(sight.missing_coordinators(id))
         is_due, shape = self._has_lasted("ready", id, have_most), sight.shape_of(id)
         return Step("new requests go to it", opening(sight.catalog, id, shape) if is_due and shape else None)
 
@@ -295,9 +301,9 @@ class Steps:
         if {each.phase for each in kin} == {Phase.SWITCHING}:
             return Step("it stays until its successor is sure to serve")
         busy = sight.gateways_using(id)
-        is_cancelled = pool.phase is Phase.CANCELLED  # Perhaps because no core can open it.
-        restarting = () if is_cancelled else sight.missing_cores(id)
-        busy += [each for each in restarting if not self._has_lasted("absent", f"{id} {each} core")]
+        is_cancelled = pool.phase is Phase.CANCELLED  # Perhaps because no coordinator can open it.
+        restarting = () if is_cancelled else sight.missing_coordinators(id)
+        busy += [each for each in restarting if not self._has_lasted("absent", f"{id} {each} coordinator")]
         end = sight.catalog.advance([id], Phase.ABANDONED if is_cancelled else Phase.CLOSED, pool.failure)
         is_in_the_way = is_cancelled and self._starves_heir(id)
         if is_in_the_way | self._has_lasted("busy", id) | self._has_lasted("quiet", id, not busy):

@@ -1,1 +1,1 @@
-"""Which API keys a core takes, and where it learns of them."""
+"""Which API keys a coordinator takes, and where it learns of them."""

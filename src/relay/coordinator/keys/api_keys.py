@@ -1,4 +1,4 @@
-"""Which API keys a gateway's core takes, and what each opens. A key names its tenant.
+"""Which API keys a gateway's coordinator takes, and what each opens. A key names its tenant.
 
 It takes the cluster's keys, as its agent tells them, or in their place those of its own file. Either way it
 takes none that is revoked. Once the cluster has had a key or such a file, it demands one wherever it listens.

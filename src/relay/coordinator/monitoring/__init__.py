@@ -1,1 +1,1 @@
-"""The status and the metrics of a core's pools."""
+"""The status and the metrics of a coordinator's pools."""

@@ -1,4 +1,4 @@
-"""Describes one pool for the status document, from what this core knows of it."""
+"""Describes one pool for the status document, from what this coordinator knows of it."""
 
 from collections.abc import Container, Mapping
 

@@ -1,10 +1,13 @@
-"""The gate before a front's routes. It judges no key: it shows a core the client's, and does as told."""
+"""The gate before a front's routes.
+
+It judges no key: it shows a coordinator the client's, and does as told.
+"""
 
 from starlette.datastructures import Headers
 from starlette.responses import HTMLResponse, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from relay.front.cores import Cores
+from relay.front.coordinators import Coordinators
 from relay.front.http.browsers import BrowserRules
 from relay.front.http.key_headers import keys_in
 from relay.front.http.unproven import UnprovenCallers
@@ -17,9 +20,9 @@ from relay.gateway.protocol.messages import NOBODY, Keys
 class KeyGate:
     """Leaves in the request's scope its `keys`, and its `tenant` if a key is demanded."""
 
-    def __init__(self, app: ASGIApp, cores: Cores, without_keys: BrowserRules) -> None:
-        self._app, self._cores, self._without_keys = app, cores, without_keys
-        self._own_key, self._unproven = cores.front.home.key, UnprovenCallers()
+    def __init__(self, app: ASGIApp, coordinators: Coordinators, without_keys: BrowserRules) -> None:
+        self._app, self._coordinators, self._without_keys = app, coordinators, without_keys
+        self._own_key, self._unproven = coordinators.front.home.key, UnprovenCallers()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         keys = keys_in(headers := Headers(scope=scope))
@@ -42,7 +45,7 @@ class KeyGate:
 
     async def _tenant_of(self, keys: Keys, scope: Scope) -> str | None:
         try:
-            tenant = await self._cores.tenant_of(keys, scope["path"])
+            tenant = await self._coordinators.tenant_of(keys, scope["path"])
         except ApiError as error:
             if error.status == 401:
                 self._unproven.note(keys, were_taken=False)

@@ -1,6 +1,6 @@
-"""Paces the requests whose keys no core has lately taken, so that a flood of them holds up no tenant.
+"""Paces the requests whose keys no coordinator has lately taken, so that a flood of them holds up no tenant.
 
-It decides only who waits. A core still judges the key of every request.
+It decides only who waits. A coordinator still judges the key of every request.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 // Keeps the page up to date.
 
 const POLL_MS = 400;
-const POLL_MS_A_RING = 50; // So a page costs a core the same, however large its pool.
+const POLL_MS_A_RING = 50; // So a page costs a coordinator the same, however large its pool.
 
 let model = null;
 let pool = ""; // The one that is shown. With none, the gateway describes its own.

@@ -10,25 +10,30 @@ from msgspec.structs import replace
 
 from relay.control.fingerprint import system_fingerprint
 from relay.front.body.addressee import Addressee
-from relay.front.cores import Cells, Cores
+from relay.front.coordinators import Cells, Coordinators
 from relay.front.monitoring.request_metrics import CARRIED, FrontMetrics, RequestMetrics
 from relay.front.prompt.served_model import ModelFacts
 from relay.front.request.admission import AdmissionControl
 from relay.front.request.parsed_request import DirectReply, ParsedRequest
 from relay.front.request.preprocessor import ECHOES, SCHEMA_CHECK, Label, Preprocessor
-from relay.front.streams.core_table import Spec
+from relay.front.streams.coordinator_table import Spec
 from relay.gateway.errors import ApiError
 
 
 class OpenModel:
     def __init__(
-        self, facts: ModelFacts, preprocessor: Preprocessor, cores: Cores, metrics: FrontMetrics
+        self, facts: ModelFacts, preprocessor: Preprocessor, coordinators: Coordinators, metrics: FrontMetrics
     ) -> None:
-        self._facts, self._preprocessor, self._cores, self._metrics = facts, preprocessor, cores, metrics
+        self._facts, self._preprocessor, self._coordinators, self._metrics = (
+            facts,
+            preprocessor,
+            coordinators,
+            metrics,
+        )
         self.spec = Spec(
             facts.fingerprint, len(facts.token_bytes), on_carried=lambda: self.metrics.add(CARRIED)
         )
-        self.admissions = AdmissionControl(Cells(cores, self.spec), facts.context)
+        self.admissions = AdmissionControl(Cells(coordinators, self.spec), facts.context)
         self.opened = int(time.time())
 
     @property
@@ -50,22 +55,22 @@ class OpenModel:
 
     @property
     def is_idle(self) -> bool:
-        return self.admissions.is_idle and not self._cores.preparing[self.spec]
+        return self.admissions.is_idle and not self._coordinators.preparing[self.spec]
 
     @contextmanager
     def in_use(self) -> Iterator[None]:
         """By a request that has no stream yet. It keeps a retiring pool open."""
-        self._cores.preparing[self.spec] += 1
+        self._coordinators.preparing[self.spec] += 1
         try:
             yield
         finally:
-            self._cores.preparing[self.spec] -= 1
+            self._coordinators.preparing[self.spec] -= 1
 
     def close(self) -> None:
         assert self.is_idle
         self._preprocessor.close()
-        self._cores.front.table.forget(self.spec)
-        del self._cores.preparing[self.spec]
+        self._coordinators.front.table.forget(self.spec)
+        del self._coordinators.preparing[self.spec]
 
     async def prepare(
         self,

@@ -13,14 +13,14 @@ import structlog
 from relay.control.orders import Orders, OrdersFile
 from relay.errors import UserError
 from relay.front.body.addressee import Addressee, guessed_model
-from relay.front.cores import Cores
+from relay.front.coordinators import Coordinators
 from relay.front.models.open_model import OpenModel
 from relay.front.monitoring.request_metrics import FrontMetrics
 from relay.front.request.fingerprints import without_cut
 from relay.front.request.parsed_request import DirectReply, ParsedRequest
 from relay.front.request.preprocessor import Preprocessor
 from relay.front.streams.absences import Absences
-from relay.front.streams.dispatcher import NO_CORE
+from relay.front.streams.dispatcher import NO_COORDINATOR
 from relay.gateway.errors import model_not_found, not_serving
 from relay.gateway.interface import DRAINING, Problem
 from relay.placement.timing import HEARTBEAT_S
@@ -37,12 +37,12 @@ class Models:
         self,
         orders: OrdersFile,
         open_preprocessor: Callable[[str], Preprocessor],
-        cores: Cores,
+        coordinators: Coordinators,
         metrics: FrontMetrics,
     ) -> None:
         """A spec goes by the path of its replica, which is what `open_preprocessor` is given."""
         self._latest_orders, self._open_preprocessor = orders, open_preprocessor
-        self.cores, self.metrics = cores, metrics
+        self.coordinators, self.metrics = coordinators, metrics
         self._orders, self._absences = Orders(), Absences()
         self._replicas: dict[
             str, str
@@ -67,8 +67,8 @@ class Models:
         if (orders := self._latest_orders()).pools and orders is not self._orders:  # Unless damaged.
             self._follow(orders)
         self._absences.observe(as_of_s, time.time(), is_in_touch=self.first_that_is_up is not None)
-        self.cores.front.are_orders_in_doubt = self._absences.are_orders_in_doubt(time.time())
-        self.cores.front.are_orders_stale = self._absences.are_orders_stale
+        self.coordinators.front.are_orders_in_doubt = self._absences.are_orders_in_doubt(time.time())
+        self.coordinators.front.are_orders_stale = self._absences.are_orders_stale
 
     def _follow(self, orders: Orders) -> None:
         self._orders = orders
@@ -77,7 +77,7 @@ class Models:
         for pool in orders.pools:
             if pool.names:
                 self.metrics.of(pool.names[0])
-        self.cores.follow(orders, {replica: model.spec for replica, model in self._open.items()})
+        self.coordinators.follow(orders, {replica: model.spec for replica, model in self._open.items()})
 
     def _is_ordered(self, replica: str) -> bool:
         return any(pool.replica == replica for pool in self._orders.pools)
@@ -98,7 +98,7 @@ class Models:
         del self._keepers[replica]
 
     def _is_of_use(self, replica: str, model: OpenModel) -> bool:
-        return not (self.cores.is_outdated(model.spec) if self._is_ordered(replica) else model.is_idle)
+        return not (self.coordinators.is_outdated(model.spec) if self._is_ordered(replica) else model.is_idle)
 
     async def _load(self, replica: str) -> OpenModel | None:
         """Tries for as long as it is in the orders."""
@@ -106,7 +106,7 @@ class Models:
         while self._is_ordered(replica):
             try:
                 preprocessor = self._open_preprocessor(replica)
-                return OpenModel(await preprocessor.loaded(), preprocessor, self.cores, self.metrics)
+                return OpenModel(await preprocessor.loaded(), preprocessor, self.coordinators, self.metrics)
             except (UserError, OSError) as error:
                 log.warning(
                     "model not loaded", notice=f"The front cannot load a model, and will try again: {error}"
@@ -121,7 +121,7 @@ class Models:
     @property
     def first_that_is_up(self) -> str | None:
         models = ((name, self._open.get(replica)) for name, replica in self._replicas.items())
-        return next((name for name, model in models if model and self.cores.is_up(model.spec)), None)
+        return next((name for name, model in models if model and self.coordinators.is_up(model.spec)), None)
 
     async def listed(self) -> list[OpenModel]:
         """Those that have names, but for any that cannot be loaded."""
@@ -135,8 +135,8 @@ class Models:
         await self._until(lambda: [] if self._is_ready(replica := self._replica_of(name)) else [replica])
         if self._is_ready(replica := self._replica_of(name)):
             return self._open[replica]
-        problem = Problem(NO_CORE if replica in self._open else NOT_LOADED)
-        raise not_serving(DRAINING if self.cores.out_of_time.is_set() else problem, to_operator=False)
+        problem = Problem(NO_COORDINATOR if replica in self._open else NOT_LOADED)
+        raise not_serving(DRAINING if self.coordinators.out_of_time.is_set() else problem, to_operator=False)
 
     def _replica_of(self, name: str | None) -> str:
         if not self._replicas:
@@ -146,7 +146,7 @@ class Models:
         return next(iter(self._named_s)) if name is None else self._replicas[name]
 
     def _is_ready(self, replica: str) -> bool:
-        """Its replies carry its fingerprint, part of which comes from a core."""
+        """Its replies carry its fingerprint, part of which comes from a coordinator."""
         return replica in self._open and self._open[replica].spec.is_settled
 
     async def _until_informed(self) -> None:
@@ -155,7 +155,7 @@ class Models:
 
     async def _until(self, awaited: Callable[[], list[str]]) -> None:
         """Each replica is awaited for `--stall-s` from when it was given a name."""
-        while not self.cores.out_of_time.is_set() and any(  # noqa: ASYNC110
+        while not self.coordinators.out_of_time.is_set() and any(  # noqa: ASYNC110
             time.monotonic() < self._named_s[each] + self._orders.settings.stall_s for each in awaited()
         ):
             await asyncio.sleep(HEARTBEAT_S)
@@ -184,7 +184,7 @@ class Models:
                 if model.facts.system_fingerprint == without_cut(fingerprint):
                     found.append(model)
         if len(found) > 1:
-            found.sort(key=lambda model: (not self.cores.is_up(model.spec), -model.admissions.context))
+            found.sort(key=lambda model: (not self.coordinators.is_up(model.spec), -model.admissions.context))
         return next(iter(found), None)
 
     async def prepare(

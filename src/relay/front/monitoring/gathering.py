@@ -1,4 +1,4 @@
-"""A front puts the cluster's status together, since a core knows only the pools that it holds."""
+"""A front puts the cluster's status together, since a coordinator knows only the pools that it holds."""
 
 import asyncio
 from contextlib import suppress
@@ -7,41 +7,43 @@ import msgspec
 from msgspec.structs import replace
 
 from relay.control.orders import PoolOrder
-from relay.front.cores import Cores
+from relay.front.coordinators import Coordinators
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.messages import Ask, Keys
 from relay.gateway.status import PoolSummary, Status, merged
 
-PATIENCE_S = 5.0  # For another gateway's core.
+PATIENCE_S = 5.0  # For another gateway's coordinator.
 UNANSWERED = "none of its gateways answers"
 
 
-async def gather_status(cores: Cores, keys: Keys, pool: str | None, *, here: bool = False) -> Status:
-    """Of every pool, or of this one, or with "" of those that our own core holds. Raises ApiError."""
-    orders = {order.id: order for order in cores.pools}
+async def gather_status(
+    coordinators: Coordinators, keys: Keys, pool: str | None, *, here: bool = False
+) -> Status:
+    """Of every pool, or of this one, or with "" of those that our own coordinator holds. Raises ApiError."""
+    orders = {order.id: order for order in coordinators.pools}
     if pool and pool not in orders:
-        await cores.tenant_of(keys, "/status")
+        await coordinators.tenant_of(keys, "/status")
         raise ApiError(404, "no_such_pool", "The cluster has no pool with that id.")
-    status = await _ask(cores, keys, f"pool={pool or ''}" + "&here=1" * here)
+    status = await _ask(coordinators, keys, f"pool={pool or ''}" + "&here=1" * here)
     described = {each.id for each in status.pools}
     others = [order for id, order in orders.items() if id not in described and not order.is_held]
     if pool is None and described and others:
         status = merged(
-            [status, *await asyncio.gather(*(_ask_briefly(cores, keys, each) for each in others))]
+            [status, *await asyncio.gather(*(_ask_briefly(coordinators, keys, each) for each in others))]
         )
     return replace(status, all_pools=sorted(orders))
 
 
-async def _ask(cores: Cores, keys: Keys, query: str) -> Status:
-    answer = await cores.ask(Ask(0, keys, "/status", query=query), own_core=True)
+async def _ask(coordinators: Coordinators, keys: Keys, query: str) -> Status:
+    answer = await coordinators.ask(Ask(0, keys, "/status", query=query), own_coordinator=True)
     if answer.status != 200:
         raise ApiError(503, "pool_unreachable", f"That pool cannot be described: {UNANSWERED}.")
     return msgspec.json.decode(answer.body, type=Status)
 
 
-async def _ask_briefly(cores: Cores, keys: Keys, order: PoolOrder) -> Status:
+async def _ask_briefly(coordinators: Coordinators, keys: Keys, order: PoolOrder) -> Status:
     with suppress(ApiError, TimeoutError):
         async with asyncio.timeout(PATIENCE_S):
-            return await _ask(cores, keys, f"pool={order.id}")
+            return await _ask(coordinators, keys, f"pool={order.id}")
     pool = PoolSummary(order.id, (*order.names, "")[0], bool(order.names), UNANSWERED)
     return Status(pool.model, ready=False, recoveries=0, nodes=[], rings=[], pools=[pool])

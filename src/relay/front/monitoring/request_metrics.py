@@ -26,7 +26,7 @@ _COUNTERS = {  # Each one's meaning, and its label if it has one.
     _SUCCESSES: ("Completed requests.", "finished_reason"),
     PROMPT_TOKENS: ("Prompt tokens served.",),
     OUTPUT_TOKENS: ("Tokens committed.",),
-    CARRIED: ("Streams that lost or left a core, and went on.",),
+    CARRIED: ("Streams that lost or left a coordinator, and went on.",),
 }
 
 

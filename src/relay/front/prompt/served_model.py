@@ -84,7 +84,7 @@ class ServedModel(ModelFacts):
         self.system_fingerprint = system_fingerprint(self.fingerprint)
 
     def relabel(self, names: Sequence[str], fingerprint: str) -> None:
-        """A front's own fingerprint lacks the arithmetic, so it adopts that of its first core."""
+        """A front's own fingerprint lacks the arithmetic, so it adopts that of its first coordinator."""
         self.names = names
         if fingerprint != self.fingerprint:
             if differences(self.fingerprint, [fingerprint]):  # Only if it has had to be loaded again.

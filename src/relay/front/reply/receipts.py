@@ -1,4 +1,4 @@
-"""A front's side of the accounts: it names each request, and tells a core its usage and how it went.
+"""A front's side of the accounts: it names each request, and tells a coordinator its usage and how it went.
 
 What must always hold: every request to a route of the API is reported once it is over, however it ended.
 """
@@ -29,7 +29,7 @@ log = structlog.get_logger()
 
 class Bookkeeper(Protocol):
     async def settle(self, report: Report, bill: Bill) -> bool:
-        """Whether a core has saved it by now. If not, one will."""
+        """Whether a coordinator has saved it by now. If not, one will."""
 
     def report(self, report: Report, bill: Bill) -> None:
         """Nobody waits for this one."""
@@ -94,11 +94,11 @@ class Receipt:
         summary = Summary(path, self.status, outcome, *times, self._bill.carried, *trace)
         last = self._last_line(is_complete=outcome == "complete")
         self._bookkeeper.report(self._report(last, summary), self._bill)
-        if self._request is None and outcome != "complete":  # Even if no core can be told.
+        if self._request is None and outcome != "complete":  # Even if no coordinator can be told.
             log.info("request refused", request_id=self.request_id, outcome=outcome)
 
     def _last_line(self, *, is_complete: bool) -> Line | None:
-        """None if a core has saved all that there is to bill."""
+        """None if a coordinator has saved all that there is to bill."""
         if self._request is None or (is_complete and self._is_settled):
             return None
         line = replace(self._line(is_complete=is_complete), is_final=True)

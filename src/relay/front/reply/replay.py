@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Logprobs
 from relay.fields import Tokens
-from relay.front.cores import Stream
+from relay.front.coordinators import Stream
 from relay.front.reply.writers import KEEP_ALIVE_S
 from relay.gateway.errors import bad_field
 from relay.gateway.interface import StreamError

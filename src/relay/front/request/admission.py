@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
-from relay.front.cores import Cells
+from relay.front.coordinators import Cells
 from relay.front.request.parsed_request import ParsedRequest
 from relay.front.request.parsing import room_for_output
 from relay.gateway.errors import ApiError, error_for
@@ -60,14 +60,14 @@ class AdmissionControl:
         if request.has_begun:
             return replace(request, room_slots=min(needed, request.began_under or needed))
         if not (request.cut_to or self.cluster.cache_slots):
-            # We cannot tell. Unless all of it had to fit, the core that accepts it is to say.
+            # We cannot tell. Unless all of it had to fit, the coordinator that accepts it is to say.
             return replace(request, room_slots=_longest(request) if request.must_fit else 0)
         context = request.cut_to or self.context
         began_under = context if request.cut_to or context < needed else None
         return replace(request, room_slots=min(needed, context), began_under=began_under)
 
     def began_under(self, request: ParsedRequest, room_slots: int) -> int | None:
-        """As in `ParsedRequest`, for one whose room a core has had to say."""
+        """As in `ParsedRequest`, for one whose room a coordinator has had to say."""
         context = max([room_slots, *self.cluster.cache_slots])
         longest_prompt = max(len(prompt.job.prompt) for prompt in request.prompts)
         if request.truncation and context < longest_prompt + request.truncation.output_tokens:

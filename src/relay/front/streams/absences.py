@@ -1,8 +1,8 @@
 """Whether a front may have missed a change of models. No I/O.
 
-`relay model` waits for every front that is linked to a serving core, and for no other. So one that was
+`relay model` waits for every front that is linked to a serving coordinator, and for no other. So one that was
 paused or cut off holds its new requests until it has orders from after its return. If none come, it
-goes by those that it has, unless a core of that pool knows better.
+goes by those that it has, unless a coordinator of that pool knows better.
 """
 
 import math

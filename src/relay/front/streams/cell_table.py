@@ -11,7 +11,7 @@ from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 
 from relay.control.orders import PoolOrder
-from relay.front.streams.core_table import Core, CoreTable, Home, Spec
+from relay.front.streams.coordinator_table import Coordinator, CoordinatorTable, Home, Spec
 from relay.placement.affinity import by_weight
 from relay.placement.router import PREFILL_WEIGHT, SLACK_STREAMS
 
@@ -27,7 +27,7 @@ class Wish(NamedTuple):
     conversation: bytes
     tokens: int
     is_popular: bool  # Many streams open as it does, so each cell may as well have that prefix.
-    tried: Container[CoreTable]  # Since its last token.
+    tried: Container[CoordinatorTable]  # Since its last token.
 
 
 class CellDrawbacks(NamedTuple):
@@ -49,10 +49,11 @@ class CellDrawbacks(NamedTuple):
 class CellTable:
     def __init__(self, home: Home) -> None:
         self.home = home
-        # By id. A question goes to the first that will do: our own core's, and not one that may soon close.
-        self.cells: dict[str, CoreTable] = {}
-        self.linked: list[CoreTable] = []
-        self._serving: dict[Spec, list[CoreTable]] = {}
+        # By id. A question goes to the first that will do: our own coordinator's, and not one that may soon
+        # close.
+        self.cells: dict[str, CoordinatorTable] = {}
+        self.linked: list[CoordinatorTable] = []
+        self._serving: dict[Spec, list[CoordinatorTable]] = {}
         self._mean_streams: dict[Spec, float] = {}  # For each ring.
         self._busy_s = -math.inf
 
@@ -60,10 +61,12 @@ class CellTable:
         """`specs` are those that have been loaded, by their replicas."""
         known, self.cells = self.cells, {}
         is_change = bool(known) or any(spec.is_settled for spec in specs.values())
-        for order in sorted(pools, key=lambda each: (self.home.address not in each.cores, not each.names)):
+        for order in sorted(
+            pools, key=lambda each: (self.home.address not in each.coordinators, not each.names)
+        ):
             if spec := specs.get(order.replica):
                 if (cell := known.get(order.id)) is None or cell.spec is not spec:
-                    cell = CoreTable(PoolOrder(order.id, order.replica), spec, self.home)
+                    cell = CoordinatorTable(PoolOrder(order.id, order.replica), spec, self.home)
                     self.wake(now_s)  # Its caches may be the largest, and so set the context.
                 if is_change and order.names and not cell.order.names:
                     cell.named_s = now_s
@@ -87,7 +90,7 @@ class CellTable:
         """It has left the orders, and its last request has ended."""
         self._serving.pop(spec, None)
 
-    def serving(self, spec: Spec | None) -> list[CoreTable]:
+    def serving(self, spec: Spec | None) -> list[CoordinatorTable]:
         """With no spec, those that can be asked about keys and the like."""
         return self._serving.get(spec, []) if spec else self.linked
 
@@ -95,9 +98,9 @@ class CellTable:
         """Call while any cell may be needed."""
         self._busy_s = now_s
 
-    def tick(self, in_use: Container[CoreTable], now_s: float) -> None:
+    def tick(self, in_use: Container[CoordinatorTable], now_s: float) -> None:
         """An idle front has links to one cell of each spec that serves, however many there are."""
-        is_awake, wanted = now_s - self._busy_s < self.home.timing.idle_s, set[CoreTable]()
+        is_awake, wanted = now_s - self._busy_s < self.home.timing.idle_s, set[CoordinatorTable]()
         for spec, cells in self._serving.items():
             for cell in (each for each in cells if each.spec is spec):
                 wanted.add(cell)
@@ -114,12 +117,12 @@ class CellTable:
             cell.tick(now_s)
         self._mean_streams.clear()
 
-    def choose(self, cells: Sequence[CoreTable], wish: Wish, now_s: float) -> CoreTable:
+    def choose(self, cells: Sequence[CoordinatorTable], wish: Wish, now_s: float) -> CoordinatorTable:
         weights = {cell.order.id: cell.order.machines for cell in cells}
         in_order = (self.cells[each] for each in by_weight(wish.conversation, weights))
         return _first_with_least(in_order, lambda cell: self.drawbacks(cell, wish, now_s))
 
-    def drawbacks(self, cell: CoreTable, wish: Wish, now_s: float) -> CellDrawbacks:
+    def drawbacks(self, cell: CoordinatorTable, wish: Wish, now_s: float) -> CellDrawbacks:
         """One that is only now being dialled is hoped to be well, unless it is new."""
         is_known, load = cell.is_coming_up(now_s) or not cell.is_dialling(now_s), cell.load
         share = CROWDED_RATIO * self._streams_a_ring(cell.spec, now_s) + SLACK_STREAMS
@@ -149,21 +152,26 @@ class CellTable:
         return sum(cell.standing.rings for cell in self.serving(spec) if cell.standing)
 
 
-def core_to_ask(cells: Iterable[CoreTable], now_s: float, *, is_about_model: bool) -> Core | None:
+def coordinator_to_ask(
+    cells: Iterable[CoordinatorTable], now_s: float, *, is_about_model: bool
+) -> Coordinator | None:
     """About a model, one that can vouch for its context."""
-    if not (cores := [core for cell in cells if (core := cell.best(now_s))]):
+    if not (coordinators := [coordinator for cell in cells if (coordinator := cell.best(now_s))]):
         return None
     if is_about_model:
-        return min(cores, key=lambda core: (not core.cell.is_up(now_s), -core.cell.most_slots))
-    return _first_with_least(cores, lambda core: core.cell.drawbacks(core, now_s))
+        return min(
+            coordinators,
+            key=lambda coordinator: (not coordinator.cell.is_up(now_s), -coordinator.cell.most_slots),
+        )
+    return _first_with_least(coordinators, lambda coordinator: coordinator.cell.drawbacks(coordinator, now_s))
 
 
-def prefill_s(cell: CoreTable, tokens: int) -> float:
+def prefill_s(cell: CoordinatorTable, tokens: int) -> float:
     """What it is worth, not to compute so many again."""
     return PREFILL_WEIGHT * tokens * cell.load.row_s
 
 
-def _serves(cell: CoreTable, spec: Spec) -> bool:
+def _serves(cell: CoordinatorTable, spec: Spec) -> bool:
     """A spec's successor does too, if it differs only in what decides no token."""
     other = cell.spec
     has_same_tokens = spec.is_settled and other.is_settled and spec.fingerprint == other.fingerprint

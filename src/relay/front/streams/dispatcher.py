@@ -1,9 +1,11 @@
-"""A front's streams and questions: takes cores' messages and the time, and says what to send to which core.
+"""A front's streams and questions: takes coordinators' messages and the time, and says what to send to which
+coordinator.
 
-Whatever goes wrong with a core or a cell, the remedy is to start the stream again elsewhere, from its tokens.
+Whatever goes wrong with a coordinator or a cell, the remedy is to start the stream again elsewhere, from its
+tokens.
 
-What must always hold: a stream's tokens only grow, each from its own offset. An open errand is with one core
-or is waiting for one, and no wait is without end.
+What must always hold: a stream's tokens only grow, each from its own offset. An open errand is with one
+coordinator or is waiting for one, and no wait is without end.
 """
 
 import itertools
@@ -15,8 +17,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from relay.control.fingerprint import differ_only_in_arithmetic
-from relay.front.streams.cell_table import CellTable, Wish, core_to_ask, prefill_s
-from relay.front.streams.core_table import Core, CoreTable, Home, Spec
+from relay.front.streams.cell_table import CellTable, Wish, coordinator_to_ask, prefill_s
+from relay.front.streams.coordinator_table import Coordinator, CoordinatorTable, Home, Spec
 from relay.front.streams.errands import Errand, HeldStream, Question
 from relay.gateway.protocol.messages import (
     Accepted,
@@ -28,7 +30,7 @@ from relay.gateway.protocol.messages import (
     Refusal,
     Standing,
     Start,
-    ToCore,
+    ToCoordinator,
     ToFront,
     Update,
     Waited,
@@ -38,13 +40,13 @@ from relay.placement.affinity import conversation_of
 from relay.placement.terms import Reason
 from relay.ring.messages import ProtocolError
 
-MAX_LOSSES = 8  # Of links, with no token between. Perhaps the request is what ends each core.
+MAX_LOSSES = 8  # Of links, with no token between. Perhaps the request is what ends each coordinator.
 MIN_RETRY_S, MAX_RETRY_S, RETRY_SHARE = 0.1, 1.0, 0.1  # A pause is that share of the wait so far.
 MAX_CELLS_TRIED = 3  # With no token between. Perhaps the request is what stops each.
 POPULAR_STREAMS = 3  # Open at one front, with the same opening.
 MOVES_A_TICK = 8  # Out of a cell that is only full. Its news, and the others', must keep up.
 
-NO_CORE = "no gateway's core answers this front; try again shortly"
+NO_COORDINATOR = "no gateway's coordinator answers this front; try again shortly"
 REPLACED = "the model was changed while this front was cut off; try again shortly"
 UNCONFIRMED = "The gateway was lost before it answered, so nothing is confirmed. Try again."
 
@@ -59,12 +61,12 @@ _OUTGROWN = Ended(0, Reason.CACHE_TOO_SMALL)
 
 
 class Send(NamedTuple):
-    core: Core
-    message: ToCore
+    coordinator: Coordinator
+    message: ToCoordinator
 
 
 class Redial(NamedTuple):
-    core: Core
+    coordinator: Coordinator
 
 
 Effect = Send | Redial | Errand  # An errand is an effect when it has news for its reader.
@@ -74,9 +76,9 @@ class Front:
     def __init__(self, home: Home) -> None:
         self.home, self.table = home, CellTable(home)
         self._tickets = itertools.count(1)
-        self._placed: dict[Core, dict[int, Errand]] = defaultdict(dict)
+        self._placed: dict[Coordinator, dict[int, Errand]] = defaultdict(dict)
         self._waiting: dict[Errand, None] = {}
-        self._tell_s = 0.0  # When cores are next told what clients have been sent.
+        self._tell_s = 0.0  # When coordinators are next told what clients have been sent.
         self._streams: set[HeldStream] = set()
         self._conversations: Counter[bytes] = Counter()
         self.are_orders_in_doubt = self.are_orders_stale = False  # See `Absences`.
@@ -98,21 +100,21 @@ class Front:
         return self._place(errand, now_s) or self._end_if_hopeless(errand, now_s)
 
     def _relies_on_doubtful_orders(self, stream: HeldStream, now_s: float) -> bool:
-        """Not if a core that agrees with them is there to say why it cannot begin."""
+        """Not if a coordinator that agrees with them is there to say why it cannot begin."""
         if not self.are_orders_in_doubt:
             return False
         cells = [each for each in self._serving(stream) if each.order.names]
-        is_heard = any(core.fitness.hears_us for cell in cells for core in cell.usable)
+        is_heard = any(coordinator.fitness.hears_us for cell in cells for coordinator in cell.usable)
         is_known_down = is_heard and not any(cell.is_up(now_s) for cell in cells)
         return bool(cells) and not is_known_down
 
     def _is_known_replaced(self, stream: Errand) -> bool:
-        """Whether a core says that the pool which our stale orders name has lost that name."""
+        """Whether a coordinator says that the pool which our stale orders name has lost that name."""
         return self.are_orders_stale and any(
-            core.standing and not (core.is_silent or core.standing.is_named)
+            coordinator.standing and not (coordinator.is_silent or coordinator.standing.is_named)
             for cell in self._serving(stream)
             if cell.order.names
-            for core in cell.usable
+            for coordinator in cell.usable
         )
 
     def _stop_awaiting_orders(self) -> list[Effect]:
@@ -131,12 +133,16 @@ class Front:
             self._streams.remove(errand)
             if (others := self._conversations.pop(errand.conversation, 1) - 1) > 0:
                 self._conversations[errand.conversation] = others
-        told, core = _told([errand]), self._withdraw(errand)
-        return [*told, Send(core, Close(errand.ticket, is_answered))] if core else []
+        told, coordinator = _told([errand]), self._withdraw(errand)
+        return [*told, Send(coordinator, Close(errand.ticket, is_answered))] if coordinator else []
 
-    def has_streams_for(self, cell: CoreTable) -> bool:
+    def has_streams_for(self, cell: CoordinatorTable) -> bool:
         """Any that is there, is waiting and may go there, or may outgrow a smaller cell and come back."""
-        placed = (errand for core in cell.cores.values() for errand in self._placed[core].values())
+        placed = (
+            errand
+            for coordinator in cell.coordinators.values()
+            for errand in self._placed[coordinator].values()
+        )
         waiting = (errand for errand in self._waiting if errand.spec is cell.spec)
         cramped = (each for each in self._streams if each.spec is cell.spec and _may_outgrow(each, cell))
         return any(isinstance(each, HeldStream) for each in itertools.chain(placed, waiting, cramped))
@@ -146,41 +152,43 @@ class Front:
         cells = self.table.serving(spec)
         if any(cell.is_up(now_s) or cell.is_awaited(now_s) or cell.is_dialling(now_s) for cell in cells):
             return False
-        standings = filter(None, (core.standing for cell in cells for core in cell.cores.values()))
+        standings = filter(
+            None, (coordinator.standing for cell in cells for coordinator in cell.coordinators.values())
+        )
         ready = [differ_only_in_arithmetic(spec.fingerprint, x.fingerprint) for x in standings if x.is_ready]
         has_tokens = any(stream.spec is spec and stream.tokens for stream in self._streams)
         return spec.is_settled and bool(ready) and all(ready) and not has_tokens
 
-    def receive(self, core: Core, messages: Sequence[ToFront], now_s: float) -> list[Effect]:
+    def receive(self, coordinator: Coordinator, messages: Sequence[ToFront], now_s: float) -> list[Effect]:
         """Raises ProtocolError, having changed nothing."""
-        placed, effects = self._placed[core], list[Effect]()
-        self._check(messages, placed, core.cell.spec.vocabulary)
-        core.cell.hear(core, now_s)
+        placed, effects = self._placed[coordinator], list[Effect]()
+        self._check(messages, placed, coordinator.cell.spec.vocabulary)
+        coordinator.cell.hear(coordinator, now_s)
         for message in messages:
             if isinstance(message, Standing):
-                self._on_standing(core, message, now_s)
+                self._on_standing(coordinator, message, now_s)
             elif (errand := placed.get(message.ticket)) is None:
                 continue
             elif not (isinstance(message, Update) and isinstance(errand, HeldStream)):
                 effects += self._on_reply(errand, message, now_s)
-            elif message.is_out_of_room and self._is_cut_short(errand, core.cell):
-                effects += self._leave_cell(errand, core, now_s) or self.fail(errand, _OUTGROWN)
+            elif message.is_out_of_room and self._is_cut_short(errand, coordinator.cell):
+                effects += self._leave_cell(errand, coordinator, now_s) or self.fail(errand, _OUTGROWN)
             else:
                 errand.extend(message, now_s)
                 effects.append(errand)
         return effects
 
-    def _on_standing(self, core: Core, standing: Standing, now_s: float) -> None:
-        was_settled = core.cell.spec.is_settled
-        core.cell.on_standing(core, standing, now_s)
-        if core.cell.spec.is_settled != was_settled:
+    def _on_standing(self, coordinator: Coordinator, standing: Standing, now_s: float) -> None:
+        was_settled = coordinator.cell.spec.is_settled
+        coordinator.cell.on_standing(coordinator, standing, now_s)
+        if coordinator.cell.spec.is_settled != was_settled:
             self.table.regroup()
 
-    def _is_cut_short(self, stream: HeldStream, cell: CoreTable) -> bool:
+    def _is_cut_short(self, stream: HeldStream, cell: CoordinatorTable) -> bool:
         """An answer is finished only on filling its room and the largest cache, wherever it has run."""
         return max(stream.length, cell.most_slots) < stream.room_slots or self._has_larger_cell(stream, cell)
 
-    def _has_larger_cell(self, stream: HeldStream, cell: CoreTable) -> bool:
+    def _has_larger_cell(self, stream: HeldStream, cell: CoordinatorTable) -> bool:
         return any(each.most_slots > cell.most_slots for each in self.table.serving(stream.spec))
 
     def _check(self, messages: Sequence[ToFront], placed: dict[int, Errand], vocabulary: int) -> None:
@@ -218,8 +226,8 @@ class Front:
 
     def _on_question_refused(self, question: Question, refusal: Refusal, now_s: float) -> list[Effect]:
         """One cell's being down is not its model's."""
-        assert question.core
-        question.tried = (*question.tried, question.core.cell)
+        assert question.coordinator
+        question.tried = (*question.tried, question.coordinator.cell)
         may_serve = (cell.is_up(now_s) or cell.is_dialling(now_s) for cell in self._serving(question))
         if not (question.spec and refusal.code == Reason.UNAVAILABLE and any(may_serve)):
             return self.fail(question, refusal)
@@ -228,21 +236,21 @@ class Front:
         return self._place(question, now_s)
 
     def _on_refusal(self, stream: HeldStream, refusal: Ended | Refusal, now_s: float) -> list[Effect]:
-        """Within its cell, a core that has accepted a stream has the last word on it."""
-        assert stream.core
+        """Within its cell, a coordinator that has accepted a stream has the last word on it."""
+        assert stream.coordinator
         is_of_one_cell = isinstance(refusal, Ended) and refusal.reason in _OF_ONE_CELL
-        is_of_one_core = not stream.is_running and _has_a_fitter_fellow(stream.core, refusal)
+        is_of_one_coordinator = not stream.is_running and _has_a_fitter_fellow(stream.coordinator, refusal)
         if (
             is_of_one_cell
-            and not is_of_one_core
-            and (effects := self._leave_cell(stream, stream.core, now_s))
+            and not is_of_one_coordinator
+            and (effects := self._leave_cell(stream, stream.coordinator, now_s))
         ):
             return effects
         if stream.is_running:
             return self.fail(stream, refusal)
         if isinstance(
             refusal, Refusal
-        ):  # Of its key, which the core that it has lost may be alone in taking.
+        ):  # Of its key, which the coordinator that it has lost may be alone in taking.
             may_wait = stream.is_accepted
         elif stream.is_accepted:
             may_wait = refusal.reason in _IF_IT_LASTS
@@ -260,98 +268,108 @@ class Front:
         errand.failure = errand.failure or failure
         return [*self.close(errand), errand]
 
-    def on_link_lost(self, core: Core, now_s: float) -> list[Effect]:
-        """A core frees the streams of a link that it has lost."""
-        core.cell.on_link_lost(core, now_s)
-        return self._lose(core, now_s) + self._place_waiting(now_s)
+    def on_link_lost(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
+        """A coordinator frees the streams of a link that it has lost."""
+        coordinator.cell.on_link_lost(coordinator, now_s)
+        return self._lose(coordinator, now_s) + self._place_waiting(now_s)
 
     def tick(self, now_s: float) -> list[Effect]:
-        """Call at every heartbeat, and after new orders. Then link to the cores of the `linked` cells."""
+        """Call at every heartbeat, and after new orders.
+
+        Then link to the coordinators of the `linked` cells.
+        """
         table, effects = self.table, list[Effect]()
         if not self.are_orders_in_doubt:
             effects += self._stop_awaiting_orders()
         if self._streams:
             table.wake(now_s)
-        table.tick({core.cell for core, errands in self._placed.items() if errands}, now_s)
-        for core in list(self._placed):
-            if core.cell.cores.get(core.address) is not core:
-                effects += self._lose(core, now_s)
-            elif self._placed[core]:
-                effects += self._leave_core(core, now_s) + self._move_stuck(core, now_s)
+        table.tick({coordinator.cell for coordinator, errands in self._placed.items() if errands}, now_s)
+        for coordinator in list(self._placed):
+            if coordinator.cell.coordinators.get(coordinator.address) is not coordinator:
+                effects += self._lose(coordinator, now_s)
+            elif self._placed[coordinator]:
+                effects += self._leave_coordinator(coordinator, now_s) + self._move_stuck(coordinator, now_s)
         if now_s >= self._tell_s:
             self._tell_s = now_s + self._timing.tell_s
             effects += _told(each for errands in self._placed.values() for each in errands.values())
-        dead = [Redial(core) for cell in table.linked for core in cell.cores.values() if cell.is_dead(core)]
+        dead = [
+            Redial(coordinator)
+            for cell in table.linked
+            for coordinator in cell.coordinators.values()
+            if cell.is_dead(coordinator)
+        ]
         return [*effects, *self._place_waiting(now_s), *dead]
 
-    def _lose(self, core: Core, now_s: float) -> list[Effect]:
+    def _lose(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
         effects: list[Effect] = []
-        for errand in list(self._placed[core].values()):
+        for errand in list(self._placed[coordinator].values()):
             errand.losses += 1
             self._take_back(errand, now_s)
             if isinstance(errand, Question) and not errand.may_be_repeated:
                 effects += self.fail(errand, Refusal(0, 503, "not_confirmed", UNCONFIRMED))
             elif errand.losses > MAX_LOSSES:
                 effects += self._give_up(errand)
-        del self._placed[core]
+        del self._placed[coordinator]
         return effects
 
-    def _leave_core(self, core: Core, now_s: float) -> list[Effect]:
+    def _leave_coordinator(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
         """If another of its cell does better."""
-        cell, effects = core.cell, list[Effect]()
-        if not ((best := cell.best(now_s)) and cell.drawbacks(best, now_s) < cell.drawbacks(core, now_s)):
+        cell, effects = coordinator.cell, list[Effect]()
+        if not (
+            (best := cell.best(now_s)) and cell.drawbacks(best, now_s) < cell.drawbacks(coordinator, now_s)
+        ):
             return []
-        for ticket, errand in list(self._placed[core].items()):
+        for ticket, errand in list(self._placed[coordinator].items()):
             may_move = isinstance(errand, HeldStream) or errand.may_be_repeated
-            if may_move and self._choose(errand, now_s) is not core:
+            if may_move and self._choose(errand, now_s) is not coordinator:
                 self._take_back(errand, now_s)
-                effects.append(Send(core, Close(ticket)))
+                effects.append(Send(coordinator, Close(ticket)))
         return effects
 
-    def _move_stuck(self, core: Core, now_s: float) -> list[Effect]:
+    def _move_stuck(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
         """Those that wait in a cell which is down or full, once leaving costs less than they have waited."""
-        cell, timing, effects = core.cell, self._timing, list[Effect]()
+        cell, timing, effects = coordinator.cell, self._timing, list[Effect]()
         others = (each for each in self.table.serving(cell.spec) if each is not cell)
         if _is_well(cell, now_s) or not any(_is_well(each, now_s) for each in others):
             return []
         stuck = (
             each
-            for each in list(self._placed[core].values())
+            for each in list(self._placed[coordinator].values())
             if isinstance(each, HeldStream) and not each.is_complete
             if now_s - each.advanced_s > timing.leave_s + prefill_s(cell, each.length)
             if not self.table.drawbacks(cell, self._wish(each), now_s).has_room
         )
         for stream in itertools.islice(stuck, MOVES_A_TICK if cell.is_up(now_s) else None):
-            effects += self._leave_cell(stream, core, now_s)
+            effects += self._leave_cell(stream, coordinator, now_s)
         return effects
 
-    def _leave_cell(self, stream: HeldStream, core: Core, now_s: float) -> list[Effect]:
+    def _leave_cell(self, stream: HeldStream, coordinator: Coordinator, now_s: float) -> list[Effect]:
         """Nothing changes unless another has room for it."""
-        others = [each for each in self._cells_for(stream) if each is not core.cell]
+        others = [each for each in self._cells_for(stream) if each is not coordinator.cell]
         if not others or len(stream.tried) + 1 >= MAX_CELLS_TRIED:
             return []
         refuge = self.table.choose(others, wish := self._wish(stream), now_s)
         if not self.table.drawbacks(refuge, wish, now_s).has_room:
             return []
-        farewell = Send(core, Close(stream.ticket))
+        farewell = Send(coordinator, Close(stream.ticket))
         self._take_back(stream, now_s)
-        stream.tried, stream.cell = (*stream.tried, core.cell), None
+        stream.tried, stream.cell = (*stream.tried, coordinator.cell), None
         return [farewell, *self._place(stream, now_s)]
 
     def _take_back(self, errand: Errand, now_s: float) -> None:
-        core, errand.was_placed = self._withdraw(errand), True
-        assert core
+        coordinator, errand.was_placed = self._withdraw(errand), True
+        assert coordinator
         if not (isinstance(errand, HeldStream) and errand.is_complete):
-            errand.since_s = errand.since_s if errand.refusal else _served_until_s(errand, core, now_s)
+            errand.since_s = errand.since_s if errand.refusal else _served_until_s(errand, coordinator, now_s)
             self._waiting[errand] = None
 
-    def _withdraw(self, errand: Errand) -> Core | None:
-        core, errand.core = errand.core, None
-        if core:
-            del self._placed[core][errand.ticket]
+    def _withdraw(self, errand: Errand) -> Coordinator | None:
+        coordinator, errand.coordinator = errand.coordinator, None
+        if coordinator:
+            del self._placed[coordinator][errand.ticket]
         if isinstance(errand, HeldStream):
             errand.is_running = False
-        return core
+        return coordinator
 
     def _place_waiting(self, now_s: float) -> list[Effect]:
         """Streams that have begun go first, since their clients see the gap."""
@@ -365,75 +383,76 @@ class Front:
 
     def _place(self, errand: Errand, now_s: float) -> list[Effect]:
         must_wait = now_s < errand.retry_s or errand in self._awaiting_orders
-        if must_wait or (core := self._choose(errand, now_s)) is None:
+        if must_wait or (coordinator := self._choose(errand, now_s)) is None:
             return []
         del self._waiting[errand]
-        errand.core, errand.ticket = core, next(self._tickets)
-        self._placed[core][errand.ticket] = errand
-        if isinstance(errand, HeldStream) and errand.cell is not core.cell:
-            errand.cell, errand.advanced_s = core.cell, now_s
-            core.cell.unreported += 1
+        errand.coordinator, errand.ticket = coordinator, next(self._tickets)
+        self._placed[coordinator][errand.ticket] = errand
+        if isinstance(errand, HeldStream) and errand.cell is not coordinator.cell:
+            errand.cell, errand.advanced_s = coordinator.cell, now_s
+            coordinator.cell.unreported += 1
         if isinstance(errand, HeldStream):
-            return [Send(core, self._start_for(errand, core, now_s))]
-        return [Send(core, errand.message(now_s))]
+            return [Send(coordinator, self._start_for(errand, coordinator, now_s))]
+        return [Send(coordinator, errand.message(now_s))]
 
-    def _start_for(self, stream: HeldStream, core: Core, now_s: float) -> Start:
+    def _start_for(self, stream: HeldStream, coordinator: Coordinator, now_s: float) -> Start:
         start = stream.message(now_s)
-        if self._has_larger_cell(stream, core.cell):  # This one is to give it back as soon as it is full.
-            start = replace(start, room_slots=min(start.room_slots, core.cell.most_slots))
+        # This one is to give it back as soon as it is full.
+        if self._has_larger_cell(stream, coordinator.cell):
+            start = replace(start, room_slots=min(start.room_slots, coordinator.cell.most_slots))
         return start
 
-    def _choose(self, errand: Errand, now_s: float) -> Core | None:
+    def _choose(self, errand: Errand, now_s: float) -> Coordinator | None:
         if isinstance(errand, Question):
-            return self._core_for_question(errand, now_s)
+            return self._coordinator_for_question(errand, now_s)
         if (cell := self._cell_for(errand, now_s)) is None:
             return None
         if self._is_homebound(errand):
             return cell.own
         best = cell.best(now_s)
-        if best is None or best.address == cell.order.cores[0]:
+        if best is None or best.address == cell.order.coordinators[0]:
             return best
         # The rest share the streams of the first, so that none of them has twice its load.
         equals = (each for each in cell.usable if cell.drawbacks(each, now_s) == cell.drawbacks(best, now_s))
-        # But a request's choices stay together, since a core queues them as one.
-        fellow = errand.item.bill.core if errand.item else None
+        # But a request's choices stay together, since a coordinator queues them as one.
+        fellow = errand.item.bill.coordinator if errand.item else None
         return min(equals, key=lambda each: (each is not fellow, len(self._placed[each])))
 
-    def _core_for_question(self, question: Question, now_s: float) -> Core | None:
+    def _coordinator_for_question(self, question: Question, now_s: float) -> Coordinator | None:
         if (
             question.bill
-            and (core := question.bill.core)
-            and core in core.cell.usable
-            and core.fitness.hears_us
+            and (coordinator := question.bill.coordinator)
+            and coordinator in coordinator.cell.usable
+            and coordinator.fitness.hears_us
         ):
-            return core
+            return coordinator
         is_homebound = self._is_homebound(question)
-        if is_homebound or question.is_for_own_core:
+        if is_homebound or question.is_for_own_coordinator:
             own = next(filter(None, (cell.own for cell in self._serving(question))), None)
             # An operator who asks a gateway how it is doing means that one, however badly it does.
             if is_homebound or (own and not own.is_silent):
                 return own
-        return core_to_ask(self._serving(question), now_s, is_about_model=bool(question.spec))
+        return coordinator_to_ask(self._serving(question), now_s, is_about_model=bool(question.spec))
 
-    def _serving(self, errand: Errand) -> list[CoreTable]:
+    def _serving(self, errand: Errand) -> list[CoordinatorTable]:
         if isinstance(errand, Question) and errand.pool is not None:
             return list(filter(None, [self.table.cells.get(errand.pool)]))
         cells = self.table.serving(errand.spec)
         return [each for each in cells if each not in errand.tried] if isinstance(errand, Question) else cells
 
     def _is_homebound(self, errand: Errand) -> bool:
-        """Its key is good only at our own core, which can serve it."""
+        """Its key is good only at our own coordinator, which can serve it."""
         return self.home.key in errand.keys and any(map(self._is_at_home, self._serving(errand)))
 
-    def _is_at_home(self, cell: CoreTable) -> bool:
-        return self.home.address in cell.order.cores
+    def _is_at_home(self, cell: CoordinatorTable) -> bool:
+        return self.home.address in cell.order.coordinators
 
-    def _cells_for(self, stream: HeldStream) -> list[CoreTable]:
+    def _cells_for(self, stream: HeldStream) -> list[CoordinatorTable]:
         cells = self.table.serving(stream.spec)
         return list(filter(self._is_at_home, cells)) if self._is_homebound(stream) else cells
 
-    def _cell_for(self, stream: HeldStream, now_s: float) -> CoreTable | None:
-        """One that has only lost its core stays with its pages."""
+    def _cell_for(self, stream: HeldStream, now_s: float) -> CoordinatorTable | None:
+        """One that has only lost its coordinator stays with its pages."""
         if len(cells := self._cells_for(stream)) < 2:
             return next(iter(cells), None)
         last = stream.cell
@@ -450,10 +469,17 @@ class Front:
 
     def _may_yet_begin(self, errand: Errand, now_s: float) -> bool:
         cells = self._serving(errand)
-        others = (core for cell in cells for core in cell.usable if core is not errand.core)
+        others = (
+            coordinator
+            for cell in cells
+            for coordinator in cell.usable
+            if coordinator is not errand.coordinator
+        )
         is_any_awaited = any(cell.is_awaited(now_s) or cell.is_dialling(now_s) for cell in cells)
         is_between_pools = not cells  # The next is still being loaded.
-        return is_between_pools or is_any_awaited or any(core.fitness.is_ready for core in others)
+        return (
+            is_between_pools or is_any_awaited or any(coordinator.fitness.is_ready for coordinator in others)
+        )
 
     def _end_if_hopeless(self, errand: Errand, now_s: float) -> list[Effect]:
         waited_s = now_s - errand.since_s
@@ -467,12 +493,17 @@ class Front:
         return [] if has_hope else self._give_up(errand)
 
     def _give_up(self, errand: Errand) -> list[Effect]:
-        unserved = Ended(0, Reason.STALLED) if _is_accepted(errand) else Ended(0, Reason.UNAVAILABLE, NO_CORE)
+        unserved = (
+            Ended(0, Reason.STALLED) if _is_accepted(errand) else Ended(0, Reason.UNAVAILABLE, NO_COORDINATOR)
+        )
         return self.fail(errand, errand.refusal or unserved)
 
 
-def _may_outgrow(stream: HeldStream, refuge: CoreTable) -> bool:
-    """Its cell lacks the room that it was promised. One whose core has just restarted may be larger."""
+def _may_outgrow(stream: HeldStream, refuge: CoordinatorTable) -> bool:
+    """Its cell lacks the room that it was promised.
+
+    One whose coordinator has just restarted may be larger.
+    """
     if stream.cell is None or stream.is_complete:
         return False
     return stream.cell.most_slots < min(stream.room_slots, refuge.most_slots or math.inf)
@@ -482,23 +513,27 @@ def _told(errands: Iterable[Errand]) -> list[Effect]:
     """One stream of each request speaks for all its choices."""
     running = (each for each in errands if isinstance(each, HeldStream) and each.is_running)
     streams = {id(each.item.bill): each for each in running if each.item}.values()
-    return [Send(each.core, told) for each in streams if each.core and (told := each.take_told())]
+    return [
+        Send(each.coordinator, told) for each in streams if each.coordinator and (told := each.take_told())
+    ]
 
 
-def _served_until_s(errand: Errand, core: Core, now_s: float) -> float:
-    """`--stall-s` does not start afresh for a stream that had stalled before it lost its core."""
+def _served_until_s(errand: Errand, coordinator: Coordinator, now_s: float) -> float:
+    """`--stall-s` does not start afresh for a stream that had stalled before it lost its coordinator."""
     if isinstance(errand, HeldStream) and errand.is_accepted:
-        return max(errand.since_s, errand.advanced_s, now_s - core.useless_s)
+        return max(errand.since_s, errand.advanced_s, now_s - coordinator.useless_s)
     return now_s
 
 
-def _has_a_fitter_fellow(core: Core, refusal: Ended | Refusal) -> bool:
+def _has_a_fitter_fellow(coordinator: Coordinator, refusal: Ended | Refusal) -> bool:
     """As one has that is draining."""
     is_unavailable = isinstance(refusal, Ended) and refusal.reason is Reason.UNAVAILABLE
-    return is_unavailable and any(all(each.fitness) for each in core.cell.usable if each is not core)
+    return is_unavailable and any(
+        all(each.fitness) for each in coordinator.cell.usable if each is not coordinator
+    )
 
 
-def _is_well(cell: CoreTable, now_s: float) -> bool:
+def _is_well(cell: CoordinatorTable, now_s: float) -> bool:
     return cell.is_up(now_s) and cell.load.wait_s <= cell.timing.lag_s
 
 

@@ -1,4 +1,4 @@
-"""What a front has open: each stream with its tokens, and each question for a core."""
+"""What a front has open: each stream with its tokens, and each question for a coordinator."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from relay.backend.interface import Logprobs
-from relay.front.streams.core_table import Core, CoreTable, Spec
+from relay.front.streams.coordinator_table import Coordinator, CoordinatorTable, Spec
 from relay.gateway.protocol.bills import Label, Line
 from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import (
@@ -32,9 +32,10 @@ class Bill:
     """A front's own note of one request."""
 
     label: Label
-    sends: int = 0  # Its `Start`s and `Report`s. A core that has had as many is alone in knowing of it.
+    # Its `Start`s and `Report`s. A coordinator that has had as many is alone in knowing of it.
+    sends: int = 0
     carried: int = 0
-    core: Core | None = None  # Where a stream or a report of it was last sent.
+    coordinator: Coordinator | None = None  # Where a stream or a report of it was last sent.
     grant: Grant | None = None  # The first that a stream of it was given.
     told: Line | None = None  # The last that went with a stream.
 
@@ -50,14 +51,15 @@ class Item:
 
 @dataclass(slots=True, eq=False, kw_only=True)
 class _Errand:
-    since_s: float  # When it arrived, or when the last core that had taken it ceased to serve it.
-    spec: Spec | None = None  # With none, any core will do.
-    core: Core | None = None
+    since_s: float  # When it arrived, or when the last coordinator that had taken it ceased to serve it.
+    spec: Spec | None = None  # With none, any coordinator will do.
+    coordinator: Coordinator | None = None
     ticket: int = 0
-    tried: tuple[CoreTable, ...] = ()  # The cells that it has left, or that refused it, since its last token.
+    # The cells that it has left, or that refused it, since its last token.
+    tried: tuple[CoordinatorTable, ...] = ()
     retry_s: float = 0
     losses: int = 0
-    was_placed: bool = False  # It has been taken back from a core.
+    was_placed: bool = False  # It has been taken back from a coordinator.
     refusal: Ended | Refusal | None = None  # What it ends with, if its present wait runs out.
     failure: Ended | Refusal | None = None
 
@@ -71,13 +73,13 @@ class HeldStream(_Errand):
     room_slots: int = 0  # This and the next are as in `Terms`.
     queued_s: float | None = 0
     grant: Grant | None = None
-    is_accepted: bool = False  # By any core.
-    is_running: bool = False  # Accepted by its present core.
+    is_accepted: bool = False  # By any coordinator.
+    is_running: bool = False  # Accepted by its present coordinator.
     has_advanced: bool = False  # Beyond the tokens that it came with.
     is_out_of_room: bool = False
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
     conversation: bytes = b""  # Its hash, once there has been a choice of cells.
-    cell: CoreTable | None = None  # Where it last ran, or was sent.
+    cell: CoordinatorTable | None = None  # Where it last ran, or was sent.
     advanced_s: float = 0  # When it last had a token, or came to its cell.
     silent_from_s: float = field(init=False)  # When it last had a token, or arrived.
     # These four are kept until the reader takes them.
@@ -137,7 +139,7 @@ class HeldStream(_Errand):
         if self.item is None:
             return start
         self.item.bill.sends += 1
-        self.item.bill.core = self.core
+        self.item.bill.coordinator = self.coordinator
         return replace(start, label=self.item.bill.label, choice=self.item.choice)
 
     def take_told(self) -> Told | None:
@@ -155,14 +157,14 @@ class HeldStream(_Errand):
             self.spec.on_carried()
         if self.item:
             self.item.bill.carried += 1
-            self.item.bill.told = None  # The last core may not have saved it.
+            self.item.bill.told = None  # The last coordinator may not have saved it.
 
 
 @dataclass(slots=True, eq=False)
 class Question(_Errand):
     asked: Identify | Ask | Report
-    is_for_own_core: bool = False
-    pool: str | None = None  # Only a core of this one can answer.
+    is_for_own_coordinator: bool = False
+    pool: str | None = None  # Only a coordinator of this one can answer.
     bill: Bill | None = None  # That of a `Report`.
     parts: list[bytes] = field(default_factory=list)
     answer: Identity | Answer | Recorded | None = None
@@ -179,7 +181,7 @@ class Question(_Errand):
         self.parts.clear()
         if self.bill:
             self.bill.sends += 1
-            self.bill.core = self.core
+            self.bill.coordinator = self.coordinator
             return replace(self.asked, ticket=self.ticket, sends=self.bill.sends, grant=self.bill.grant)
         return replace(self.asked, ticket=self.ticket)
 

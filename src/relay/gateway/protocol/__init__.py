@@ -1,1 +1,1 @@
-"""What a front and a core say to each other. No I/O."""
+"""What a front and a coordinator say to each other. No I/O."""

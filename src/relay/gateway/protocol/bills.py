@@ -1,7 +1,7 @@
-"""What a front tells a core about a request, besides its jobs: its name, its usage and how it went.
+"""What a front tells a coordinator about a request, besides its jobs: its name, its usage and how it went.
 
 Only a front knows what a client has been sent, since it finds stop strings and sees clients leave. So it
-gives the counts. Whose they are is for the core to say, from the key.
+gives the counts. Whose they are is for the coordinator to say, from the key.
 """
 
 from typing import Annotated
@@ -21,7 +21,7 @@ class Label(Struct, frozen=True, array_like=True, gc=False):
     request_id: RequestId = ""
     choices: Count = 1
     prompt_tokens: Count = 0  # Each prompt counts once.
-    model: Text = ""  # For a core that has had none of its streams.
+    model: Text = ""  # For a coordinator that has had none of its streams.
     is_resume: bool = False  # No limit refuses it for its size.
     resumed_tokens: Count = 0  # They are input too, and are not among `prompt_tokens`.
 
@@ -44,6 +44,6 @@ class Summary(Struct, frozen=True, array_like=True, gc=False):
     queued_s: Seconds | None
     first_token_s: Seconds | None
     duration_s: Seconds
-    carried: Count  # How often a stream of it went on through another core.
+    carried: Count  # How often a stream of it went on through another coordinator.
     traceparent: Name = ""
     tracestate: Annotated[str, Meta(max_length=512)] = ""

@@ -1,8 +1,8 @@
-"""A *grant* is a core's word that it has admitted one stream, and for whom. No I/O.
+"""A *grant* is a coordinator's word that it has admitted one stream, and for whom. No I/O.
 
-The front keeps it, and shows it to any core that it carries the stream to, which then checks only that its
-key has not been revoked, and not the tenant's limits. It is sealed with a secret that only gateways have, so
-a front can make none, nor use one for another job.
+The front keeps it, and shows it to any coordinator that it carries the stream to, which then checks only that
+its key has not been revoked, and not the tenant's limits. It is sealed with a secret that only gateways have,
+so a front can make none, nor use one for another job.
 """
 
 import hashlib
@@ -20,7 +20,7 @@ from relay.ring.messages import Job
 
 LIFE_S = 24 * 3600  # A stream that is carried later than this is admitted as a new one is.
 MAX_REPEATS = 32  # A front gives a stream up long before it has lost so many links with no token between.
-MAX_CARRIED = 200_000  # A core remembers the latest.
+MAX_CARRIED = 200_000  # A coordinator remembers the latest.
 
 Digest = Annotated[bytes, Meta(max_length=32)]
 
@@ -62,7 +62,7 @@ class _Place(NamedTuple):
 
 
 class Carried:
-    """Where each stream that was carried to this core last went on from, and how often.
+    """Where each stream that was carried to this coordinator last went on from, and how often.
 
     A stream's committed tokens only grow. So a grant that comes with any others is being used again.
     """

@@ -1,8 +1,8 @@
-"""The messages between a front and a core. A frame is a MessagePack list of them.
+"""The messages between a front and a coordinator. A frame is a MessagePack list of them.
 
-A core trusts a front with nothing, so whatever is done for a client comes with that client's key, or with a
-core's `Grant`. A ticket names one try of one stream or question, and is never used again, so a late message
-can only be ignored. Between editions, only `Hello` and `Standing` pass.
+A coordinator trusts a front with nothing, so whatever is done for a client comes with that client's key, or
+with a coordinator's `Grant`. A ticket names one try of one stream or question, and is never used again, so a
+late message can only be ignored. Between editions, only `Hello` and `Standing` pass.
 """
 
 from collections.abc import Sequence
@@ -48,7 +48,7 @@ class Hello(_Message, frozen=True):
 
 
 class Standing(_Message, frozen=True):
-    """A core says this first, and again as its heartbeat."""
+    """A coordinator says this first, and again as its heartbeat."""
 
     fingerprint: Text
     keys_file: bytes = b""  # Stands for what its --api-keys lists. Empty if it takes the cluster's keys.
@@ -67,14 +67,17 @@ class Standing(_Message, frozen=True):
 
 
 class Start(_Message, frozen=True, forbid_unknown_fields=True):
-    """The core answers with `Accepted` and then `Update`s. `Ended` or `Refusal` may come in their place."""
+    """The coordinator answers with `Accepted` and then `Update`s.
+
+    `Ended` or `Refusal` may come in their place.
+    """
 
     ticket: Id
     keys: Keys
     job: Job  # Its tenant counts only where no key is demanded.
     committed: Tokens
     label: Label = Label()
-    is_carried: bool = False  # The core sets this itself, if the grant is good.
+    is_carried: bool = False  # The coordinator sets this itself, if the grant is good.
     silent_s: Seconds = 0  # How long its client has been waiting for a token.
     choice: Count = 0
     grant: Grant | None = None
@@ -92,7 +95,7 @@ class Told(_Message, frozen=True):
 
 
 class Report(_Message, frozen=True):
-    """A request's usage, or with a `summary` that it is over. The core answers with `Recorded`."""
+    """A request's usage, or with a `summary` that it is over. The coordinator answers with `Recorded`."""
 
     ticket: Id
     keys: Keys
@@ -126,7 +129,7 @@ class Accepted(_Message, frozen=True):
 
 
 class Waited(_Message, frozen=True):
-    """How long a stream has been behind others, now and then, for whichever core may have it next."""
+    """How long a stream has been behind others, now and then, for whichever coordinator may have it next."""
 
     ticket: Id
     queued_s: Seconds | None
@@ -154,7 +157,7 @@ class Ended(_Message, frozen=True):
 
 
 class Identify(_Message, frozen=True):
-    """Whether these keys open this path. The core answers with `Identity` or `Refusal`."""
+    """Whether these keys open this path. The coordinator answers with `Identity` or `Refusal`."""
 
     ticket: Id
     keys: Keys
@@ -167,7 +170,10 @@ class Identity(_Message, frozen=True):
 
 
 class Ask(_Message, frozen=True):
-    """A request that only a core can answer, such as for `/status`. It does with `Answer` or `Refusal`."""
+    """A request that only a coordinator can answer, such as for `/status`.
+
+    It does with `Answer` or `Refusal`.
+    """
 
     ticket: Id
     keys: Keys
@@ -198,5 +204,5 @@ class Refusal(_Message, frozen=True):
     headers: dict[str, str] = {}
 
 
-ToCore = Hello | Start | Close | Identify | Ask | Told | Report
+ToCoordinator = Hello | Start | Close | Identify | Ask | Told | Report
 ToFront = Standing | Accepted | Waited | Update | Ended | Identity | Answer | Recorded | Refusal

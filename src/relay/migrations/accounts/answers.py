@@ -1,7 +1,7 @@
 """Which lines are one answer, and what it comes to. No I/O.
 
-An answer has the serial of the request that began it, on every core and through every resume. It counts as
-one request, with each of its prompts once.
+An answer has the serial of the request that began it, on every coordinator and through every resume. It
+counts as one request, with each of its prompts once.
 
 What must always hold: the result depends on the set of lines alone, and not on their order or their copies.
 """

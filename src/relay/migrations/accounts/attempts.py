@@ -41,7 +41,7 @@ def recency(row: OldRow) -> tuple[bool, int, int, bool]:
 
 
 class Attempt:
-    """One choice of one request, by the last that any core heard of it."""
+    """One choice of one request, by the last that any coordinator heard of it."""
 
     def __init__(self, copies: list[OldRow]) -> None:
         self.row = row = max(copies, key=recency)

@@ -45,7 +45,8 @@ def is_whole(nodes: Sequence[NodeState], options: Options) -> bool:
         return False
     listed = listed_nodes(urls[0])
     running = {(node.name, node.pid) for node in nodes if node.kind in ("worker", "gateway")}
-    listed = [node for node in listed if node["role"] != "front"]  # A core knows only those that call it.
+    # A coordinator knows only those that call it.
+    listed = [node for node in listed if node["role"] != "front"]
     rings = {node["ring"] for node in listed if node["role"] == "stage"}
     return running == {(node["name"], node["pid"]) for node in listed} and len(rings) == options.rings * (
         2 if options.standby else 1

@@ -241,7 +241,7 @@ class Supervisor:
                 child.arguments = flags(proxy=None if self.options.wan else f"{LOOPBACK}:{proxy_port}")
                 ports = {
                     "worker": machine.worker_port,
-                    "gateway": agent.services.ports.core if agent.services else 0,
+                    "gateway": agent.services.ports.coordinator if agent.services else 0,
                 }
                 address = machine.address(ports[kind]) if kind in ports else None
                 host = EmulatedHost(name, role.site, address, proxy_port)

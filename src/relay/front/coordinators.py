@@ -1,4 +1,4 @@
-"""A front's shell towards the cluster: links to each pool's cores, and the clock, around a `Front`."""
+"""A front's shell towards the cluster: links to each pool's coordinators, and the clock, around a `Front`."""
 
 import asyncio
 import dataclasses
@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from relay.control.host import Host
 from relay.control.orders import Orders, PoolOrder
 from relay.front.outbox import Outbox
-from relay.front.streams.core_table import Core, CoreTable, Home, Spec
+from relay.front.streams.coordinator_table import Coordinator, CoordinatorTable, Home, Spec
 from relay.front.streams.dispatcher import Effect, Front, Redial, Send
 from relay.front.streams.errands import Bill, Errand, HeldStream, Item, Question
 from relay.front.streams.wake_queue import WakeQueue
-from relay.gateway.channel import FROM_CORE, Channel
+from relay.gateway.channel import FROM_COORDINATOR, Channel
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.interface import DRAINING, Problem, Progress, StreamError
 from relay.gateway.protocol.messages import (
@@ -53,8 +53,8 @@ log = structlog.get_logger()
 class Stream:
     """One client's place in its tokens. However slowly it reads, it holds up nobody else."""
 
-    def __init__(self, cores: "Cores", held: HeldStream) -> None:
-        self._cores, self._held = cores, held
+    def __init__(self, coordinators: "Coordinators", held: HeldStream) -> None:
+        self._coordinators, self._held = coordinators, held
         self._read = self._resumed = len(held.tokens)
         self._news = asyncio.Event()
         self._at_once: AtOnce | None = None
@@ -74,12 +74,15 @@ class Stream:
         return self._held.room_slots
 
     async def accepted(self) -> None:
-        """A core answers within `HEADERS_S`. One that no core has by then is owed its 200 all the same."""
+        """A coordinator answers within `HEADERS_S`.
+
+        One that no coordinator has by then is owed its 200 all the same.
+        """
         held, loop = self._held, asyncio.get_running_loop()
         due_s = loop.time() + HEADERS_S
         while not (held.is_accepted or held.failure):
-            if held.core is None and loop.time() >= due_s:
-                held.was_placed = True  # So that no core turns it away as a newcomer.
+            if held.coordinator is None and loop.time() >= due_s:
+                held.was_placed = True  # So that no coordinator turns it away as a newcomer.
                 return
             self._news.clear()
             timer = loop.call_later(max(due_s - loop.time(), HEARTBEAT_S / 3), self._news.set)
@@ -140,34 +143,35 @@ class Stream:
     def close(self) -> None:
         """Free the request on every stage. Must be called, however the stream ends."""
         self._at_once = None
-        self._cores.release(self._held)
+        self._coordinators.release(self._held)
 
     def finish(self) -> None:
         """`close`, for an answer that has met one of its stops, and so was not abandoned."""
-        self._cores.release(self._held, is_answered=True)
+        self._coordinators.release(self._held, is_answered=True)
 
 
-class Cores:
+class Coordinators:
     def __init__(self, host: Host, own_host: Host, me: Hello, home: Home) -> None:
-        """`own_host` dials the core on this machine, and `host` the others."""
+        """`own_host` dials the coordinator on this machine, and `host` the others."""
         self._host, self._own_host = host, own_host
         self._me, self._home, self.front = me, home, Front(home)
         self.preparing: Counter[Spec] = Counter()  # Requests that have chosen a spec, and may yet start.
-        self._dialers: dict[Core, Redialer] = {}
-        self._channels: dict[Core, tuple[str, Channel[ToFront]]] = {}  # Each with its core's name.
-        self._objections: dict[Core, list[str]] = {}  # Those that have been logged.
+        self._dialers: dict[Coordinator, Redialer] = {}
+        # Each with its coordinator's name.
+        self._channels: dict[Coordinator, tuple[str, Channel[ToFront]]] = {}
+        self._objections: dict[Coordinator, list[str]] = {}  # Those that have been logged.
         self._streams: dict[HeldStream, Stream] = {}
         self._questions: dict[Question, asyncio.Event] = {}
         self._unwoken, self._is_waking = WakeQueue(), False
         self._hello_s = 0.0  # When the next is due.
-        self.has_a_core = asyncio.Event()  # Or has had.
+        self.has_a_coordinator = asyncio.Event()  # Or has had.
         self._stopping_s, self._was_told_to_stop = math.inf, False
         self.out_of_time = asyncio.Event()  # The front is about to exit.
         self.outbox = Outbox(self._record, self.report)
 
     @property
     def pools(self) -> list[PoolOrder]:
-        """Those of our own core come first."""
+        """Those of our own coordinator come first."""
         return [cell.order for cell in self.front.table.cells.values()]
 
     @property
@@ -207,17 +211,21 @@ class Cores:
     def _tick(self) -> None:
         self._perform(self.front.tick(now_s := self._host.now_s()))
         if self.out_of_time.is_set():  # Requests still arrive for a moment, and none may wait for a core.
-            for question in [each for each in self._questions if each.core is None]:
+            for question in [each for each in self._questions if each.coordinator is None]:
                 self._perform(self.front.fail(question, Ended(0, Reason.SHUTDOWN)))
         self._keep_links()
-        own = (core.standing for core in self._channels if core.address == self._home.address)
+        own = (
+            coordinator.standing
+            for coordinator in self._channels
+            if coordinator.address == self._home.address
+        )
         is_stopping = self._was_told_to_stop or any(each and each.is_retired for each in own)
         self._stopping_s = min(self._stopping_s, now_s) if is_stopping else math.inf
         if now_s >= self._hello_s:
             self._hello_s = now_s + self._home.timing.hello_s
-            for core, (name, channel) in self._channels.items():
-                channel.send(self._hello_for(core.cell))
-                self._tell_objections(core, name)
+            for coordinator, (name, channel) in self._channels.items():
+                channel.send(self._hello_for(coordinator.cell))
+                self._tell_objections(coordinator, name)
 
     def is_up(self, spec: Spec) -> bool:
         return any(cell.is_up(self._host.now_s()) for cell in self.front.table.serving(spec))
@@ -234,7 +242,10 @@ class Cores:
         item: Item | None = None,
         terms: Terms = NEW,
     ) -> Stream:
-        """Returns once a core has accepted it, to go on after `committed`. Raises StreamError or ApiError."""
+        """Returns once a coordinator has accepted it, to go on after `committed`.
+
+        Raises StreamError or ApiError.
+        """
         # A choice that follows its own replay has been admitted already.
         grant = (
             item.bill.grant if item and item.bill.grant and item.bill.grant.choice == item.choice else None
@@ -272,10 +283,12 @@ class Cores:
         return (await self._ask(question, Identity)).tenant
 
     async def ask(
-        self, ask: Ask, spec: Spec | None = None, *, own_core: bool = False, pool: str | None = None
+        self, ask: Ask, spec: Spec | None = None, *, own_coordinator: bool = False, pool: str | None = None
     ) -> Answer:
         """Raises ApiError."""
-        return await self._ask(Question(ask, own_core, pool, since_s=self._host.now_s(), spec=spec), Answer)
+        return await self._ask(
+            Question(ask, own_coordinator, pool, since_s=self._host.now_s(), spec=spec), Answer
+        )
 
     async def settle(self, report: Report, bill: Bill) -> bool:
         """This and `report` implement `Bookkeeper`."""
@@ -320,24 +333,28 @@ class Cores:
             self._perform(self.front.fail(errand, Ended(0, Reason.SHUTDOWN)))
 
     def _keep_links(self) -> None:
-        wanted = dict.fromkeys(core for cell in self.front.table.linked for core in cell.cores.values())
-        for core in [each for each in self._dialers if each not in wanted]:
-            self._dialers.pop(core).close()
-            self._channels.pop(core, None)
-            self._objections.pop(core, None)
-        for core in [each for each in wanted if each not in self._dialers]:
-            self._dialers[core] = (self._own_host if core.address == self._home.address else self._host).dial(
-                core.address,
+        wanted = dict.fromkeys(
+            coordinator for cell in self.front.table.linked for coordinator in cell.coordinators.values()
+        )
+        for coordinator in [each for each in self._dialers if each not in wanted]:
+            self._dialers.pop(coordinator).close()
+            self._channels.pop(coordinator, None)
+            self._objections.pop(coordinator, None)
+        for coordinator in [each for each in wanted if each not in self._dialers]:
+            self._dialers[coordinator] = (
+                self._own_host if coordinator.address == self._home.address else self._host
+            ).dial(
+                coordinator.address,
                 datagrams=False,
-                on_open=partial(self._opened, core),
-                on_frame=partial(self._received, core),
-                on_close=partial(self._closed, core),
+                on_open=partial(self._opened, coordinator),
+                on_frame=partial(self._received, coordinator),
+                on_close=partial(self._closed, coordinator),
             )
         for name, channel in list(self._channels.values()):
             if name in self._host.removed():
                 channel.connection.abort()
 
-    def _hello_for(self, cell: CoreTable) -> Hello:
+    def _hello_for(self, cell: CoordinatorTable) -> Hello:
         is_named = bool(cell.order.names)
         is_needed = is_named or self.preparing[cell.spec] or self.front.has_streams_for(cell)
         is_drained = not self._streams if self.refuses else not is_needed
@@ -350,34 +367,39 @@ class Cores:
             is_drained=is_drained,
         )
 
-    def _tell_objections(self, core: Core, name: str) -> None:
-        if core.standing and (found := core.cell.objections(core)) != self._objections.get(core):
-            self._objections[core] = found
-            if found and (self.has_a_core.is_set() or found != ["--api-keys"]):
-                log.warning("core passed over", core=name, differs_in=found)
+    def _tell_objections(self, coordinator: Coordinator, name: str) -> None:
+        if coordinator.standing and (
+            found := coordinator.cell.objections(coordinator)
+        ) != self._objections.get(coordinator):
+            self._objections[coordinator] = found
+            if found and (self.has_a_coordinator.is_set() or found != ["--api-keys"]):
+                log.warning("coordinator passed over", coordinator=name, differs_in=found)
 
-    def _opened(self, core: Core, connection: Connection) -> None:
+    def _opened(self, coordinator: Coordinator, connection: Connection) -> None:
         holder = connection.holder
         if holder.role != "gateway" or holder.name in self._host.removed():  # It would be sent clients' keys.
             return connection.abort()
-        self._channels[core] = holder.name, (channel := Channel(connection, FROM_CORE, self._loop))
-        core.cell.hear(core, self._host.now_s())
-        channel.send(self._hello_for(core.cell))
+        self._channels[coordinator] = (
+            holder.name,
+            (channel := Channel(connection, FROM_COORDINATOR, self._loop)),
+        )
+        coordinator.cell.hear(coordinator, self._host.now_s())
+        channel.send(self._hello_for(coordinator.cell))
 
-    def _received(self, core: Core, connection: Connection, frame: bytes) -> None:
-        if (link := self._channels.get(core)) is None:  # It was on its way as we dropped the link.
+    def _received(self, coordinator: Coordinator, connection: Connection, frame: bytes) -> None:
+        if (link := self._channels.get(coordinator)) is None:  # It was on its way as we dropped the link.
             return
         try:
-            effects = self.front.receive(core, link[1].decode(frame), self._host.now_s())
+            effects = self.front.receive(coordinator, link[1].decode(frame), self._host.now_s())
         except ProtocolError as error:
             return connection.refuse(error)
-        if core.cell.standing:
-            self.has_a_core.set()
+        if coordinator.cell.standing:
+            self.has_a_coordinator.set()
         self._perform(effects)
 
-    def _closed(self, core: Core, _: Connection) -> None:
-        if self._channels.pop(core, None):
-            self._perform(self.front.on_link_lost(core, self._host.now_s()))
+    def _closed(self, coordinator: Coordinator, _: Connection) -> None:
+        if self._channels.pop(coordinator, None):
+            self._perform(self.front.on_link_lost(coordinator, self._host.now_s()))
 
     def _perform(self, effects: list[Effect]) -> None:
         for effect in effects:
@@ -387,7 +409,7 @@ class Cores:
             elif isinstance(effect, Question):
                 if answered := self._questions.get(effect):
                     answered.set()
-            elif link := self._channels.get(effect.core):
+            elif link := self._channels.get(effect.coordinator):
                 if isinstance(effect, Send):
                     link[1].send(effect.message)
                 elif isinstance(effect, Redial):
@@ -406,20 +428,20 @@ class Cores:
 class Cells(NamedTuple):
     """The cluster, as the requests for one spec see it."""
 
-    cores: Cores
+    coordinators: Coordinators
     spec: Spec
 
     @property
     def cache_slots(self) -> Sequence[int]:
-        return self.cores.front.table.cache_slots(self.spec)
+        return self.coordinators.front.table.cache_slots(self.spec)
 
     @property
     def ring_count(self) -> int:
-        return self.cores.front.table.ring_count(self.spec)
+        return self.coordinators.front.table.ring_count(self.spec)
 
     @property
     def out_of_time(self) -> asyncio.Event:
-        return self.cores.out_of_time
+        return self.coordinators.out_of_time
 
     async def start(
         self,
@@ -429,10 +451,10 @@ class Cells(NamedTuple):
         item: Item | None = None,
         terms: Terms = NEW,
     ) -> Stream:
-        return await self.cores.open(self.spec, job, committed, keys, item, terms)
+        return await self.coordinators.open(self.spec, job, committed, keys, item, terms)
 
     async def ask(self, ask: Ask) -> Answer:
-        return await self.cores.ask(ask, self.spec)
+        return await self.coordinators.ask(ask, self.spec)
 
 
 def _error_for(failure: Ended | Refusal) -> StreamError | ApiError:
