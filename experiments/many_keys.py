@@ -49,9 +49,9 @@ def run(machine: Machine, *words: str, given: str = "") -> str:
 @contextmanager
 def longest_pauses(gateway: Machine, what: str) -> Iterator[None]:
     """Of the event loops of its agent and of its API, as a caller sees them."""
-    agent = httpx.Client(verify=gateway.folder.worker.registrar_context(), trust_env=False, timeout=30)
+    agent = httpx.Client(verify=gateway.folder.worker.control_server_context(), trust_env=False, timeout=30)
     calls = [
-        (agent, f"{gateway.folder.gateway.registrar_urls()[0]}/authority"),
+        (agent, f"{gateway.folder.gateway.control_server_urls()[0]}/authority"),
         (HTTP, f"{gateway.url}/health"),
     ]
     longest_s, over = [0.0, 0.0], threading.Event()

@@ -20,7 +20,7 @@ The tie between two postings could be broken by the time at which each was decid
 
 ## Test
 
-`tests/agent/test_steward.py`. The rest is expected to fail in `tests/known_issues/test_outages.py`.
+`tests/agent/test_pool_controller.py`. The rest is expected to fail in `tests/known_issues/test_outages.py`.
 
 ## Cost
 

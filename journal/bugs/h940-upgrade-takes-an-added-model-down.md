@@ -22,7 +22,7 @@ Not waiting for the old edition's worker would shorten the gap to a spare's rest
 
 ## Test
 
-`tests/agent/test_versions.py`, and the last of `tests/agent/test_steward.py`.
+`tests/agent/test_versions.py`, and the last of `tests/agent/test_pool_controller.py`.
 
 ## Cost
 

@@ -61,7 +61,7 @@ NoWorker = Annotated[
 
 @dataclass(frozen=True, kw_only=True)
 class LiveOptions:
-    """For the whole cluster. Running nodes take up a change: see `relay.control.orders`."""
+    """For the whole cluster. Running nodes take up a change: see `relay.control.node_config`."""
 
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
     max_queue_s: Annotated[

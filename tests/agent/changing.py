@@ -24,7 +24,7 @@ NO_WORKER = "--no-worker", "--front-processes=1"
 # Each is true of the catalog from that step of a replacement on.
 STEPS: dict[str, Callable[[Catalog, str], bool]] = {
     "recorded": lambda catalog, pool: True,
-    "moving": lambda catalog, pool: any(each.pool == pool for each in catalog.postings.values()),
+    "moving": lambda catalog, pool: any(each.pool == pool for each in catalog.assignments.values()),
     "switched": lambda catalog, pool: pool in catalog.current,
     "closed": lambda catalog, pool: list(catalog.live) == [pool],
 }
@@ -67,7 +67,7 @@ class Changing:
             [pool] = self.catalog.pools.keys() - before
             self.machines.wait_until(lambda: STEPS[step](self.catalog, pool))
             others = (each for each in self.workers if each.name != old)
-            moving = min(others, key=lambda each: (self._posting_of(each) != pool, each.name))
+            moving = min(others, key=lambda each: (self._assignment_of(each) != pool, each.name))
             if victim == "command":
                 command.kill()
             elif victim == "coordinators":
@@ -83,8 +83,8 @@ class Changing:
         assert list(self.catalog.current) == [pool] and (code == 0 or victim in ("command", "gateway"))
         return time.monotonic() if code else ended_s
 
-    def _posting_of(self, worker: Machine) -> str | None:
-        return posting.pool if (posting := self.catalog.postings.get(worker.name)) else None
+    def _assignment_of(self, worker: Machine) -> str | None:
+        return assignment.pool if (assignment := self.catalog.assignments.get(worker.name)) else None
 
     def _cut_power(self, machine: Machine) -> None:
         """For long enough to be missed."""

@@ -37,5 +37,5 @@ class FickleGateway(Gateway):
 def gateway(monkeypatch: pytest.MonkeyPatch) -> FickleGateway:
     gateway = FickleGateway()
     for module in model_files, following:
-        monkeypatch.setattr(module, "Registrars", lambda _: gateway)
+        monkeypatch.setattr(module, "ControlServers", lambda _: gateway)
     return gateway

@@ -17,8 +17,8 @@ from tools.machines import Machine
 
 
 def ask(credentials: Credentials, path: str, body: object) -> httpx.Response:
-    url, content = f"{credentials.registrar_urls()[0]}/{path}", msgspec.json.encode(body)
-    context = credentials.registrar_context()
+    url, content = f"{credentials.control_server_urls()[0]}/{path}", msgspec.json.encode(body)
+    context = credentials.control_server_context()
     return httpx.post(url, content=content, headers=OUR_VERSION, verify=context, trust_env=False)
 
 

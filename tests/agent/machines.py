@@ -22,7 +22,7 @@ from relay.transport.tls import Credentials
 from tests.processes import has_ended
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
 
-OUR_VERSION = {PROTOCOLS_HEADER: str(SPOKEN)}  # As an agent calls a registrar.
+OUR_VERSION = {PROTOCOLS_HEADER: str(SPOKEN)}  # As an agent calls a control server.
 
 
 def voters(machine: Machine) -> dict[str, int]:
@@ -32,7 +32,7 @@ def voters(machine: Machine) -> dict[str, int]:
         (flag,) = [word for command in commands for word in command if word.startswith("--listen-peer-urls=")]
         url = f"{flag.partition('=')[2]}/members"
         members: list[dict[str, Any]] = httpx.get(
-            url, verify=machine.folder.registrar.client_context(), trust_env=False
+            url, verify=machine.folder.control_server.client_context(), trust_env=False
         ).json()
     except (httpx.TransportError, psutil.Error, ValueError):
         return {}
@@ -95,7 +95,7 @@ def ask(gateway: Machine, caller: Credentials, path: str) -> int | None:
     url = f"https://{gateway.folder.gateway.gateways()[0]}/{path}"
     try:
         return httpx.get(
-            url, headers=OUR_VERSION, verify=caller.registrar_context(), trust_env=False
+            url, headers=OUR_VERSION, verify=caller.control_server_context(), trust_env=False
         ).status_code
     except httpx.TransportError:
         return None

@@ -76,7 +76,7 @@ def full_disks() -> Iterator[None]:
 
 
 class Box:
-    """One gateway. It stands in for its own `Gossiper`, `Steward` and `Commands`."""
+    """One gateway. It stands in for its own `Gossiper`, `PoolController` and `Commands`."""
 
     is_level, changed_s = True, -math.inf
 
@@ -283,7 +283,7 @@ class Site:
                     await box.files.adopt(held.spec, Notes())
 
     def send(self, _: str, route: str, headers: dict[str, str]) -> bytes:
-        """As whichever registrar has the file."""
+        """As whichever control server has the file."""
         first, last = map(int, headers["Range"].removeprefix("bytes=").split("-"))
         for replica in filter(None, (box.files.replicas.get(headers[SPEC_HEADER]) for box in self.up)):
             with suppress(FileNotFoundError):
@@ -294,7 +294,7 @@ class Site:
 def open_site(path: Path, gateways: int, monkeypatch: pytest.MonkeyPatch) -> Site:
     site = Site(path, gateways)
     monkeypatch.setattr(
-        model_files, "Registrars", lambda _: SimpleNamespace(send=site.send, close=lambda: None)
+        model_files, "ControlServers", lambda _: SimpleNamespace(send=site.send, close=lambda: None)
     )
     monkeypatch.setattr(config, "TAKING_UP_S", 0)  # There are no nodes to wait for.
     monkeypatch.setattr(served, "HANDING_BACK_S", 0)

@@ -105,7 +105,7 @@ def test_a_restored_gateway_takes_files_that_have_since_been_edited_from_its_wor
     machines.wait_until(
         lambda: (
             first.process.poll() is not None
-            or ([each.id for each in first.folder.orders().pools] == list(chosen) and first.is_serving())
+            or ([each.id for each in first.folder.node_config().pools] == list(chosen) and first.is_serving())
         )
     )
     assert serves(first.url, SIBLING)

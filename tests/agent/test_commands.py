@@ -33,7 +33,7 @@ def new_key(gateway: Machine, *words: str) -> str:
 
 def call(gateway: Machine, path: str, **body: object) -> Callable[[], int | None]:
     """As a command makes it, but without the time that one takes to start. None if it broke off."""
-    url, identity = gateway.folder.gateway.gateways()[0], gateway.folder.gateway.registrar_context()
+    url, identity = gateway.folder.gateway.gateways()[0], gateway.folder.gateway.control_server_context()
 
     def status() -> int | None:
         try:

@@ -56,7 +56,7 @@ def test_a_limit_changes_under_load_with_no_restart(pair):
     assert calls and harmed(calls, TOKENS) == []
     assert pair.settings().items() >= {"suspect-after-s": 2, "min-stream-speed": 0.5}.items()
     assert pair.processes() == before
-    pair.machines.wait_until(lambda: pair.second.folder.orders().settings.suspect_after_s == 2)
+    pair.machines.wait_until(lambda: pair.second.folder.node_config().settings.suspect_after_s == 2)
 
 
 def test_a_stream_is_held_to_the_new_limit(pair):
@@ -119,9 +119,9 @@ def test_serve_run_again_changes_the_flags_that_differ_and_founds_no_new_etcd(pa
 
 def test_tokens_alone_resume_a_stream_only_if_the_present_model_would_have_written_them(pair):
     def has_new_model() -> bool:
-        return any(each.names and each.id not in before for each in pair.first.folder.orders().pools)
+        return any(each.names and each.id not in before for each in pair.first.folder.node_config().pools)
 
-    before = {each.id for each in pair.first.folder.orders().pools}
+    before = {each.id for each in pair.first.folder.node_config().pools}
     pair.first.command.append('--override-generation-config={"temperature": 0}')
     pair.machines.reboot(pair.first)
     pair.machines.wait_until(lambda: pair.first.has_said("Serving at") and has_new_model())

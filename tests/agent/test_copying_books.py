@@ -6,8 +6,8 @@ from collections import Counter
 import pytest
 
 from relay.accounts.book import Book
-from relay.accounts.courier import Courier
 from relay.accounts.pages import Books
+from relay.accounts.replicator import Replicator
 from relay.accounts.totals import Counts, Row
 from relay.agent.usage.accountant import UsageQuery
 from relay.gateway.errors import ApiError
@@ -84,7 +84,7 @@ def test_a_total_names_the_gateways_that_it_lacks(tmp_path):
 
 
 def test_what_a_coordinator_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
-    monkeypatch.setattr("relay.accounts.courier.COPY_EVERY_S", 3600)
+    monkeypatch.setattr("relay.accounts.replicator.COPY_EVERY_S", 3600)
     monkeypatch.setattr(Book, "is_failing", True)
 
     async def story() -> None:
@@ -102,7 +102,7 @@ def test_what_a_coordinator_calls_unwritten_is_copied_at_once(tmp_path, monkeypa
 
         book.put(Row(DAY, Counts(1), "/first"))
         book.is_copy_awaited.set()
-        running = asyncio.create_task(Courier(book, lambda: ["own", "other"], tell).run())
+        running = asyncio.create_task(Replicator(book, lambda: ["own", "other"], tell).run())
         async with asyncio.timeout(30):
             while 2 not in held.values():
                 await book.progress.wait()
@@ -113,9 +113,9 @@ def test_what_a_coordinator_calls_unwritten_is_copied_at_once(tmp_path, monkeypa
     asyncio.run(story())
 
 
-def test_a_courier_keeps_to_its_books_holders_unless_both_are_lost(tmp_path, monkeypatch):
-    monkeypatch.setattr("relay.accounts.courier.COPY_EVERY_S", 0.01)
-    monkeypatch.setattr("relay.accounts.courier.RETRY_S", 0.01)
+def test_a_replicator_keeps_to_its_books_holders_unless_both_are_lost(tmp_path, monkeypatch):
+    monkeypatch.setattr("relay.accounts.replicator.COPY_EVERY_S", 0.01)
+    monkeypatch.setattr("relay.accounts.replicator.RETRY_S", 0.01)
 
     async def story() -> None:
         book, lost, called = Book(tmp_path, "own"), {"first"}, Counter[str]()
@@ -136,8 +136,8 @@ def test_a_courier_keeps_to_its_books_holders_unless_both_are_lost(tmp_path, mon
             return set(called)
 
         book.put(Row(DAY, Counts(1), "/0"))
-        registrars = ["own", "first", "second", "third", "fourth"]
-        running = asyncio.create_task(Courier(book, lambda: registrars, tell).run())
+        control_servers = ["own", "first", "second", "third", "fourth"]
+        running = asyncio.create_task(Replicator(book, lambda: control_servers, tell).run())
         async with asyncio.timeout(120):
             assert await called_while("first", "second") == {"first", "second"}
             lost |= {"second", "fourth"}

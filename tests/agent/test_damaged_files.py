@@ -46,7 +46,7 @@ def test_a_machine_does_without_the_records_that_it_can_make_again(tmp_path: Pat
         power_off(machines, first)
         for file in (
             first.folder.serve_command,
-            first.folder.orders.path,
+            first.folder.node_config.path,
             *first.folder.specs.iterdir(),
             *first.folder.path.glob("port-from-*"),
         ):

@@ -56,7 +56,7 @@ def test_a_gateway_that_has_had_sigterm_is_no_successor(tmp_path: Path) -> None:
 def view_at(gateway: Machine) -> View:
     [pool], credentials = gateway.folder.roster.catalog.live, gateway.folder.gateway
     url = f"https://{credentials.gateways()[0]}/pools/{pool}/{EDITION}/v3/kv/range"
-    body, trust = msgspec.json.encode(under(keys.ROOT)), credentials.registrar_context()
+    body, trust = msgspec.json.encode(under(keys.ROOT)), credentials.control_server_context()
     reply = httpx.post(url, content=body, verify=trust, timeout=120, trust_env=False)
     return keys.view_of(snapshot_of(parse(reply.text, Range))) if reply.is_success else View()
 

@@ -26,7 +26,7 @@ REMOVAL = Roster(removed=frozenset({"a-worker"}))
 
 
 class Agent(NamedTuple):
-    """It reaches etcd and no registrar, so nothing that it decides is ever confirmed."""
+    """It reaches etcd and no control server, so nothing that it decides is ever confirmed."""
 
     commands: Commands
     gossiper: Gossiper

@@ -44,13 +44,16 @@ def test_a_gateway_that_cannot_write_does_not_ask_for_etcds_one_place_for_a_lear
         gateways={name: Gateway(1, f"{name}:1", f"https://{name}:2") for name in "abc"}, etcd_stamp=1
     )
     others = dict.fromkeys("ab", EtcdState(1, has_quorum=True, members=("a", "b"), seated=("a", "b", "c")))
-    gossiper, registrars = Mock(roster=roster, etcd_states=others), Mock(ask=Mock(side_effect=RefusedError))
+    gossiper, control_servers = (
+        Mock(roster=roster, etcd_states=others),
+        Mock(ask=Mock(side_effect=RefusedError)),
+    )
     gossiper.name = "c"
 
     with pytest.raises(ExceptionGroup) as raised:
-        asyncio.run(EtcdMember(folder, gossiper, registrars, Mock(), Mock(), "", "").run())
+        asyncio.run(EtcdMember(folder, gossiper, control_servers, Mock(), Mock(), "", "").run())
 
-    assert raised.group_contains(OSError) and not registrars.ask.called
+    assert raised.group_contains(OSError) and not control_servers.ask.called
 
 
 def test_plans_that_etcd_refuses_are_logged_once() -> None:

@@ -64,7 +64,7 @@ def test_a_cancel_gives_back_the_only_ring_while_its_last_stream_goes_on(machine
     front = machines.join("front", first.token("--front"), "--front", "--front-processes=1")
     machines.wait_until(lambda: first.is_serving() and front.is_serving())
     worker = first.child("worker")
-    # Its front never hears of the change. So the worker is posted away before the stream has ended.
+    # Its front never hears of the change. So the worker is assigned away before the stream has ended.
     hung_agent = paused([psutil.Process(front.process.pid)])
 
     with long_stream(first), ThreadPoolExecutor() as threads, hung_agent:

@@ -1,4 +1,6 @@
-"""No flipped bit in a gateway's roster or keys is read as news, which would spread to every gateway (P8)."""
+"""No flipped bit in a gateway's roster or keys is read as updates, which would spread to every
+gateway (P8).
+"""
 
 import asyncio
 from collections.abc import Iterator

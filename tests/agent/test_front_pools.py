@@ -106,7 +106,9 @@ def test_two_cells_share_the_gateways_and_no_request_fails_when_one_is_lost(mach
         machines.wait_until(lambda: len(calls) > count)
 
     def held() -> list[str]:
-        return sorted(order.id for each in gateways for order in each.folder.orders().pools if order.is_held)
+        return sorted(
+            order.id for each in gateways for order in each.folder.node_config().pools if order.is_held
+        )
 
     machines.wait_until(lambda: held() == [pool.id, pool.id, cell, cell])
     machines.wait_until(lambda: all(each.has_said("Serving at") for each in gateways))

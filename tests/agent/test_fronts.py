@@ -57,7 +57,7 @@ class Cluster:
         """From a coordinator, on a link of our own. None if it hangs up."""
         address = split_address(self.far.folder.roster.gateways[self.far.name].coordinator)
         context, frames = (caller or self.front.folder.worker).client_context(), FrameReader()
-        (pool,) = self.far.folder.orders().pools
+        (pool,) = self.far.folder.node_config().pools
         frame = msgspec.msgpack.encode([Hello("", "a", "http://a:1", 0, False, pool=pool.id), message])
         with context.wrap_socket(socket.create_connection(address, TIMEOUT_S)) as link:
             link.sendall(header(frame) + frame)
@@ -257,7 +257,7 @@ def test_it_has_no_secret_and_no_weights_and_can_fetch_none(fronted):
     assert not any(piece.is_in(replica.path(name)) for piece in tensors)
     kept = (folder.secrets, folder.keys_folder, folder.roster_file, folder.sealed_roster, folder.sealed_keys)
     assert not any(map(os.path.exists, (*kept, replica.path(whole.drafter))))
-    url, trust = credentials.registrar_urls()[0], credentials.registrar_context()
+    url, trust = credentials.control_server_urls()[0], credentials.control_server_context()
     with httpx.Client(base_url=url, verify=trust, trust_env=False) as http:
         for each, piece in wanted:
             for headers in ({}, {"Range": f"bytes={piece.start}-{piece.stop - 1}"}):

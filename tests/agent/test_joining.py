@@ -173,7 +173,7 @@ def test_a_workers_certificate_does_not_open_etcd_itself(joined: Cluster) -> Non
     def answer_to(context: ssl.SSLContext) -> bytes:
         """To the greeting with which etcd's own TLS begins, inside Relay's."""
         plain = socket.create_connection(split_address(peer_url.removeprefix("https://")), TIMEOUT_S)
-        inner, sent = joined.first.folder.registrar.client_context(), ssl.MemoryBIO()
+        inner, sent = joined.first.folder.control_server.client_context(), ssl.MemoryBIO()
         with suppress(ssl.SSLWantReadError):
             inner.wrap_bio(ssl.MemoryBIO(), sent).do_handshake()
         with suppress(OSError), context.wrap_socket(plain) as link:
@@ -181,8 +181,8 @@ def test_a_workers_certificate_does_not_open_etcd_itself(joined: Cluster) -> Non
             return link.recv(1)
         return b""
 
-    assert answer_to(joined.first.folder.registrar.client_context()) == TLS_HANDSHAKE
-    assert answer_to(joined.second.folder.worker.registrar_context()) == b""
+    assert answer_to(joined.first.folder.control_server.client_context()) == TLS_HANDSHAKE
+    assert answer_to(joined.second.folder.worker.control_server_context()) == b""
 
 
 def test_nor_does_it_on_etcds_own_machine(joined: Cluster) -> None:
@@ -191,18 +191,20 @@ def test_nor_does_it_on_etcds_own_machine(joined: Cluster) -> None:
         next(word for word in words if word.startswith("--listen-peer-urls=")).partition("=")[2] + "/members"
     )
 
-    assert httpx.get(url, verify=joined.first.folder.registrar.client_context(), trust_env=False).is_success
+    assert httpx.get(
+        url, verify=joined.first.folder.control_server.client_context(), trust_env=False
+    ).is_success
     with pytest.raises(httpx.TransportError):
-        httpx.get(url, verify=joined.second.folder.worker.registrar_context(), trust_env=False)
+        httpx.get(url, verify=joined.second.folder.worker.control_server_context(), trust_env=False)
 
 
-def test_a_stranger_cannot_keep_a_connection_to_the_registrar(joined: Cluster) -> None:
+def test_a_stranger_cannot_keep_a_connection_to_the_control_server(joined: Cluster) -> None:
     worker = joined.second.folder.worker
     silent, plain = (
         socket.create_connection(split_address(worker.gateways()[0]), TIMEOUT_S) for _ in range(2)
     )
 
-    with silent, trusting(worker.registrar_authority.read_bytes()).wrap_socket(plain) as slow:
+    with silent, trusting(worker.control_server_authority.read_bytes()).wrap_socket(plain) as slow:
         slow.sendall(b"POST /enrol HTTP/1.1\r\nHost: relay\r\nContent-Length: 100\r\n\r\n{")
         for link in (silent, slow):
             link.settimeout(45)  # Less than a TLS handshake, or an idle connection, is given by default.

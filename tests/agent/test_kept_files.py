@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from relay.agent.host.state_folder import StateFolder
-from relay.agent.pools.steward import Steward
+from relay.agent.pools.pool_controller import PoolController
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.errors import UserError
 from relay.model.checkpoint import CheckpointError
@@ -127,8 +127,8 @@ def test_a_file_that_changes_before_it_is_fetched_is_named(site: Site) -> None:
     with pytest.raises(UserError):
         asyncio.run(site.last.files.adopt(site.first.files.replicas[pool.spec].spec, Notes()))
 
-    steward = Steward(site.last, Mock(connection=lambda: site.last), site.last.files, Mock())
-    assert "model.safetensors" in asyncio.run(steward.look()).unsound[pool.spec]
+    pool_controller = PoolController(site.last, Mock(connection=lambda: site.last), site.last.files, Mock())
+    assert "model.safetensors" in asyncio.run(pool_controller.look()).unsound[pool.spec]
 
 
 def test_a_backup_from_before_a_move_finds_the_model_in_its_new_place(site: Site) -> None:

@@ -47,7 +47,7 @@ def test_only_an_admin_key_changes_the_cluster(machines: Machines) -> None:
             assert call(first, key, method, f"/admin/{path}", {"tenant": "thief"}).status_code == status
         refusal = from_afar(first, key, "keys", "create", "thief")
         assert (refusal.returncode, refusal.stdout, refusal.stderr.count("\n")) == (1, "", 1)
-    for path in "%2e%2e/news", "keys/%2e%2e%2f%2e%2e%2fspec", "nothing":
+    for path in "%2e%2e/update", "keys/%2e%2e%2f%2e%2e%2fspec", "nothing":
         assert call(first, admin, "GET", f"/admin/{path}").json()["error"]["code"] == "not_found"
     for body in {"tenant": "two words"}, {"tenant": ""}, {"tenant": "a", "is_admin": True}, []:
         assert call(first, admin, "POST", "/admin/keys", body).json()["error"]["code"] == "invalid_value"

@@ -14,7 +14,7 @@ from relay.agent.host.state_folder import StateFolder
 from relay.agent.host.status_printer import StatusPrinter
 from relay.agent.pools.following import Follower
 from relay.agent.specs.model_files import ModelFiles, copy_to_start
-from relay.cluster.joining.messages import ClusterSpec, Duties, News, PoolDuty, SpecSource
+from relay.cluster.joining.messages import ClusterSpec, ClusterUpdate, Duties, PoolDuty, SpecSource
 from relay.errors import UserError
 from relay.system.processes import wait_until
 from relay.system.terminal import Terminal
@@ -41,7 +41,7 @@ def follow(
             spec = gateway.replica.spec
             sources = {spec.id: SpecSource(spec.stamp, "gateway:1")}
             duties = Duties(spec.stamp, True, spec.id, (PoolDuty(spec.id, spec.id),), sources)
-            follower.on_news(News([], [], None, duties), time.time())
+            follower.on_update(ClusterUpdate([], [], None, duties), time.time())
             await asyncio.sleep(0.05)
 
     async def run() -> None:
@@ -54,7 +54,7 @@ def follow(
 
 
 def holds_only(folder: StateFolder, spec: ClusterSpec) -> bool:
-    is_ordered = [each.id for each in folder.orders().pools] == [spec.id]
+    is_ordered = [each.id for each in folder.node_config().pools] == [spec.id]
     is_tidy = len(list(folder.files.glob("*"))) == 1
     return is_ordered and is_tidy and [each.spec for each in folder.replicas()] == [spec]
 
@@ -123,7 +123,7 @@ def test_and_that_of_a_gateway_that_has_returned_without_its_files(
 
     async def story(until: Until) -> None:
         await until(lambda: gateway.has_withheld)
-        assert not folder.orders().pools
+        assert not folder.node_config().pools
         right = gateway.serve_next(tmp_path, "next")
         gateway.withholds = False
         await until(lambda: holds_only(folder, right))

@@ -25,7 +25,7 @@ from tools.random_model import write_random_checkpoint
 @pytest.fixture
 def gateway(monkeypatch: pytest.MonkeyPatch) -> Iterator[Gateway]:
     gateway = Gateway()
-    monkeypatch.setattr(model_files, "Registrars", lambda _: gateway)
+    monkeypatch.setattr(model_files, "ControlServers", lambda _: gateway)
     yield gateway
 
 

@@ -175,7 +175,7 @@ def test_a_setting_or_a_flag_never_takes_away_a_model_that_was_chosen(machines: 
 
     with ThreadPoolExecutor() as threads:
         cancelled = threads.submit(first.operate, "model", "replace", "toy", str(SIBLING))
-        machines.wait_until(lambda: first.folder.roster.catalog.postings)
+        machines.wait_until(lambda: first.folder.roster.catalog.assignments)
         change(first, "cancel", "toy")
         assert "since a later command" in cancelled.result().stderr
 

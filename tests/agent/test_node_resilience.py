@@ -73,7 +73,7 @@ class Cluster:
 
 
 def client(credentials: Credentials) -> httpx.Client:
-    url, context = credentials.registrar_urls()[0], credentials.registrar_context()
+    url, context = credentials.control_server_urls()[0], credentials.control_server_context()
     return httpx.Client(base_url=url, verify=context, trust_env=False, timeout=TIMEOUT_S)
 
 
@@ -199,10 +199,10 @@ def test_a_gateway_that_cannot_write_its_roster_serves_and_saves_it_later(pair: 
     assert not list(pair.first.folder.path.glob("*.partial"))
 
 
-@pytest.mark.parametrize("port", ["worker", "registrar", "etcd"])
+@pytest.mark.parametrize("port", ["worker", "control_server", "etcd"])
 def test_strangers_cannot_use_up_a_nodes_descriptors(port: str, pair: Cluster) -> None:
     gateway, node = pair.first.folder.roster.gateways[pair.first.name], pair.first.nodes()[pair.second.name]
-    address = {"worker": node.address, "registrar": gateway.address, "etcd": gateway.peer_url[8:]}[port]
+    address = {"worker": node.address, "control_server": gateway.address, "etcd": gateway.peer_url[8:]}[port]
     victim = psutil.Process(node.pid if port == "worker" else pair.first.process.pid)
     allow_many_connections()
     before, most = victim.num_fds(), 0

@@ -182,8 +182,8 @@ def test_a_stranger_cannot_fill_the_terminal_nor_a_restart_log_a_token(machines:
     machines.reboot(first)
     machines.wait_until(lambda: ask(first, second.folder.worker, "spec") == 200)
 
-    with httpx.Client(verify=second.folder.worker.registrar_context(), trust_env=False) as http:
-        url = f"{first.folder.gateway.registrar_urls()[0]}/enrol"
+    with httpx.Client(verify=second.folder.worker.control_server_context(), trust_env=False) as http:
+        url = f"{first.folder.gateway.control_server_urls()[0]}/enrol"
         for protocol in range(1000, 1100):
             assert http.post(url, json={"request": "", "protocol": protocol}).status_code == 403
 

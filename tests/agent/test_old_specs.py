@@ -66,7 +66,7 @@ def test_the_same_command_asks_for_no_change(version: str, tmp_path: Path) -> No
 def test_a_joiner_fetches_nothing(version: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     folder, gateway = migrated(version, "second", tmp_path), Gateway()
     folder.node_authority.mkdir(parents=True)
-    monkeypatch.setattr(model_files, "Registrars", lambda _: gateway)
+    monkeypatch.setattr(model_files, "ControlServers", lambda _: gateway)
 
     [replica] = join(folder, folder.replicas()[0].spec).replicas.values()
 

@@ -10,8 +10,8 @@ import pytest
 from cryptography import x509
 
 from relay.agent.join import enrolment
-from relay.cluster.joining.client import NoAnswerError, Registrars
-from relay.cluster.joining.messages import News
+from relay.cluster.joining.client import ControlServers, NoAnswerError
+from relay.cluster.joining.messages import ClusterUpdate
 from relay.system.disk import write_whole
 from relay.transport.certificates import Authority
 from relay.transport.tls import Credentials
@@ -53,11 +53,11 @@ def test_a_machine_whose_clock_is_eleven_days_ahead_neither_keeps_renewing_nor_l
     assert len(shown) <= 2
 
     power_off(machines, worker)
-    with closing(Registrars(credentials, timeout_s=60)) as registrars:
+    with closing(ControlServers(credentials, timeout_s=60)) as control_servers:
         descriptors = []
         for _ in range(20):
             reissue(first, worker, days=30)
-            registrars.ask(first.folder.gateway.gateways()[0], "news", News)
+            control_servers.ask(first.folder.gateway.gateways()[0], "update", ClusterUpdate)
             descriptors.append(psutil.Process().num_fds())
     assert descriptors[-1] <= descriptors[0]
 

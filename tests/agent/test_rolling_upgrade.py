@@ -50,7 +50,7 @@ def test_no_stock_client_notices_an_upgrade_of_one_machine_at_a_time(machines, t
         assert gateways[1].operate("config", "set", "max-queue-s=100").returncode == 0
         everyone = *gateways, *workers, front
         machines.wait_until(
-            lambda: all(each.folder.orders().settings.max_queue_s == 100 for each in everyone)
+            lambda: all(each.folder.node_config().settings.max_queue_s == 100 for each in everyone)
         )
         machines.wait_until(lambda: all(status_for(each, REVOKED_KEY) == 401 for each in gateways))
 

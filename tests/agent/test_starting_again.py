@@ -85,7 +85,7 @@ def test_a_removed_machines_folder_comes_after_a_members_and_before_a_new_one(wh
 
 
 @pytest.mark.long
-def test_a_busy_port_never_moves_the_only_gateways_registrar(machines: Machines) -> None:
+def test_a_busy_port_never_moves_the_only_gateways_control_server(machines: Machines) -> None:
     first = machines.serve("toy")
     second = machines.join("second", first.token())
     machines.wait_until(lambda: second.has_said("Ctrl-C"))

@@ -13,14 +13,14 @@ class LastWait(Terminal):
 
 def test_a_worker_that_waits_for_the_cluster_does_not_hide_the_clusters_problem():
     printer = StatusPrinter(terminal := LastWait(), "Serving")
-    printer.on_news("too few gateways are up")
+    printer.on_update("too few gateways are up")
     printer.on_worker_event({"event": "starting"})
     assert terminal.shown == STARTING
 
     printer.on_worker_event({"event": "registering"})
     assert terminal.shown == "Not serving: too few gateways are up"
 
-    printer.on_news(None)
+    printer.on_update(None)
     assert terminal.shown == REGISTERING
 
     printer.on_worker_event({"event": "joined"})

@@ -37,7 +37,7 @@ def test_a_stream_outlives_a_new_setting_and_at_its_gateways_end_is_told_what_it
             first.command.append("--max-queue-s=100")
             machines.reboot(first)
             machines.wait_until(
-                lambda: second.folder.orders().settings.max_queue_s == 100 and first.is_serving()
+                lambda: second.folder.node_config().settings.max_queue_s == 100 and first.is_serving()
             )
             assert not reading.until(60).error
 

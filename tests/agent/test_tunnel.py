@@ -20,7 +20,9 @@ TASKS = 4  # The test's, the connection's, and one for each direction.
 
 def knowing(*ports: int) -> SimpleNamespace:
     """The gossiper of the first of these gateways."""
-    gateways = {str(port): Gateway(1, f"registrar:{port}", f"https://{LOOPBACK}:{port}") for port in ports}
+    gateways = {
+        str(port): Gateway(1, f"control_server:{port}", f"https://{LOOPBACK}:{port}") for port in ports
+    }
     return SimpleNamespace(name=str(ports[0]), roster=Roster(gateways=gateways))
 
 

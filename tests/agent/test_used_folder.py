@@ -68,7 +68,7 @@ def put_back_secrets(first: StateFolder, worker: StateFolder, ports: Ports) -> N
     """With new private keys, and ports that are free."""
     identity, roster = first.identity, first.roster
     assert identity
-    nodes, pin = Authority.at(first.node_authority), pin_of(Authority.at(first.registrar_authority).pem)
+    nodes, pin = Authority.at(first.node_authority), pin_of(Authority.at(first.control_server_authority).pem)
     first.save_identity(replace(identity, pin=pin))
     (other,), machines = roster.workers - {identity.name}, dict(roster.machines)
     for name, folder in (identity.name, first), (other, worker):

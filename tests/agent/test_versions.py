@@ -14,7 +14,7 @@ from relay.agent.host.state_folder import StateFolder
 from relay.agent.roster import operator_actions
 from relay.agent.roster.gossip import Gossiper
 from relay.cluster.catching_up import CatchUp, Standing
-from relay.cluster.joining.client import OtherVersionError, Registrars
+from relay.cluster.joining.client import ControlServers, OtherVersionError
 from relay.cluster.joining.messages import Gossip
 from relay.cluster.keys.keyring import Keyring
 from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN, Protocols
@@ -27,7 +27,7 @@ LATER = Protocols(SPOKEN.newest + 1, SPOKEN.newest + 2)
 OTHER_VERSIONS = [{}, {PROTOCOLS_HEADER: str(LATER)}]  # Relay 0.6 and earlier state none.
 
 
-class Answering(Registrars):
+class Answering(ControlServers):
     """Calls to gateways that each give this reply."""
 
     def __init__(self, replies: dict[str, httpx.Response]) -> None:
@@ -84,11 +84,11 @@ def test_a_revocation_is_not_confirmed_while_an_older_gateway_goes_on_taking_the
         Roster(gateways={name: Gateway(1, name, "") for name in ("one", "two", "old")})
     )
 
-    def registrars(*_: object) -> Registrars:
+    def control_servers(*_: object) -> ControlServers:
         upgraded = {name: word_of(name, {PROTOCOLS_HEADER: str(SPOKEN)}) for name in ("one", "two")}
         return Answering(upgraded | {"old": word_of("old", {})})
 
-    monkeypatch.setattr(operator_actions, "Registrars", registrars)
+    monkeypatch.setattr(operator_actions, "ControlServers", control_servers)
 
     operator_actions.record(folder, Roster(removed=frozenset({"a-worker"})))
     with pytest.raises(UserError, match="another version"):
@@ -99,12 +99,15 @@ def test_a_revocation_is_not_confirmed_while_an_older_gateway_goes_on_taking_the
 def test_a_gateway_refuses_the_agents_of_another_version(machines: Machines) -> None:
     first = machines.serve("toy")
     machines.wait_until(first.is_serving)
-    url, context = first.folder.gateway.registrar_urls()[0], first.folder.gateway.registrar_context()
+    url, context = (
+        first.folder.gateway.control_server_urls()[0],
+        first.folder.gateway.control_server_context(),
+    )
     gossip = msgspec.json.encode(Gossip(Roster(removed=frozenset({"a-worker"}))))
 
     with httpx.Client(base_url=url, verify=context, trust_env=False, timeout=60) as http:
         for headers in OTHER_VERSIONS:
-            replies = [http.get(path, headers=headers) for path in ("news", "spec")]
+            replies = [http.get(path, headers=headers) for path in ("update", "spec")]
             replies += [http.post(x, content=gossip, headers=headers) for x in ("gossip", "witness", "books")]
             assert all(each.status_code == 403 and "another version" in each.text for each in replies)
         assert not first.folder.roster.removed and first.has_said("runs another version of Relay")

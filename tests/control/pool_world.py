@@ -159,7 +159,7 @@ class World:
             if worker.can_fetch and told.unconfirmed:
                 duties = DutyTable(Roster({name: ""}, catalog=told)).of(name, {}, is_synced=True)
                 worker.member = replace(worker.member, fetched_spec=duties.next_spec)
-            if (version := (told.times_posted(name), told.version)) > worker.version and worker.can_fetch:
+            if (version := (told.times_assigned(name), told.version)) > worker.version and worker.can_fetch:
                 worker.wanted, worker.version = told.pool_of(name), version
             is_crashing = worker.pool and self.catalog.pools[worker.pool].spec in self.crashing
             if worker.pool is None and worker.up_at_s <= self.now_s:

@@ -72,7 +72,7 @@ def test_joiners_make_cells_of_a_hundred_and_few_of_them_ever_move():
 
     assert sizes(roster) == [100, 100, 100, 50]
     assert [roster.catalog.names_of(id) for id in cells(roster)] == [("toy",)] * 4
-    assert sum(each.stamp > 0 for each in roster.catalog.postings.values()) <= 3 * 4 * SEED_RINGS
+    assert sum(each.stamp > 0 for each in roster.catalog.assignments.values()) <= 3 * 4 * SEED_RINGS
 
 
 @pytest.mark.parametrize("shape", [Shape(4, 168), Shape(4, sites=SITES[:4])])

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from relay.agent.pools.following import Follower
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.duties import DutyTable
-from relay.cluster.joining.messages import News
+from relay.cluster.joining.messages import ClusterUpdate
 from relay.cluster.roster import Roster
 from relay.control.changes.staffing import Loss, staff
 from relay.control.changes.steps import Steps
@@ -89,7 +89,7 @@ def test_a_change_that_has_stopped_the_service_does_not_await_machines_that_woul
     world = World(0, [2] * 2, needs(2))
     world.workers["w-1"].version = 10**9, 0  # It stays where it is, as one does that cannot fetch the files.
     pool = world.ask("g-0", "b", needs(2), may_interrupt=True)
-    while not world.catalog.postings:
+    while not world.catalog.assignments:
         world.run_for(TICK_S)
 
     world.kill_worker("w-0", for_s=190)
@@ -160,10 +160,10 @@ def test_a_model_that_kills_its_workers_is_given_up_and_the_last_is_served(worke
 def test_a_pool_that_loses_its_machines_does_not_take_the_last_ring():
     world = World(0, [2] * 4, needs(2))
     pool = world.ask("g-0", "b", needs(2), may_interrupt=True)
-    while not world.catalog.postings:
+    while not world.catalog.assignments:
         world.run_for(TICK_S)
 
-    world.kill_worker(min(world.catalog.postings))
+    world.kill_worker(min(world.catalog.assignments))
     world.run_for(200)
 
     assert world.catalog.pools[pool].phase is Phase.ABANDONED
@@ -175,7 +175,7 @@ def test_a_model_whose_only_machine_is_lost_takes_a_spare_of_another():
     world.ask("g-0", "b", needs(1), "more")
     world.run_for(40)
 
-    world.kill_worker(min(world.catalog.postings))
+    world.kill_worker(min(world.catalog.assignments))
     world.run_for(30)
 
     assert world.served() == {"main": "a", "more": "b"}
@@ -185,11 +185,11 @@ def test_and_a_second_spare_if_the_first_cannot_come():
     world = World(0, [2] * 5, needs(2, rings=1))
     world.ask("g-0", "b", needs(1), "more")
     world.run_for(40)
-    world.kill_worker(lost := min(world.catalog.postings))
-    while not (posted := world.catalog.postings.keys() - {lost}):
+    world.kill_worker(lost := min(world.catalog.assignments))
+    while not (assigned := world.catalog.assignments.keys() - {lost}):
         world.run_for(TICK_S)
 
-    world.workers[min(posted)].version = 10**9, 0  # It stays where it is.
+    world.workers[min(assigned)].version = 10**9, 0  # It stays where it is.
     world.run_for(35)
 
     assert world.served() == {"main": "a", "more": "b"}
@@ -216,7 +216,7 @@ def test_a_replacement_begins_with_its_rings_if_there_are_spares_for_them() -> N
     while pool not in world.catalog.current:
         world.run_for(TICK_S)
 
-    assert len(world.sight_of("g-0").posted_to(pool)) >= 4 and len(world.rings[pool]) == 2
+    assert len(world.sight_of("g-0").assigned_to(pool)) >= 4 and len(world.rings[pool]) == 2
 
 
 def test_but_does_not_wait_for_ever_for_one_of_them():
@@ -236,7 +236,7 @@ def test_it_leaves_the_last_model_those_spares_that_its_load_does_not_need():
     pool = world.ask("g-0", "b", needs(2, rings=2))
     world.run_for(60)
 
-    assert len(world.sight_of("g-0").posted_to(pool)) == 2
+    assert len(world.sight_of("g-0").assigned_to(pool)) == 2
 
 
 def test_the_only_ring_serves_on_while_one_of_its_machines_cannot_fetch_the_next_model():
@@ -277,7 +277,7 @@ def test_a_model_that_loses_a_stage_while_a_change_has_its_spares_is_served_befo
     world = World(0, [2] * 4, needs(2, rings=1))
     world.loading |= {"b"} if is_slow else set()
     world.ask("g-0", "b", needs(2))
-    while not world.catalog.postings:
+    while not world.catalog.assignments:
         world.run_for(TICK_S)
     world.run_for(after_s)
 
@@ -319,7 +319,7 @@ def test_the_only_ring_stays_whole_while_it_has_a_stream_to_compute(are_computed
 
     world.ask("g-0", "b", needs(2), may_interrupt=True)
     world.run_for(190)
-    assert bool(world.catalog.postings) == are_computed
+    assert bool(world.catalog.assignments) == are_computed
 
     world.run_for(40)
     assert world.served() == {"main": "b"}
@@ -347,7 +347,7 @@ def test_the_only_ring_stays_for_a_stream_that_has_just_lost_a_process(victim):
         gateway.streams = streams
     world.run_for(100)
 
-    assert not world.catalog.postings
+    assert not world.catalog.assignments
     world.run_for(70)
     assert world.served() == {"main": "b"}
 
@@ -364,7 +364,7 @@ def test_the_only_ring_stays_for_a_stream_that_leaves_it_and_comes_back():
         world.are_streams_computed = True
         world.run_for(2)
 
-    assert not world.catalog.postings
+    assert not world.catalog.assignments
     world.run_for(70)
     assert world.served() == {"main": "b"}
 
@@ -385,13 +385,13 @@ def test_requests_that_wait_for_a_pool_that_was_given_up_do_not_keep_its_machine
 def test_a_worker_keeps_the_last_models_files_until_the_change_has_ended(end):
     world = World(0, [2] * 2, needs(2))
     pool = world.ask("g-0", "b", needs(2), may_interrupt=True)
-    while not (catalog := world.catalog).postings:
+    while not (catalog := world.catalog).assignments:
         world.run_for(TICK_S)
     follower = Follower(Mock(), files := Mock(replicas={}, unannounced=set()), Mock(), Mock())
 
     for each, deletes in (catalog, False), (catalog.merge(catalog.advance([pool], end)), True):
         duties = DutyTable(Roster({"w-0": ""}, catalog=each)).of("w-0", {}, is_synced=True)
-        follower.on_news(News([], [], None, duties), 0)
+        follower.on_update(ClusterUpdate([], [], None, duties), 0)
         follower._delete_unwanted({duties.pools[0].spec})
 
         assert files.keep_only.called == deletes
@@ -462,7 +462,7 @@ def test_replacements_refuse_no_request_whatever_befalls_gateways_and_moving_mac
 
 def sizes(world: World, name: str) -> list[int]:
     sight = world.sight_of("g-0")
-    return [len(sight.posted_to(id)) for id, pool in world.catalog.current.items() if name in pool.names]
+    return [len(sight.assigned_to(id)) for id, pool in world.catalog.current.items() if name in pool.names]
 
 
 @pytest.mark.parametrize(
@@ -489,8 +489,8 @@ def test_a_later_model_gets_the_rings_that_it_asks_for_but_none_that_another_did
 
 def in_cells(world: World, pool: Pool, machines: list[str], count: int) -> None:
     founded = Catalog({pool.id + (f".{number}" if number else ""): pool for number in range(count)})
-    postings = (world.catalog.post(machines[at::count], id) for at, id in enumerate(founded.pools))
-    catalog = reduce(Catalog.merge, postings, world.catalog.merge(founded))
+    assignments = (world.catalog.post(machines[at::count], id) for at, id in enumerate(founded.pools))
+    catalog = reduce(Catalog.merge, assignments, world.catalog.merge(founded))
     for gateway in world.gateways.values():
         gateway.catalog = gateway.ordered = catalog
         gateway.specs.add(pool.spec)

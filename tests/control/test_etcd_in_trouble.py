@@ -100,7 +100,7 @@ async def test_an_etcd_that_is_down_gets_only_renewals_until_it_answers_one():
         assert await etcd.renew(1) and not (await etcd.read(b"k")).entries
 
 
-@pytest.mark.parametrize("caller", ["node", "registrar"])
+@pytest.mark.parametrize("caller", ["node", "control_server"])
 async def test_a_call_that_is_given_up_leaves_its_connection_for_the_next(caller, monkeypatch):
     monkeypatch.setattr("relay.control.etcd.endpoint.MOST_CALLS", 1)
     async with running(1) as gateways:

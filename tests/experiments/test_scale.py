@@ -26,7 +26,10 @@ def test_the_judge_passes_every_kind_of_request_and_catches_a_wrong_token(tmp_pa
         first.token()
         token = parse_token(first.token(f"--via={first.folder.roster.gateways[first.name].address}"))
         # A gateway's address is signed, so the token is signed again.
-        authority, secret = first.folder.registrar_authority, Authority.at(first.folder.node_authority).secret
+        authority, secret = (
+            first.folder.control_server_authority,
+            Authority.at(first.folder.node_authority).secret,
+        )
         gone, expires_s = {first.name: "127.0.0.1:1"}, token.permission.expires_s
         token = make_token(
             gone, token.addresses[1:], Authority.at(authority).pem, secret, expires_s, role="worker"

@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from random import Random
 
 from relay.backend.interface import Sampling
-from relay.control.orders import PoolOrder
+from relay.control.node_config import PoolConfig
 from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import Front
-from relay.front.streams.errands import HeldStream
+from relay.front.streams.pending_requests import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.pool_load import PoolLoad
@@ -26,11 +26,11 @@ class PaperCells:
         self.fronts = {Front(Home(FrontTiming())): Spec("weights=a", 2**31) for _ in range(fronts)}
         self.streams, self.now_s, self._rng = Counter[str](), 0.0, Random(0)
         self._open: dict[HeldStream, tuple[Front, str]] = {}
-        orders = [
-            PoolOrder(cell, "a", ("a",), ("coordinator",), 4 * count) for cell, count in self.rings.items()
+        node_config = [
+            PoolConfig(cell, "a", ("a",), ("coordinator",), 4 * count) for cell, count in self.rings.items()
         ]
         for front, spec in self.fronts.items():
-            front.table.follow(orders, {"a": spec}, self.now_s)
+            front.table.follow(node_config, {"a": spec}, self.now_s)
             front.table.wake(self.now_s)
         self.tick()
 

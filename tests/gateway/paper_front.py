@@ -7,11 +7,11 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.control.orders import Orders, OrdersFile, PoolOrder
+from relay.control.node_config import NodeConfig, NodeConfigFile, PoolConfig
 from relay.front.models import registry
 from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import Front
-from relay.front.streams.errands import HeldStream
+from relay.front.streams.pending_requests import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.timing import HEARTBEAT_S
@@ -25,10 +25,11 @@ class PaperFront:
 
     def __init__(self, folder: Path) -> None:
         self.front, self.out_of_time, self._now_s = Front(Home(FrontTiming())), asyncio.Event(), 1000.0
-        self.coordinators_name = "old"  # The pool that has the model's name, by the coordinators' orders.
+        # The pool that has the model's name, by the coordinators' node config.
+        self.coordinators_name = "old"
         self._specs = {pool: Spec(f"weights={pool}", 2**31) for pool in POOLS}
-        self._orders = OrdersFile(folder / "orders.json")
-        self._models = registry.Models(self._orders, Mock(), self, Mock())
+        self._node_config = NodeConfigFile(folder / "orders.json")
+        self._models = registry.Models(self._node_config, Mock(), self, Mock())
         self._models._open = {pool: SimpleNamespace(spec=spec) for pool, spec in self._specs.items()}
 
     def time(self) -> float:
@@ -36,8 +37,8 @@ class PaperFront:
 
     monotonic = time
 
-    def follow(self, orders: Orders, specs: dict[str, Spec]) -> None:
-        self.front.table.follow(orders.pools, specs, self._now_s)
+    def follow(self, node_config: NodeConfig, specs: dict[str, Spec]) -> None:
+        self.front.table.follow(node_config.pools, specs, self._now_s)
 
     def is_up(self, spec: Spec) -> bool:
         return any(cell.is_up(self._now_s) for cell in self.front.table.serving(spec))
@@ -47,12 +48,12 @@ class PaperFront:
     ) -> None:
         """`named` is the pool that has the model's name, if the agent has any news."""
         if named:
-            pools = (PoolOrder(pool, pool, ("main",) * (pool == named), ("coordinator",)) for pool in POOLS)
-            self._orders.write(Orders(pools=tuple(pools), names=("main",)))
+            pools = (PoolConfig(pool, pool, ("main",) * (pool == named), ("coordinator",)) for pool in POOLS)
+            self._node_config.write(NodeConfig(pools=tuple(pools), names=("main",)))
         for _ in range(round(seconds / HEARTBEAT_S)):
             self._now_s += HEARTBEAT_S
             if named:
-                self._orders.date(self._now_s)
+                self._node_config.date(self._now_s)
             for cell in () if is_cut_off else self.front.table.linked:
                 self.front.receive(
                     cell.coordinators["coordinator"],

@@ -1,4 +1,4 @@
-"""A front that a change of models may not have waited for answers nobody until it has new orders."""
+"""A front that a change of models may not have waited for answers nobody until it has new node config."""
 
 import pytest
 
@@ -11,7 +11,7 @@ from tests.gateway.paper_front import cut_off as cut_off
 def after_running(start_s: int, stop_s: int, absences: Absences, *, as_of_s: float, is_in_touch=True) -> bool:
     for tenth in range(10 * start_s, 10 * stop_s + 1):
         absences.observe(as_of_s, tenth / 10, is_in_touch=is_in_touch)
-    return absences.may_have_missed_orders(stop_s)
+    return absences.may_have_missed_node_config(stop_s)
 
 
 @pytest.fixture
@@ -25,7 +25,7 @@ def test_one_that_stays_linked_serves_on_though_its_agent_hangs(absences):
 
 
 def test_one_that_wakes_waits_even_before_its_first_heartbeat(absences):
-    assert absences.may_have_missed_orders(30)
+    assert absences.may_have_missed_node_config(30)
     assert after_running(30, 31, absences, as_of_s=0, is_in_touch=False)
     assert not after_running(31, 32, absences, as_of_s=31)
 
@@ -57,7 +57,9 @@ def test_it_is_served_if_no_change_is_heard_of(
     assert pool_of(stream) == "old" and not stream.failure
 
 
-def test_a_front_that_gets_no_orders_on_its_return_does_not_use_a_replaced_model(cut_off: PaperFront) -> None:
+def test_a_front_that_gets_no_node_config_on_its_return_does_not_use_a_replaced_model(
+    cut_off: PaperFront,
+) -> None:
     """The old pool's coordinators are still there for its last streams."""
     held, cut_off.coordinators_name = cut_off.ask(), "new"
     cut_off.run_for(PATIENCE_S + 1)

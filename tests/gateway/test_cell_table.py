@@ -2,10 +2,10 @@
 
 import pytest
 
-from relay.control.orders import PoolOrder
+from relay.control.node_config import PoolConfig
 from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import MAX_CELLS_TRIED, Front
-from relay.front.streams.errands import Bill, HeldStream, Item, Question
+from relay.front.streams.pending_requests import Bill, HeldStream, Item, Question
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.messages import Accepted, Ask, Ended, Refusal, Standing, Update
 from relay.gateway.protocol.timing import FrontTiming
@@ -76,8 +76,8 @@ def test_a_model_is_unhealthy_only_once_each_of_its_cells_has_said_so():
 
 def test_a_command_does_not_travel_by_a_pool_that_is_about_to_close():
     [(front, spec)] = PaperCells([1, 1], fronts=1).fronts.items()
-    orders = [PoolOrder("0", "a", (), ("coordinator",)), PoolOrder("1", "a", ("a",), ("coordinator",))]
-    front.table.follow(orders, {"a": spec}, 0)
+    node_config = [PoolConfig("0", "a", (), ("coordinator",)), PoolConfig("1", "a", ("a",), ("coordinator",))]
+    front.table.follow(node_config, {"a": spec}, 0)
     front.tick(0)
 
     front.open(question := Question(Ask(0, (), "/admin/models"), since_s=0), 0)
@@ -86,17 +86,20 @@ def test_a_command_does_not_travel_by_a_pool_that_is_about_to_close():
 
 
 class Replacement:
-    """A stream has begun in the old pool. Then the new one takes its name, and the old leaves the orders."""
+    """A stream has begun in the old pool.
+
+    Then the new one takes its name, and the old leaves the node config.
+    """
 
     def __init__(self, arithmetic: str, name: str = "toy") -> None:
         self.front, self.now_s = Front(Home(FrontTiming())), 0.0
         self._specs = {"old": Spec("weights=a", 9), "new": Spec("weights=a", 9)}
         self._arithmetic = {"old": "1", "new": arithmetic}
-        self.front.table.follow([PoolOrder("old", "old", ("toy",), ("coordinator",))], self._specs, 0)
+        self.front.table.follow([PoolConfig("old", "old", ("toy",), ("coordinator",))], self._specs, 0)
         self.run_for(1)
         self.stream = stream = self.open("old")
         self.front.receive(stream.coordinator, [Accepted(stream.ticket, 0), Update(stream.ticket, 0, [5])], 1)
-        self.front.table.follow([PoolOrder("new", "new", (name,), ("coordinator",))], self._specs, 1)
+        self.front.table.follow([PoolConfig("new", "new", (name,), ("coordinator",))], self._specs, 1)
 
     def open(self, spec: str) -> HeldStream:
         stream = HeldStream((), conversation(0, SHORT), [], since_s=self.now_s, spec=self._specs[spec])
@@ -138,7 +141,7 @@ def test_a_request_waits_for_a_pool_that_has_just_taken_the_name_but_not_for_eve
 
 def test_a_requests_choices_go_to_one_coordinator_though_others_share_a_lost_ones_streams():
     front, spec = Front(Home(FrontTiming())), Spec("weights=a", 9)
-    front.table.follow([PoolOrder("0", "a", ("toy",), ("lost", "one", "other"))], {"a": spec}, 0)
+    front.table.follow([PoolConfig("0", "a", ("toy",), ("lost", "one", "other"))], {"a": spec}, 0)
     front.tick(0)
     for name in ("one", "other"):
         front.receive(front.table.cells["0"].coordinators[name], [Standing("weights=a")], 0)

@@ -101,9 +101,9 @@ def test_one_conversation_is_one_prompt_in_every_dialect(served):
     anthropic = MessagesBody.of(
         {"system": "Be brief.", "messages": messages, "tools": [tool], "max_tokens": 1}
     )
-    orders = parse_response(responses, model, None), parse_message(anthropic, model, None)
+    node_config = parse_response(responses, model, None), parse_message(anthropic, model, None)
 
-    assert {model.decode(each.prompts[0].job.prompt) for each in orders} == {
+    assert {model.decode(each.prompts[0].job.prompt) for each in node_config} == {
         prompt(model, messages=chat, tools=TOOLS)
     }
 

@@ -12,36 +12,39 @@ from relay.gateway.errors import ApiError
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.grants import LIFE_S, MAX_REPEATS, Grant
 from relay.placement.record import Record
+from tests.gateway.authorizers import FRONT, KEY, START
+from tests.gateway.authorizers import authorizer_with as authorizer_with
 from tests.gateway.billing import accounts_in, report_of
-from tests.gateway.desks import FRONT, KEY, START
-from tests.gateway.desks import desk_with as desk_with
 
 
 @pytest.fixture
-def grant(desk_with) -> Grant:
-    return desk_with(f"{KEY} acme").grant_for(FRONT, START)
+def grant(authorizer_with) -> Grant:
+    return authorizer_with(f"{KEY} acme").grant_for(FRONT, START)
 
 
 @pytest.mark.parametrize("keys", [f"{KEY} renamed", f"{KEY}0 acme"], ids=["renamed", "rotated"])
-def test_a_carried_stream_stays_its_tenants_whatever_becomes_of_the_file(desk_with, grant, keys):
+def test_a_carried_stream_stays_its_tenants_whatever_becomes_of_the_file(authorizer_with, grant, keys):
     scored = replace(START.job, sampling=Sampling(1))
 
-    found = desk_with(keys).grant_for(FRONT, replace(START, job=scored, committed=(5,), grant=grant))
+    found = authorizer_with(keys).grant_for(FRONT, replace(START, job=scored, committed=(5,), grant=grant))
 
     assert found == grant and found.tenant == "acme"
 
 
 @pytest.mark.parametrize("keys", [(KEY,), ()], ids=["shown", "withheld"])
-def test_a_grant_ends_with_its_keys_revocation(desk_with, grant, keys):
+def test_a_grant_ends_with_its_keys_revocation(authorizer_with, grant, keys):
     with pytest.raises(ApiError, match="has been revoked"):
-        desk_with(f"{KEY} acme", revoked=[KEY]).grant_for(FRONT, replace(START, keys=keys, grant=grant))
+        authorizer_with(f"{KEY} acme", revoked=[KEY]).grant_for(FRONT, replace(START, keys=keys, grant=grant))
 
 
-def test_a_revoked_key_beside_the_one_that_was_taken_ends_no_stream(desk_with):
-    desk, start = desk_with(f"{KEY} acme", revoked=[f"{KEY}0"]), replace(START, keys=(f"{KEY}0", KEY))
-    grant = desk.grant_for(FRONT, start)
+def test_a_revoked_key_beside_the_one_that_was_taken_ends_no_stream(authorizer_with):
+    authorizer, start = (
+        authorizer_with(f"{KEY} acme", revoked=[f"{KEY}0"]),
+        replace(START, keys=(f"{KEY}0", KEY)),
+    )
+    grant = authorizer.grant_for(FRONT, start)
 
-    assert desk.grant_for(FRONT, replace(start, grant=grant)) == grant
+    assert authorizer.grant_for(FRONT, replace(start, grant=grant)) == grant
 
 
 @pytest.mark.parametrize(
@@ -49,25 +52,27 @@ def test_a_revoked_key_beside_the_one_that_was_taken_ends_no_stream(desk_with):
     [{"job": replace(START.job, prompt=(3,))}, {"choice": 1}, {"label": Label("other")}],
     ids=range(3),
 )
-def test_a_grant_admits_no_other_stream(desk_with, grant, changes):
+def test_a_grant_admits_no_other_stream(authorizer_with, grant, changes):
     with pytest.raises(ApiError, match="valid API key"):
-        desk_with(f"{KEY} acme").grant_for(FRONT, replace(START, keys=(), grant=grant, **changes))
+        authorizer_with(f"{KEY} acme").grant_for(FRONT, replace(START, keys=(), grant=grant, **changes))
 
 
 @pytest.mark.parametrize("changes", [{"tenant": "victim"}, {"at_s": 1e11}, {"seal": b""}], ids=range(3))
-def test_an_altered_grant_admits_nothing(desk_with, grant, changes):
+def test_an_altered_grant_admits_nothing(authorizer_with, grant, changes):
     with pytest.raises(ApiError, match="valid API key"):
-        desk_with(f"{KEY} acme").grant_for(FRONT, replace(START, keys=(), grant=replace(grant, **changes)))
+        authorizer_with(f"{KEY} acme").grant_for(
+            FRONT, replace(START, keys=(), grant=replace(grant, **changes))
+        )
 
 
 @pytest.fixture
-def carry(desk_with, grant, tmp_path):
+def carry(authorizer_with, grant, tmp_path):
     """To a coordinator that no longer takes its key."""
-    desk = desk_with(f"{KEY}0 other", accounts_in(tmp_path))
+    authorizer = authorizer_with(f"{KEY}0 other", accounts_in(tmp_path))
 
     def run(*committed: int, generated: int = 1) -> None:
         start = replace(START, committed=committed, grant=grant, is_carried=True)
-        with desk.admitted(FRONT, start, desk.grant_for(FRONT, start)) as admitted:
+        with authorizer.admitted(FRONT, start, authorizer.grant_for(FRONT, start)) as admitted:
             admitted.on_accepted(Record(start.job, [*committed, *[7] * generated], 0, 0))
 
     return run
@@ -98,9 +103,9 @@ def test_a_grant_lapses(grant):
 
 
 @pytest.mark.parametrize("keys", [f"{KEY} renamed", f"{KEY}0 acme"], ids=["renamed", "rotated"])
-def test_a_report_is_billed_to_the_tenant_that_was_admitted(desk_with, grant, keys):
+def test_a_report_is_billed_to_the_tenant_that_was_admitted(authorizer_with, grant, keys):
     report = replace(report_of("serial"), keys=(KEY,), grant=grant)
 
-    asyncio.run(desk_with(keys, accounts := AsyncMock(), revoked=[KEY]).on_report(FRONT, report))
+    asyncio.run(authorizer_with(keys, accounts := AsyncMock(), revoked=[KEY]).on_report(FRONT, report))
 
     assert accounts.on_report.call_args.args[1].tenant == "acme"

@@ -23,7 +23,7 @@ REVOKED = Keyring.of(revoked=[digest_of("sk-leaked")])
 
 def test_it_is_enough_that_the_last_of_seven_agents_knows(credentials: Credentials, tmp_path: Path) -> None:
     credentials = Credentials(shutil.copytree(credentials.directory, tmp_path / "tls"))
-    credentials.registrar_authority.write_bytes(credentials.authority.read_bytes())
+    credentials.control_server_authority.write_bytes(credentials.authority.read_bytes())
     note_gateways(credentials, AGENTS)
     word = AgentsWord("own", credentials)
 

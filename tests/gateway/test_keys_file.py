@@ -50,7 +50,7 @@ class Gateway:
 
 @pytest.fixture
 def word(credentials: Credentials) -> AgentsWord:
-    credentials.registrar_authority.write_bytes(credentials.authority.read_bytes())
+    credentials.control_server_authority.write_bytes(credentials.authority.read_bytes())
     word = AgentsWord("nowhere", credentials)
     word.access = Access(None)
     return word

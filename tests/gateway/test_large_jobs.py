@@ -10,7 +10,7 @@ from relay.accounts.limits import Limits
 from relay.accounts.tabs import Accounts
 from relay.backend.interface import Sampling
 from relay.cluster.keys.tenants import Tenant
-from relay.coordinator.desk import ModelLimits, RealDesk
+from relay.coordinator.authorizer import ClusterAuthorizer, ModelLimits
 from relay.coordinator.keys.api_keys import ApiKeys
 from relay.gateway.channel import FROM_COORDINATOR, FROM_FRONT, MAX_WAITING_BYTES, Channel
 from relay.gateway.interface import StreamError
@@ -69,7 +69,7 @@ def test_a_tenants_grammars_count_against_its_share_of_a_coordinator(tmp_path):
         SimpleNamespace(view=SimpleNamespace(plans={})),
         Hello("", "a", "http://a:1", 0, demands_keys=False),
     )
-    desk = RealDesk(
+    authorizer = ClusterAuthorizer(
         rings,
         ApiKeys(ApiOptions(), 1),
         ModelLimits(100, 100),
@@ -81,7 +81,7 @@ def test_a_tenants_grammars_count_against_its_share_of_a_coordinator(tmp_path):
     )
 
     def admitted(start: Start):
-        return desk.admitted(front, start, desk.grant_for(front, start))
+        return authorizer.admitted(front, start, authorizer.grant_for(front, start))
 
     with ExitStack() as held:
         for ticket in range(2**27 // MAX_GRAMMAR_BYTES):

@@ -8,7 +8,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from relay.cli.status import status as print_status
-from relay.control.orders import PoolOrder
+from relay.control.node_config import PoolConfig
 from relay.front.monitoring.gathering import gather_status
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.messages import Answer, Ask
@@ -32,7 +32,7 @@ def status_of(cell: str) -> Status:
 class Coordinators:
     """Our own holds the first cell, and no gateway of the last answers."""
 
-    pools = tuple(PoolOrder(cell, "", ("toy",), is_held=cell == "a") for cell in CELLS)
+    pools = tuple(PoolConfig(cell, "", ("toy",), is_held=cell == "a") for cell in CELLS)
 
     async def ask(self, ask: Ask, own_coordinator: bool) -> Answer:
         cell = ask.query.removeprefix("pool=") or "a"

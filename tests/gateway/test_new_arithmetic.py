@@ -6,19 +6,19 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from relay.control.orders import Orders, OrdersFile, PoolOrder
+from relay.control.node_config import NodeConfig, NodeConfigFile, PoolConfig
 from relay.front.models import registry
 from relay.front.prompt.served_model import ModelFacts
 from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import Front
-from relay.front.streams.errands import HeldStream
+from relay.front.streams.pending_requests import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from tests.gateway.paper_cells import conversation
 
 pytestmark = pytest.mark.untimed
 
-POOL = PoolOrder("pool", "replica", ("main",), ("one", "other"))
+POOL = PoolConfig("pool", "replica", ("main",), ("one", "other"))
 BEFORE, AFTER = "weights=w arithmetic=before", "weights=w arithmetic=after"
 
 
@@ -52,17 +52,17 @@ def test_only_once_no_coordinator_and_no_stream_has_the_old(fingerprints, tokens
 
 def test_the_model_is_then_opened_afresh(tmp_path, monkeypatch) -> None:
     monkeypatch.setattr(registry, "FIRST_PAUSE_S", 0.01)
-    front, orders, clock = Front(Home(FrontTiming())), OrdersFile(tmp_path / "orders.json"), [0]
-    orders.write(Orders(pools=(POOL,)))
+    front, node_config, clock = Front(Home(FrontTiming())), NodeConfigFile(tmp_path / "orders.json"), [0]
+    node_config.write(NodeConfig(pools=(POOL,)))
     coordinators = Mock(front=front, preparing=Counter())
-    coordinators.follow = lambda orders, specs: front.table.follow(orders.pools, specs, clock[0])
+    coordinators.follow = lambda node_config, specs: front.table.follow(node_config.pools, specs, clock[0])
     coordinators.is_outdated = lambda spec: front.is_outdated(spec, clock[0])
     facts = ModelFacts(["main"], "weights=w", "", 64, frozenset(), [], [], None, {}, {})
     preprocessor = Mock(loaded=AsyncMock(return_value=facts))
 
     async def run() -> None:
         running = asyncio.create_task(
-            registry.Models(orders, lambda _: preprocessor, coordinators, Mock()).run()
+            registry.Models(node_config, lambda _: preprocessor, coordinators, Mock()).run()
         )
         for fingerprint in BEFORE, AFTER:
             while not any(x.usable and x.spec.fingerprint == fingerprint for x in front.table.linked):

@@ -7,12 +7,12 @@ import pytest
 from msgspec.structs import replace
 from structlog.testing import capture_logs
 
-from relay.accounts.courier import Courier
 from relay.accounts.database import Database
 from relay.accounts.pages import Books
+from relay.accounts.replicator import Replicator
 from relay.accounts.totals import Counts
 from relay.front.outbox import Outbox
-from relay.front.streams.errands import Bill
+from relay.front.streams.pending_requests import Bill
 from relay.gateway.errors import ApiError
 from tests.gateway.billing import ACME, accounts_in, report_of, total
 
@@ -103,8 +103,8 @@ def test_a_coordinator_gets_its_book_to_another_gateway_with_neither_its_agent_n
             return Books(other.versions())
 
         coordinator = accounts_in(tmp_path / folder)
-        courier = Courier(coordinator.book, lambda: ["own", "dead", "dead", "dead", "sound"], tell)
-        running = asyncio.gather(coordinator.run(), courier.run())
+        replicator = Replicator(coordinator.book, lambda: ["own", "dead", "dead", "dead", "sound"], tell)
+        running = asyncio.gather(coordinator.run(), replicator.run())
         await asyncio.gather(coordinator.on_report(report_of("kept"), ACME), return_exceptions=True)
         async with asyncio.timeout(120):
             while not other.versions():  # noqa: ASYNC110

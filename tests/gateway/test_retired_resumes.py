@@ -8,12 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.control.orders import Orders, OrdersFile, PoolOrder
+from relay.control.node_config import NodeConfig, NodeConfigFile, PoolConfig
 from relay.front.body.addressee import Addressee
 from relay.front.models.registry import Models
 from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import Front
-from relay.front.streams.errands import HeldStream
+from relay.front.streams.pending_requests import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from relay.ring.messages import Job
@@ -21,9 +21,9 @@ from relay.ring.messages import Job
 
 @pytest.mark.parametrize(("machines", "chosen"), [(1, "old"), (0, "new")])
 def test_otherwise_the_next_model_answers_it_at_once(tmp_path, machines: int, chosen: str) -> None:
-    pools = PoolOrder("old", "old", machines=machines), PoolOrder("new", "new", ("main",))
-    (orders := OrdersFile(tmp_path / "orders.json")).write(Orders(pools=pools, names=("main",)))
-    models = Models(orders, Mock(), Mock(), Mock())
+    pools = PoolConfig("old", "old", machines=machines), PoolConfig("new", "new", ("main",))
+    (node_config := NodeConfigFile(tmp_path / "orders.json")).write(NodeConfig(pools=pools, names=("main",)))
+    models = Models(node_config, Mock(), Mock(), Mock())
     for each in "old", "new":
         facts = SimpleNamespace(system_fingerprint=each)
         models._open[each] = SimpleNamespace(spec=Spec(each, 1, is_settled=True), facts=facts)
@@ -39,9 +39,9 @@ def test_otherwise_the_next_model_answers_it_at_once(tmp_path, machines: int, ch
 def test_of_two_that_give_the_same_tokens_it_goes_to_one_that_serves_the_longest_context(
     tmp_path, up: set[str], new_context: int, chosen: str
 ) -> None:
-    pools = PoolOrder("old", "old"), PoolOrder("new", "new", ("main",))
-    (orders := OrdersFile(tmp_path / "orders.json")).write(Orders(pools=pools, names=("main",)))
-    models = Models(orders, Mock(), Mock(is_up=lambda spec: spec.pool in up), Mock())
+    pools = PoolConfig("old", "old"), PoolConfig("new", "new", ("main",))
+    (node_config := NodeConfigFile(tmp_path / "orders.json")).write(NodeConfig(pools=pools, names=("main",)))
+    models = Models(node_config, Mock(), Mock(is_up=lambda spec: spec.pool in up), Mock())
     facts = SimpleNamespace(system_fingerprint="same")
     for pool, context in ("old", 64), ("new", new_context):
         admissions = SimpleNamespace(context=context)
@@ -59,7 +59,7 @@ def test_a_retiring_pool_is_kept_for_a_stream_that_will_outgrow_the_next(
     room_slots: int, old_slots: tuple[int, ...], is_kept: bool
 ) -> None:
     front, specs = Front(Home(FrontTiming())), {each: Spec("weights=a", 2**31) for each in ("old", "new")}
-    old, new = (PoolOrder(each, each, ("main",), ("coordinator",), 2) for each in specs)
+    old, new = (PoolConfig(each, each, ("main",), ("coordinator",), 2) for each in specs)
     front.table.follow([old], specs, 0)
     front.table.follow([replace(old, names=()), new], specs, 0)
     front.tick(0)

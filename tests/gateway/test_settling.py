@@ -8,7 +8,7 @@ import pytest
 from relay.front.outbox import SETTLE_S, Outbox
 from relay.front.reply.writers import KEEP_ALIVE_S
 from relay.front.streams.dispatcher import Send
-from relay.front.streams.errands import Bill, HeldStream, Item
+from relay.front.streams.pending_requests import Bill, HeldStream, Item
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.messages import Accepted, Told
 from tests.gateway.billing import PATH, model, report_of

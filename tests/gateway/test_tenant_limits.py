@@ -56,7 +56,7 @@ def test_a_bad_setting_is_refused(fields):
         set_tenants(Keyring(), [SetTenant(**{"name": "acme"} | fields)], 0)
 
 
-class Arbiter:
+class RateLimiter:
     """A limiter, and the one tenant's settings."""
 
     name = "first"
@@ -105,12 +105,12 @@ def ended(claim: Use, output: int) -> Use:
 
 
 def test_a_greedy_tenant_gets_its_tokens_a_minute_through_three_coordinators_and_little_more():
-    arbiter, rng, by_second = Arbiter(tokens_per_minute=60_000), Random(0), Counter()
+    rate_limiter, rng, by_second = RateLimiter(tokens_per_minute=60_000), Random(0), Counter()
     for tick in range(6000):
-        claim, coordinator = arbiter.new(rng.randrange(2000)), f"coordinator {tick % 3}"
-        if arbiter.allows(claim, tick / 20, coordinator):
+        claim, coordinator = rate_limiter.new(rng.randrange(2000)), f"coordinator {tick % 3}"
+        if rate_limiter.allows(claim, tick / 20, coordinator):
             by_second[tick // 20] += claim.prompt_tokens
-            arbiter.tell(coordinator, tick / 20, ended(claim, 0))
+            rate_limiter.tell(coordinator, tick / 20, ended(claim, 0))
 
     minutes = [sum(by_second[start + second] for second in range(60)) for start in range(240)]
     assert min(minutes) > 0.95 * 60_000 and max(minutes) < 1.2 * 60_000
@@ -120,10 +120,10 @@ def test_a_greedy_tenant_gets_its_tokens_a_minute_through_three_coordinators_and
 @pytest.mark.parametrize(("large", "least_s"), [(15_000, 4000), (45_000, 4000), (60_000, 3800)])
 @pytest.mark.parametrize("is_resume", [False, True])
 def test_prompts_of_any_size_keep_to_the_limit_even_if_they_claim_to_resume(seed, large, least_s, is_resume):
-    arbiter, rng, by_second = Arbiter(tokens_per_minute=60_000), Random(seed), Counter()
+    rate_limiter, rng, by_second = RateLimiter(tokens_per_minute=60_000), Random(seed), Counter()
     for tick in range(12_000):
-        claim, is_resting = arbiter.new(rng.choice([1000, large])), tick % 300 > 200
-        if not is_resting and not arbiter.refusal(replace(claim, is_resume=is_resume), tick / 2):
+        claim, is_resting = rate_limiter.new(rng.choice([1000, large])), tick % 300 > 200
+        if not is_resting and not rate_limiter.refusal(replace(claim, is_resume=is_resume), tick / 2):
             by_second[tick // 2] += claim.prompt_tokens
 
     minutes = [sum(by_second[start + second] for second in range(60)) for start in range(6000)]
@@ -131,13 +131,15 @@ def test_prompts_of_any_size_keep_to_the_limit_even_if_they_claim_to_resume(seed
 
 
 def test_a_request_that_the_minute_has_no_room_for_is_told_when_it_will():
-    arbiter = Arbiter(tokens_per_minute=600)
-    assert not arbiter.refusal(arbiter.new(500), 0)
+    rate_limiter = RateLimiter(tokens_per_minute=600)
+    assert not rate_limiter.refusal(rate_limiter.new(500), 0)
 
-    refusal = arbiter.refusal(arbiter.new(140), 55)
+    refusal = rate_limiter.refusal(rate_limiter.new(140), 55)
 
     assert (refusal.status, refusal.retry_after_s) == (429, 5)
-    assert not arbiter.refusal(arbiter.new(100), 55) and not arbiter.refusal(arbiter.new(140), 60)
+    assert not rate_limiter.refusal(rate_limiter.new(100), 55) and not rate_limiter.refusal(
+        rate_limiter.new(140), 60
+    )
 
 
 @pytest.mark.parametrize(
@@ -150,152 +152,162 @@ def test_a_request_that_costs_more_than_the_limit_as_it_starts_gets_a_400(
     label = Label(choices=choices, prompt_tokens=prompts)
     hold = Hold(Start(1, (), Job("acme", (1,), max_tokens, Sampling(1)), (), label))
 
-    refusal = Arbiter(tokens_per_minute=600).refusal(hold.claim, 0)
+    refusal = RateLimiter(tokens_per_minute=600).refusal(hold.claim, 0)
 
     assert (refusal and refusal.status) == status
 
 
 def test_a_resume_larger_than_the_limit_waits_for_a_minute_to_itself_and_leaves_a_debt():
-    arbiter = Arbiter(tokens_per_minute=600)
-    assert not arbiter.refusal(arbiter.new(50), 0)
+    rate_limiter = RateLimiter(tokens_per_minute=600)
+    assert not rate_limiter.refusal(rate_limiter.new(50), 0)
 
-    refusal = arbiter.refusal(arbiter.resume(5005), 20)
+    refusal = rate_limiter.refusal(rate_limiter.resume(5005), 20)
     assert (refusal.status, refusal.retry_after_s) == (429, 40)
-    assert not arbiter.refusal(arbiter.resume(5005), 60)
+    assert not rate_limiter.refusal(rate_limiter.resume(5005), 60)
 
-    paid_s = 60 + arbiter.refusal(arbiter.new(), 60).retry_after_s
-    assert arbiter.refusal(arbiter.new(), paid_s - 1) and not arbiter.refusal(arbiter.new(), paid_s)
+    paid_s = 60 + rate_limiter.refusal(rate_limiter.new(), 60).retry_after_s
+    assert rate_limiter.refusal(rate_limiter.new(), paid_s - 1) and not rate_limiter.refusal(
+        rate_limiter.new(), paid_s
+    )
 
 
 def test_resumes_larger_than_the_limit_gain_nothing_over_time():
-    arbiter = Arbiter(tokens_per_minute=600)
+    rate_limiter = RateLimiter(tokens_per_minute=600)
 
-    starts_s = [at_s for at_s in range(3600) if not arbiter.refusal(arbiter.resume(3000), at_s)]
+    starts_s = [at_s for at_s in range(3600) if not rate_limiter.refusal(rate_limiter.resume(3000), at_s)]
 
     assert len(starts_s) > 10 and 3000 * (len(starts_s) - 1) <= 100 + 10 * starts_s[-1]
 
 
 @pytest.mark.parametrize("size", [300, 600, 5000])
 def test_a_resume_is_not_starved_by_its_tenants_smaller_requests(size):
-    arbiter = Arbiter(tokens_per_minute=600)
+    rate_limiter = RateLimiter(tokens_per_minute=600)
     for at_s in range(100):
-        arbiter.refusal(arbiter.new(20), at_s)
-    due_s = 100 + arbiter.refusal(arbiter.resume(size), 100).retry_after_s
+        rate_limiter.refusal(rate_limiter.new(20), at_s)
+    due_s = 100 + rate_limiter.refusal(rate_limiter.resume(size), 100).retry_after_s
     for at_s in range(100, due_s + 1):
-        arbiter.refusal(arbiter.new(20), at_s)
+        rate_limiter.refusal(rate_limiter.new(20), at_s)
 
-    assert not arbiter.refusal(arbiter.resume(size), due_s)
+    assert not rate_limiter.refusal(rate_limiter.resume(size), due_s)
 
 
 def test_a_resume_that_never_comes_back_loses_its_turn():
-    arbiter = Arbiter(tokens_per_minute=600)
-    assert not arbiter.refusal(arbiter.new(50), 0) and arbiter.refusal(arbiter.resume(600), 20)
+    rate_limiter = RateLimiter(tokens_per_minute=600)
+    assert not rate_limiter.refusal(rate_limiter.new(50), 0) and rate_limiter.refusal(
+        rate_limiter.resume(600), 20
+    )
 
-    wait_s = arbiter.refusal(arbiter.new(50), 20).retry_after_s
+    wait_s = rate_limiter.refusal(rate_limiter.new(50), 20).retry_after_s
 
-    assert wait_s == 40 + RETRY_WITHIN_S and not arbiter.refusal(arbiter.new(50), 20 + wait_s)
+    assert wait_s == 40 + RETRY_WITHIN_S and not rate_limiter.refusal(rate_limiter.new(50), 20 + wait_s)
 
 
 def test_a_prompt_that_was_refunded_does_not_hide_a_later_one():
-    arbiter = Arbiter(tokens_per_minute=600)
-    queued = arbiter.new(590)
-    assert arbiter.allows(queued, 0, "coordinator")
+    rate_limiter = RateLimiter(tokens_per_minute=600)
+    queued = rate_limiter.new(590)
+    assert rate_limiter.allows(queued, 0, "coordinator")
     for at_s in range(20):
-        arbiter.tell("coordinator", at_s, queued)
-    arbiter.tell("coordinator", 20, replace(queued, reserved_tokens=None))
-    assert not arbiter.refusal(arbiter.new(590), 21)
+        rate_limiter.tell("coordinator", at_s, queued)
+    rate_limiter.tell("coordinator", 20, replace(queued, reserved_tokens=None))
+    assert not rate_limiter.refusal(rate_limiter.new(590), 21)
 
-    assert arbiter.refusal(arbiter.new(590), 75) and not arbiter.refusal(arbiter.new(590), 81)
+    assert rate_limiter.refusal(rate_limiter.new(590), 75) and not rate_limiter.refusal(
+        rate_limiter.new(590), 81
+    )
 
 
-def test_a_new_arbiter_learns_what_is_open_and_forgets_a_coordinator_that_is_lost():
-    arbiter = Arbiter(max_streams=2)
-    arbiter.tell("lost", 0, running(arbiter.new(), 1), running(arbiter.new(), 1))
+def test_a_new_rate_limiter_learns_what_is_open_and_forgets_a_coordinator_that_is_lost():
+    rate_limiter = RateLimiter(max_streams=2)
+    rate_limiter.tell("lost", 0, running(rate_limiter.new(), 1), running(rate_limiter.new(), 1))
 
-    assert not arbiter.allows(arbiter.new(), FORGET_S - 0.1) and arbiter.allows(arbiter.new(), FORGET_S)
+    assert not rate_limiter.allows(rate_limiter.new(), FORGET_S - 0.1) and rate_limiter.allows(
+        rate_limiter.new(), FORGET_S
+    )
 
 
 @pytest.mark.parametrize(("before", "after", "is_allowed"), [(600, 60_000, True), (60_000, 600, False)])
 def test_a_changed_limit_holds_beside_an_older_stream(before, after, is_allowed):
-    arbiter = Arbiter(tokens_per_minute=before)
-    older = arbiter.new()
-    assert arbiter.allows(older, 0, "coordinator")
+    rate_limiter = RateLimiter(tokens_per_minute=before)
+    older = rate_limiter.new()
+    assert rate_limiter.allows(older, 0, "coordinator")
 
-    arbiter.tenant = Tenant("acme", tokens_per_minute=after)
-    newer = arbiter.new(500)
-    assert arbiter.allows(newer, 1)
-    arbiter.tell("asking", 1, ended(newer, 0))
-    arbiter.tell("coordinator", 1.9, running(older, 5))
+    rate_limiter.tenant = Tenant("acme", tokens_per_minute=after)
+    newer = rate_limiter.new(500)
+    assert rate_limiter.allows(newer, 1)
+    rate_limiter.tell("asking", 1, ended(newer, 0))
+    rate_limiter.tell("coordinator", 1.9, running(older, 5))
 
-    assert arbiter.allows(arbiter.new(), 2) == is_allowed
+    assert rate_limiter.allows(rate_limiter.new(), 2) == is_allowed
 
 
 def test_a_requests_choices_count_once_though_they_come_by_two_coordinators():
-    arbiter = Arbiter(max_streams=3, tokens_per_minute=600)
-    first = arbiter.new(141, reserved=5, choices=2)
+    rate_limiter = RateLimiter(max_streams=3, tokens_per_minute=600)
+    first = rate_limiter.new(141, reserved=5, choices=2)
     choices = {"one": first, "other": replace(first, choice=1)}
 
-    assert all(arbiter.allows(choice, 0, coordinator) for coordinator, choice in choices.items())
+    assert all(rate_limiter.allows(choice, 0, coordinator) for coordinator, choice in choices.items())
     for second in range(1, 6):
         for coordinator, choice in choices.items():
-            arbiter.tell(coordinator, second, running(choice, 1))
+            rate_limiter.tell(coordinator, second, running(choice, 1))
 
-    assert not arbiter.allows(arbiter.new(), 5) and arbiter.allows(arbiter.new(), 5.11)
+    assert not rate_limiter.allows(rate_limiter.new(), 5) and rate_limiter.allows(rate_limiter.new(), 5.11)
 
 
 @pytest.mark.parametrize("gap_s", [0.1, FORGET_S + 1, KEPT_S + 1])
 def test_a_carried_stream_counts_once_and_is_charged_once(gap_s):
-    arbiter = Arbiter(tokens_per_minute=600)
-    stream = arbiter.new(400, reserved=200)
-    assert arbiter.allows(stream, 0, "lost")
-    arbiter.tell("lost", 0, running(stream, 10))
+    rate_limiter = RateLimiter(tokens_per_minute=600)
+    stream = rate_limiter.new(400, reserved=200)
+    assert rate_limiter.allows(stream, 0, "lost")
+    rate_limiter.tell("lost", 0, running(stream, 10))
 
-    arbiter.tell("next", gap_s, running(stream, 10))
-    arbiter.tell("next", gap_s, ended(stream, 100))
+    rate_limiter.tell("next", gap_s, running(stream, 10))
+    rate_limiter.tell("next", gap_s, ended(stream, 100))
 
-    assert not arbiter.allows(arbiter.new(), 39) and arbiter.allows(arbiter.new(), 41)
+    assert not rate_limiter.allows(rate_limiter.new(), 39) and rate_limiter.allows(rate_limiter.new(), 41)
 
 
 def test_a_stream_that_two_coordinators_have_takes_one_place():
-    arbiter = Arbiter(max_streams=2)
-    stream = arbiter.new()
-    assert arbiter.allows(stream, 0, "paused") and arbiter.allows(stream, 1, "next")
+    rate_limiter = RateLimiter(max_streams=2)
+    stream = rate_limiter.new()
+    assert rate_limiter.allows(stream, 0, "paused") and rate_limiter.allows(stream, 1, "next")
 
-    assert arbiter.allows(arbiter.new(), 1, "third") and not arbiter.allows(arbiter.new(), 1)
+    assert rate_limiter.allows(rate_limiter.new(), 1, "third") and not rate_limiter.allows(
+        rate_limiter.new(), 1
+    )
 
 
 def test_a_resume_is_not_refused_for_the_debt_of_its_own_check():
-    arbiter = Arbiter(max_streams=1, tokens_per_minute=600)
-    resume = arbiter.resume(5000)
-    assert arbiter.allows(resume, 0, "coordinator")
+    rate_limiter = RateLimiter(max_streams=1, tokens_per_minute=600)
+    resume = rate_limiter.resume(5000)
+    assert rate_limiter.allows(resume, 0, "coordinator")
     for second in range(60):
-        arbiter.tell("coordinator", second, running(resume, second))
-    arbiter.tell("coordinator", 60, ended(resume, 60))
+        rate_limiter.tell("coordinator", second, running(resume, second))
+    rate_limiter.tell("coordinator", 60, ended(resume, 60))
 
-    assert not arbiter.allows(arbiter.new(), 61) and arbiter.allows(resume, 61)
+    assert not rate_limiter.allows(rate_limiter.new(), 61) and rate_limiter.allows(resume, 61)
 
 
-def test_a_stream_whose_end_was_told_to_another_arbiter_gives_up_its_place():
-    arbiter = Arbiter(max_streams=1)
-    assert arbiter.allows(arbiter.new(), 0, "coordinator")
+def test_a_stream_whose_end_was_told_to_another_rate_limiter_gives_up_its_place():
+    rate_limiter = RateLimiter(max_streams=1)
+    assert rate_limiter.allows(rate_limiter.new(), 0, "coordinator")
 
-    arbiter.tell("coordinator", 0.5)
+    rate_limiter.tell("coordinator", 0.5)
 
-    assert arbiter.allows(arbiter.new(), 0.5)
+    assert rate_limiter.allows(rate_limiter.new(), 0.5)
 
 
 @pytest.mark.parametrize("wakes_s", [None, 0.5, FORGET_S + 1])
 def test_a_carried_stream_holds_its_place_until_it_ends_at_its_latest_coordinator(wakes_s):
-    claim, at_s = (arbiter := Arbiter(max_streams=1)).new(), wakes_s or 0.5
+    claim, at_s = (rate_limiter := RateLimiter(max_streams=1)).new(), wakes_s or 0.5
     carried = replace(claim, ticket=1)
-    arbiter.tell("first", 0, running(claim, 1))
-    arbiter.tell("second", at_s - 0.1, running(carried, 1))
+    rate_limiter.tell("first", 0, running(claim, 1))
+    rate_limiter.tell("second", at_s - 0.1, running(carried, 1))
     for use in (running(claim, 2), ended(claim, 2), running(claim, 2)) if wakes_s else ():
-        arbiter.tell("first", at_s, use)
-        assert not arbiter.allows(arbiter.new(), at_s)
-    arbiter.tell("second", at_s, ended(carried, 3))
+        rate_limiter.tell("first", at_s, use)
+        assert not rate_limiter.allows(rate_limiter.new(), at_s)
+    rate_limiter.tell("second", at_s, ended(carried, 3))
 
-    assert arbiter.allows(arbiter.new(), at_s)
+    assert rate_limiter.allows(rate_limiter.new(), at_s)
 
 
 async def starts(limits: Limits, held: ExitStack, prompt: int = 1) -> bool:
@@ -309,9 +321,9 @@ async def starts(limits: Limits, held: ExitStack, prompt: int = 1) -> bool:
     return True
 
 
-def with_a_coordinator(arbiter: Arbiter, story):
+def with_a_coordinator(rate_limiter: RateLimiter, story):
     async def run():
-        limits = Limits(arbiter, arbiter.look_up, lambda: arbiter.name)
+        limits = Limits(rate_limiter, rate_limiter.look_up, lambda: rate_limiter.name)
         calling = asyncio.create_task(limits.run())
         with ExitStack() as held:
             result = await story(limits, held)
@@ -321,70 +333,74 @@ def with_a_coordinator(arbiter: Arbiter, story):
     return asyncio.run(run())
 
 
-def test_a_coordinator_that_cannot_reach_the_arbiter_holds_the_limit_alone():
+def test_a_coordinator_that_cannot_reach_the_rate_limiter_holds_the_limit_alone():
     async def story(limits: Limits, held: ExitStack) -> list[bool]:
-        first, arbiter.is_reachable = await starts(limits, held), False
+        first, rate_limiter.is_reachable = await starts(limits, held), False
         return [first, await starts(limits, held), await starts(limits, held)]
 
-    arbiter = Arbiter(max_streams=2)
-    assert with_a_coordinator(arbiter, story) == [True, True, False]
+    rate_limiter = RateLimiter(max_streams=2)
+    assert with_a_coordinator(rate_limiter, story) == [True, True, False]
 
 
-def test_a_coordinator_that_cannot_reach_the_arbiter_admits_only_what_fits():
+def test_a_coordinator_that_cannot_reach_the_rate_limiter_admits_only_what_fits():
     async def story(limits: Limits, held: ExitStack) -> list[bool]:
-        first, arbiter.is_reachable = await starts(limits, held, 50), False
+        first, rate_limiter.is_reachable = await starts(limits, held, 50), False
         return [first, *[await starts(limits, held, prompt) for prompt in (5000, 590, 20)]]
 
-    arbiter = Arbiter(tokens_per_minute=600)
-    assert with_a_coordinator(arbiter, story) == [True, False, False, True]
+    rate_limiter = RateLimiter(tokens_per_minute=600)
+    assert with_a_coordinator(rate_limiter, story) == [True, False, False, True]
 
 
-def test_a_slow_arbiter_is_waited_for():
-    class Slow(Arbiter):
+def test_a_slow_rate_limiter_is_waited_for():
+    class Slow(RateLimiter):
         async def __call__(self, call: Call) -> Ruling:
             await asyncio.sleep(1.5)
             self.slack_s = call.slack_s
             return await super().__call__(call)
 
-    arbiter = Slow(max_streams=1)
-    assert arbiter.allows(arbiter.new(), 0, "other")
-    assert not with_a_coordinator(arbiter, starts) and arbiter.slack_s > 1.5
+    rate_limiter = Slow(max_streams=1)
+    assert rate_limiter.allows(rate_limiter.new(), 0, "other")
+    assert not with_a_coordinator(rate_limiter, starts) and rate_limiter.slack_s > 1.5
 
 
 def test_a_coordinator_whose_calls_are_slow_is_not_forgotten_between_them():
-    arbiter = Arbiter(max_streams=1)
-    arbiter.limiter.hear(Call("slow", [running(arbiter.new(), 1)], True, slack_s=3), 0)
+    rate_limiter = RateLimiter(max_streams=1)
+    rate_limiter.limiter.hear(Call("slow", [running(rate_limiter.new(), 1)], True, slack_s=3), 0)
 
-    assert not arbiter.allows(arbiter.new(), FORGET_S + 2.9) and arbiter.allows(arbiter.new(), FORGET_S + 3)
+    assert not rate_limiter.allows(rate_limiter.new(), FORGET_S + 2.9) and rate_limiter.allows(
+        rate_limiter.new(), FORGET_S + 3
+    )
 
 
 @pytest.mark.parametrize("ticks_first", [False, True])
-def test_an_arbiter_that_has_stalled_does_not_take_that_for_the_coordinators_silence(ticks_first):
-    arbiter = Arbiter(max_streams=1)
-    arbiter.limiter.tick(-TICK_S)
-    arbiter.tell("coordinator", 0, running(arbiter.new(), 1))
+def test_an_rate_limiter_that_has_stalled_does_not_take_that_for_the_coordinators_silence(ticks_first):
+    rate_limiter = RateLimiter(max_streams=1)
+    rate_limiter.limiter.tick(-TICK_S)
+    rate_limiter.tell("coordinator", 0, running(rate_limiter.new(), 1))
     if ticks_first:
-        arbiter.limiter.tick(5)
-    assert not arbiter.allows(arbiter.new(), 5)
+        rate_limiter.limiter.tick(5)
+    assert not rate_limiter.allows(rate_limiter.new(), 5)
 
     for tick in range(round(FORGET_S / TICK_S)):
-        arbiter.limiter.tick(5 + tick * TICK_S)
-    assert arbiter.allows(arbiter.new(), 5 + FORGET_S)
+        rate_limiter.limiter.tick(5 + tick * TICK_S)
+    assert rate_limiter.allows(rate_limiter.new(), 5 + FORGET_S)
 
 
-def test_a_new_arbiter_rules_only_once_other_coordinators_have_had_time_to_tell_it_their_streams():
+def test_a_new_rate_limiter_rules_only_once_other_coordinators_have_had_time_to_tell_it_their_streams():
     async def story(limits: Limits, held: ExitStack) -> bool:
         await asyncio.sleep(0)
-        arbiter.name = "second"
-        asyncio.get_running_loop().call_later(1, arbiter.tell, "other", 0, running(arbiter.new(), 1))
+        rate_limiter.name = "second"
+        asyncio.get_running_loop().call_later(
+            1, rate_limiter.tell, "other", 0, running(rate_limiter.new(), 1)
+        )
         return await starts(limits, held)
 
-    arbiter = Arbiter(max_streams=1)
-    assert not with_a_coordinator(arbiter, story)
+    rate_limiter = RateLimiter(max_streams=1)
+    assert not with_a_coordinator(rate_limiter, story)
 
 
-def test_a_request_that_waited_for_a_lost_arbiter_goes_to_its_successor():
-    class Lost(Arbiter):
+def test_a_request_that_waited_for_a_lost_rate_limiter_goes_to_its_successor():
+    class Lost(RateLimiter):
         async def __call__(self, call: Call) -> Ruling:
             self.is_reachable, self.name = self.name == "second", "second"
             return await super().__call__(call)
@@ -392,48 +408,48 @@ def test_a_request_that_waited_for_a_lost_arbiter_goes_to_its_successor():
     async def story(limits: Limits, held: ExitStack) -> list[bool]:
         return [await starts(limits, held), await starts(limits, held)]
 
-    arbiter = Lost(max_streams=2)
-    assert arbiter.allows(arbiter.new(), 0, "other")
-    assert with_a_coordinator(arbiter, story) == [True, False]
+    rate_limiter = Lost(max_streams=2)
+    assert rate_limiter.allows(rate_limiter.new(), 0, "other")
+    assert with_a_coordinator(rate_limiter, story) == [True, False]
 
 
-def test_the_arbiter_hears_of_a_hang_up_without_waiting_for_a_timer():
+def test_the_rate_limiter_hears_of_a_hang_up_without_waiting_for_a_timer():
     async def story(limits: Limits, held: ExitStack) -> bool:
         assert await starts(limits, held)
         held.close()
         for _ in range(5):
             await asyncio.sleep(0)
-        return arbiter.allows(arbiter.new(), 0)
+        return rate_limiter.allows(rate_limiter.new(), 0)
 
-    arbiter = Arbiter(max_streams=1)
-    assert with_a_coordinator(arbiter, story)
+    rate_limiter = RateLimiter(max_streams=1)
+    assert with_a_coordinator(rate_limiter, story)
 
 
 def test_a_request_that_outruns_the_news_of_a_hang_up_is_not_refused():
-    class Late(Arbiter):
+    class Late(RateLimiter):
         async def __call__(self, call: Call) -> Ruling:
             ruling = await super().__call__(call)
             self.tell("far", 0, ended(left, 1))
             return ruling
 
-    arbiter = Late(max_streams=1)
-    left = arbiter.new()
-    assert arbiter.allows(left, 0, "far")
-    assert with_a_coordinator(arbiter, starts)
+    rate_limiter = Late(max_streams=1)
+    left = rate_limiter.new()
+    assert rate_limiter.allows(left, 0, "far")
+    assert with_a_coordinator(rate_limiter, starts)
 
 
 @pytest.mark.parametrize("tokens_per_s", [10, 20, 50])
 def test_long_answers_that_start_together_keep_to_the_limit(tokens_per_s):
-    arbiter, holds, by_second = Arbiter(tokens_per_minute=60_000), list[Hold](), list[int]()
+    rate_limiter, holds, by_second = RateLimiter(tokens_per_minute=60_000), list[Hold](), list[int]()
     start = Start(1, (), Job("acme", (1,), 4000, Sampling(1)), (), Label())
     for at_s in range(600):
         for hold in holds:
             hold.record.tokens += [1] * tokens_per_s
             hold.is_open = len(hold.record.tokens) < 4000
         by_second.append(len(holds) * tokens_per_s)
-        arbiter.tell("coordinator", at_s, *(hold.take_use() for hold in holds))
+        rate_limiter.tell("coordinator", at_s, *(hold.take_use() for hold in holds))
         holds = [hold for hold in holds if hold.is_open]
-        while arbiter.limiter.hear(
+        while rate_limiter.limiter.hear(
             Call("coordinator", [], False, [(new := Hold(start)).claim]), at_s
         ).denials == [None]:
             new.on_told()
@@ -451,7 +467,7 @@ def sent_by_second(
 
     Also the longest that a ready token waited.
     """
-    arbiter, by_second, waits = Arbiter(tokens_per_minute=60_000), Counter[int](), Counter[Hold]()
+    rate_limiter, by_second, waits = RateLimiter(tokens_per_minute=60_000), Counter[int](), Counter[Hold]()
     start = Start(1, (), Job("acme", (1,) * prompt, 100_000, Sampling(1)), (), Label())
     coordinators, longest_s = {name: list[Hold]() for name in "abc"}, 0.0
     for tick in range(6 * seconds):
@@ -463,10 +479,10 @@ def sent_by_second(
             by_second[int(at_s)] += sent - before
             hold.is_open, waits[hold] = sent < length, (waits[hold] + 1) * (sent == before)
             longest_s = max(longest_s, (waits[hold] + (sent < len(made))) / 6)
-        ruling = arbiter.limiter.hear(Call(coordinator, [hold.take_use() for hold in holds], True), at_s)
+        ruling = rate_limiter.limiter.hear(Call(coordinator, [hold.take_use() for hold in holds], True), at_s)
         holds[:] = [hold for hold in holds if hold.is_open]
         for _ in range(at_s % every_s == 0 if every_s else 100):
-            ruling = arbiter.limiter.hear(
+            ruling = rate_limiter.limiter.hear(
                 Call(coordinator, [], False, [(new := Hold(start, 60_000)).claim]), at_s
             )
             if ruling.denials != [None]:
@@ -521,10 +537,13 @@ def test_a_stream_of_any_size_is_slowed_for_the_limit_that_it_began_under_and_fo
 
 @pytest.mark.parametrize(("first", "sent"), [(9000, 1), (90_000, 4000), (None, 4000)])
 def test_a_carried_stream_keeps_the_limit_that_it_began_under(first, sent):
-    grant, arbiter = Grant("", 0, b"", "acme", tokens_per_minute=first), Arbiter(tokens_per_minute=9000)
+    grant, rate_limiter = (
+        Grant("", 0, b"", "acme", tokens_per_minute=first),
+        RateLimiter(tokens_per_minute=9000),
+    )
     start = Start(1, (), Job("acme", (1,), 4000, Sampling(1)), (), Label(), is_carried=True, grant=grant)
 
-    with Limits(arbiter, arbiter.look_up).holding(start) as hold:
+    with Limits(rate_limiter, rate_limiter.look_up).holding(start) as hold:
         hold.set_pace(Load([11_000], 1), 9000)
 
         assert hold.pace.let_through(4000, 0) == sent
@@ -532,32 +551,34 @@ def test_a_carried_stream_keeps_the_limit_that_it_began_under(first, sent):
 
 @pytest.mark.parametrize(("sent", "may_start"), [(10, True), (12_000, False)])
 def test_a_slowed_stream_is_charged_as_it_is_sent_however_far_its_ring_has_run_ahead(sent, may_start):
-    arbiter, job = Arbiter(tokens_per_minute=9000), Job("acme", (1,), 12_000, Sampling(1))
+    rate_limiter, job = RateLimiter(tokens_per_minute=9000), Job("acme", (1,), 12_000, Sampling(1))
     hold = Hold(Start(1, (), job, (), Label()), 9000)
-    assert arbiter.allows(hold.claim, 0)
+    assert rate_limiter.allows(hold.claim, 0)
     hold.on_told()
     hold.set_pace(Load([11_000], 1), 9000)
     hold.record = Record(job, [1] * 12_000, 0, 0)
-    arbiter.tell("asking", 0, hold.take_use())
+    rate_limiter.tell("asking", 0, hold.take_use())
 
     hold.pace.sent, hold.is_open = sent, False
-    arbiter.tell("asking", 1, hold.take_use())
+    rate_limiter.tell("asking", 1, hold.take_use())
 
-    assert arbiter.allows(arbiter.new(), 1) == may_start
+    assert rate_limiter.allows(rate_limiter.new(), 1) == may_start
 
 
-def worst_minute(monkeypatch, change: Callable[[Arbiter, float], None], tokens_per_s: int = 3000) -> int:
+def worst_minute(monkeypatch, change: Callable[[RateLimiter, float], None], tokens_per_s: int = 3000) -> int:
     """Of one long stream, through a coordinator. Its tenant begins with 60,000 a minute."""
 
-    class Timed(Arbiter):
+    class Timed(RateLimiter):
         async def __call__(self, call: Call) -> Ruling:
             return self.limiter.hear(call, clock.now_s)
 
     async def story() -> None:
         start = Start(1, (), Job("acme", (1,), 10**6, Sampling(1)), (), Label())
-        with (limits := Limits(arbiter, arbiter.look_up, lambda: arbiter.name)).holding(start) as hold:
+        with (limits := Limits(rate_limiter, rate_limiter.look_up, lambda: rate_limiter.name)).holding(
+            start
+        ) as hold:
             for clock.now_s in (tick / 2 for tick in range(500)):
-                change(arbiter, clock.now_s)
+                change(rate_limiter, clock.now_s)
                 await limits._call(clock.now_s)
                 if hold.verdict.done():
                     hold.record = hold.record or Record(start.job, [], 0, 0)
@@ -567,7 +588,7 @@ def worst_minute(monkeypatch, change: Callable[[Arbiter, float], None], tokens_p
 
     clock, sent = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s), list[int]()
     monkeypatch.setattr("relay.accounts.limits.time", clock)
-    arbiter = Timed(tokens_per_minute=60_000)
+    rate_limiter = Timed(tokens_per_minute=60_000)
     asyncio.run(story())
     assert sent[-1] > 4 * min(60_000, 59 * tokens_per_s)
     return max(later - earlier for earlier, later in zip(sent, sent[120:], strict=False))
@@ -576,8 +597,8 @@ def worst_minute(monkeypatch, change: Callable[[Arbiter, float], None], tokens_p
 @pytest.mark.untimed
 @pytest.mark.parametrize("lower", [59_999, 600])
 def test_a_stream_keeps_to_its_first_limit_under_a_lower_one(monkeypatch, lower):
-    def change(arbiter: Arbiter, at_s: float) -> None:
-        arbiter.tenant = Tenant("acme", tokens_per_minute=lower if at_s > 30 else 60_000)
+    def change(rate_limiter: RateLimiter, at_s: float) -> None:
+        rate_limiter.tenant = Tenant("acme", tokens_per_minute=lower if at_s > 30 else 60_000)
 
     assert worst_minute(monkeypatch, change) <= 1.3 * 60_000
 
@@ -586,12 +607,12 @@ def test_a_stream_keeps_to_its_first_limit_under_a_lower_one(monkeypatch, lower)
 @pytest.mark.parametrize("every_s", [7, 20, 45])
 @pytest.mark.parametrize("comes_back", [False, True])
 @pytest.mark.parametrize("tokens_per_s", [1000, 3000])
-def test_a_tenants_minute_outlives_a_change_of_arbiter(monkeypatch, every_s, comes_back, tokens_per_s):
+def test_a_tenants_minute_outlives_a_change_of_rate_limiter(monkeypatch, every_s, comes_back, tokens_per_s):
     limiters: dict[str, Limiter] = {}
 
-    def change(arbiter: Arbiter, at_s: float) -> None:
-        arbiter.name = str(at_s // every_s % 2 if comes_back else at_s // every_s)
-        arbiter.limiter = limiters.setdefault(arbiter.name, Limiter(arbiter.look_up))
+    def change(rate_limiter: RateLimiter, at_s: float) -> None:
+        rate_limiter.name = str(at_s // every_s % 2 if comes_back else at_s // every_s)
+        rate_limiter.limiter = limiters.setdefault(rate_limiter.name, Limiter(rate_limiter.look_up))
 
     assert worst_minute(monkeypatch, change, tokens_per_s) <= 1.3 * 60_000
 
@@ -599,38 +620,41 @@ def test_a_tenants_minute_outlives_a_change_of_arbiter(monkeypatch, every_s, com
 def test_a_first_limit_counts_the_streams_that_are_open():
     async def story(limits: Limits, held: ExitStack) -> list[bool]:
         assert await starts(limits, held)
-        arbiter.tenant = Tenant("acme", max_streams=2)
+        rate_limiter.tenant = Tenant("acme", max_streams=2)
         return [await starts(limits, held), await starts(limits, held)]
 
-    arbiter = Arbiter()
-    assert with_a_coordinator(arbiter, story) == [True, False]
+    rate_limiter = RateLimiter()
+    assert with_a_coordinator(rate_limiter, story) == [True, False]
 
 
-def test_a_debt_outlives_a_change_of_arbiter():
+def test_a_debt_outlives_a_change_of_rate_limiter():
     async def story(limits: Limits, held: ExitStack) -> bool:
         assert await starts(limits, held, prompt=500)
         held.close()
         assert not await starts(limits, held)
-        arbiter.limiter = Limiter(arbiter.look_up)
+        rate_limiter.limiter = Limiter(rate_limiter.look_up)
         return await starts(limits, held)
 
-    arbiter = Arbiter(tokens_per_minute=600)
-    assert not with_a_coordinator(arbiter, story)
+    rate_limiter = RateLimiter(tokens_per_minute=600)
+    assert not with_a_coordinator(rate_limiter, story)
 
 
 @pytest.mark.parametrize("seed", range(20))
 def test_a_tenant_is_refused_just_when_it_has_its_streams_however_they_move_between_coordinators(seed):
-    arbiter, rng = Arbiter(max_streams=5), Random(seed)
+    rate_limiter, rng = RateLimiter(max_streams=5), Random(seed)
     coordinators: dict[str, list[Use]] = {name: [] for name in "abc"}
     for tick in range(300):
         at_s, (name, held) = tick / 2, rng.choice(list(coordinators.items()))
         if (chance := rng.random()) < 0.5:
-            claim, has_room = arbiter.new(), len({use for each in coordinators.values() for use in each}) < 5
-            assert arbiter.allows(claim, at_s, name, tuple(held)) == has_room
+            claim, has_room = (
+                rate_limiter.new(),
+                len({use for each in coordinators.values() for use in each}) < 5,
+            )
+            assert rate_limiter.allows(claim, at_s, name, tuple(held)) == has_room
             held += [running(claim, 1)] * has_room
         elif held and chance < 0.65:  # It is carried, and its old coordinator has yet to notice.
             rng.choice(list(coordinators.values())).append(rng.choice(held))
         elif held:
             del held[: rng.randrange(1, 4)]
         for name, held in coordinators.items():
-            arbiter.tell(name, at_s, *held)
+            rate_limiter.tell(name, at_s, *held)

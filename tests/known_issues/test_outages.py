@@ -3,11 +3,11 @@
 from msgspec.structs import replace
 
 from relay.cluster.catalog import Phase
-from relay.control.orders import PoolOrder
+from relay.control.node_config import PoolConfig
 from relay.control.planner.sizing import fitting_order
 from relay.front.streams.coordinator_table import Home, Spec
 from relay.front.streams.dispatcher import Front
-from relay.front.streams.errands import HeldStream
+from relay.front.streams.pending_requests import HeldStream
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.timing import HEARTBEAT_S
@@ -48,7 +48,7 @@ def test_a_posting_that_is_recorded_late_does_not_win_a_tie_with_one_that_has_be
 @known_issue("H1061")
 def test_a_request_does_not_go_on_waiting_for_a_pool_that_was_cancelled_before_it_had_a_machine() -> None:
     front, specs = Front(Home(FrontTiming())), {each: Spec(f"weights={each}", 2**31) for each in "ab"}
-    old, new = PoolOrder("a", "a", (), ("coordinator",), 1), PoolOrder("b", "b", (), ("coordinator",))
+    old, new = PoolConfig("a", "a", (), ("coordinator",), 1), PoolConfig("b", "b", (), ("coordinator",))
     front.table.follow([replace(old, names=("main",))], specs, 0)
     front.table.follow([old, replace(new, names=("main",))], specs, 0)
     front.open(stream := HeldStream((), conversation(1, 2), [], since_s=0, spec=specs["b"]), 0)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.control.membership import LEASE_S
-from relay.front.streams.errands import HeldStream
+from relay.front.streams.pending_requests import HeldStream
 from relay.gateway.protocol.grants import Grant
 from relay.placement.terms import Reason
 from relay.ring.messages import Job

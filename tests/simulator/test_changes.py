@@ -92,13 +92,15 @@ class LossAsTheSparesLeave(ChangeRun):
 
     def record(self, gateway: GatewayMachine, change: Catalog, what: str) -> None:
         gateway.roster = gateway.roster.merge(Roster(catalog=change))
-        if change.postings and not self.faults:
+        if change.assignments and not self.faults:
             [ring] = self.etcds[next(iter(gateway.roster.catalog.current))].view.plans.values()
             [victim] = (each for each in self.workers if each.name == ring.stages[-1].worker.name)
             self.clock.after(self._after_s, partial(self.crash, victim, 90, power_loss=True))
             self.faults += 1
 
 
-@pytest.mark.parametrize("after_s", [0, 2, 20], ids=["as they are posted", "as they restart", "as they load"])
+@pytest.mark.parametrize(
+    "after_s", [0, 2, 20], ids=["as they are assigned", "as they restart", "as they load"]
+)
 def test_no_request_fails_if_the_old_ring_loses_a_stage_when_a_change_has_its_spares(after_s: float) -> None:
     assert LossAsTheSparesLeave(after_s).play().faults == 1

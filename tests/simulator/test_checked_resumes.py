@@ -4,7 +4,7 @@ from contextlib import closing
 
 from relay.backend.interface import Sampling
 from relay.front.reply.replay import check_replay, replay_of
-from relay.front.streams.errands import Bill, Item
+from relay.front.streams.pending_requests import Bill, Item
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.grants import digest_of_job
 from relay.ring.messages import Job

@@ -65,7 +65,7 @@ def pids(cluster: LocalCluster, kind: str) -> list[int | None]:
 
 
 def endpoints(cluster: LocalCluster) -> list[str]:
-    return stolen(cluster).registrar_urls()
+    return stolen(cluster).control_server_urls()
 
 
 def stolen(cluster: LocalCluster, name: str = STRANGER.name) -> Credentials:

@@ -206,9 +206,9 @@ def test_its_nodes_reach_etcd_only_through_the_guard(cluster: LocalCluster) -> N
     worker, call = cluster.folder("perth-1").worker, {"key": "cmVsYXkvcGxhbm5lcg=="}
     (etcd,) = [node.url for node in cluster.nodes() if node.kind == "etcd"]
 
-    with httpx.Client(verify=worker.registrar_context(), trust_env=False) as http:
-        assert http.post(f"{worker.registrar_urls()[0]}/v3/kv/range", json=call).status_code == 200
-        assert http.post(f"{worker.registrar_urls()[0]}/v3/kv/put", json=call).status_code == 403
+    with httpx.Client(verify=worker.control_server_context(), trust_env=False) as http:
+        assert http.post(f"{worker.control_server_urls()[0]}/v3/kv/range", json=call).status_code == 200
+        assert http.post(f"{worker.control_server_urls()[0]}/v3/kv/put", json=call).status_code == 403
         with pytest.raises(httpx.TransportError):
             http.post(f"{etcd}/v3/kv/range", json=call)
     with pytest.raises(httpx.TransportError):
@@ -217,7 +217,7 @@ def test_its_nodes_reach_etcd_only_through_the_guard(cluster: LocalCluster) -> N
 
 def ask_etcd(cluster: LocalCluster, member: str, path: str, **body: object) -> Any:
     (url,) = (node.url for node in cluster.nodes() if node.name == member)
-    tls = cluster.folder(member).registrar.client_context()
+    tls = cluster.folder(member).control_server.client_context()
     return httpx.post(f"{url}/v3/{path}", json=body, verify=tls, trust_env=False).raise_for_status().json()
 
 

@@ -20,7 +20,7 @@ class Targets:
         self._members = {node.name: node.url for node in cluster.nodes() if node.kind == "etcd"}
         self._sites = {node.name: node.site for node in cluster.nodes() if node.kind == "worker"}
         folder = cluster.folder(cluster.gateway())
-        self._tls = folder.registrar.client_context()
+        self._tls = folder.control_server.client_context()
         self._election = pool_prefix(with_edition(next(iter(folder.roster.catalog.current)))) + PLANNER
 
     def nodes(self, target: Target) -> list[str]:

@@ -24,7 +24,7 @@ from relay.accounts.database import FILE, Database
 from relay.accounts.holders import COPIES, new_book
 from relay.accounts.totals import LINE, Counts, Heading, Row, Usage, day_of
 from relay.agent.host.state_folder import StateFolder
-from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.client import ControlServers, NoAnswerError
 from tools.machines import Machine
 from tools.scale.cluster import HollowCluster
 from tools.scale.options import Pace
@@ -114,9 +114,12 @@ class Churn:
         self._tell(what)
         worker = StateFolder(next(iter(self._cluster.hosts)) / "0").worker
         addresses = worker.gateways()
-        with closing(Registrars(worker, READ_TIMEOUT_S)) as registrars, ThreadPoolExecutor() as threads:
+        with (
+            closing(ControlServers(worker, READ_TIMEOUT_S)) as control_servers,
+            ThreadPoolExecutor() as threads,
+        ):
             for _ in range(seconds // LOOK_EVERY_S):
-                reads = threads.map(lambda address: _can_read_etcd(registrars, address), addresses)
+                reads = threads.map(lambda address: _can_read_etcd(control_servers, address), addresses)
                 for _ in range(LOOK_EVERY_S):
                     time.sleep(1)
                     self._note_sizes()
@@ -129,10 +132,10 @@ class Churn:
             self._agent_bytes = max(self._agent_bytes, psutil.Process(gateway.process.pid).memory_info().rss)
 
 
-def _can_read_etcd(registrars: Registrars, address: str) -> bool:
+def _can_read_etcd(control_servers: ControlServers, address: str) -> bool:
     """A lease cannot lapse while etcd has no leader, so lapses alone would miss that."""
     with suppress(NoAnswerError):
-        return bool(registrars.send(address, "v3/kv/range", READ_OF_ETCD))
+        return bool(control_servers.send(address, "v3/kv/range", READ_OF_ETCD))
     return False
 
 

@@ -205,8 +205,8 @@ def _new_folder(state_dir: Path | None, stack: ExitStack) -> Path:
     return folder.absolute()
 
 
-def _tell(began_s: float, news: str) -> None:
-    typer.echo(f"{time.monotonic() - began_s:6.1f} s  {news}", err=True)
+def _tell(began_s: float, update: str) -> None:
+    typer.echo(f"{time.monotonic() - began_s:6.1f} s  {update}", err=True)
 
 
 def _show(figures: Mapping[str, object], *, as_json: bool) -> bool:

@@ -30,7 +30,7 @@ from relay.cluster.joining.token import Token
 from relay.cluster.plan import Member, Peer, Plan
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.links import Links
-from relay.control.orders import OrdersFile
+from relay.control.node_config import NodeConfigFile
 from relay.control.planner.footprint import footprint_of
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions
@@ -79,7 +79,7 @@ class HollowWorker(Worker):
     def __init__(self, command: Sequence[str], toy: Toy, pace: Pace) -> None:
         flags = {name: value for name, _, value in (word.partition("=") for word in command)}
         self.pid, self.hollow = os.getpid(), HollowEngine(pace)
-        self._timing, self._orders = Timing(), OrdersFile(Path(flags["--orders"]))
+        self._timing, self._node_config = Timing(), NodeConfigFile(Path(flags["--node-config"]))
         self.returncode: int | None = None
         self._sockets = HollowHost(Credentials(Path(flags["--tls-dir"])), flags["--listen"], flags["--pool"])
         peer = Peer(flags["--name"], secrets.randbits(63), flags["--site"], flags["--advertise"])
@@ -110,7 +110,7 @@ class HollowWorker(Worker):
 
     async def _live(self) -> None:
         try:
-            await self.run(self._sockets.credentials.keep_fresh, self._follow_orders)
+            await self.run(self._sockets.credentials.keep_fresh, self._follow_node_config)
             self.returncode = 0
         except Exception:
             log.exception("a hollow worker failed")
@@ -120,11 +120,11 @@ class HollowWorker(Worker):
             self.links.keep({})
             await self.membership.etcd.close()
 
-    async def _follow_orders(self) -> None:
+    async def _follow_node_config(self) -> None:
         while True:
-            self._timing.adopt(self._orders().settings)
+            self._timing.adopt(self._node_config().settings)
             self._timing.suspect_s += (HEARTBEATS_FOR_ONE - 1) * HEARTBEAT_S
-            self.membership.publish(fetched_spec=self._orders().fetched_spec)
+            self.membership.publish(fetched_spec=self._node_config().fetched_spec)
             await asyncio.sleep(FOLLOW_EVERY_S)
 
     def poll(self) -> int | None:
@@ -163,8 +163,8 @@ class HollowMachine:
         self._worker = HollowWorker(command, self._toy, self._pace)
         return self._worker
 
-    def say(self, news: str) -> None:
-        log.info(news)
+    def say(self, update: str) -> None:
+        log.info(update)
 
     warn = say
 

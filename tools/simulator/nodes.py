@@ -11,7 +11,7 @@ from typing import Unpack, cast
 from relay.cluster.plan import Member, Peer, View
 from relay.control.etcd import client, endpoint
 from relay.control.host import Closable
-from relay.control.orders import Orders, PoolOrder
+from relay.control.node_config import NodeConfig, PoolConfig
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.coordinator.fronts import Fronts
@@ -139,8 +139,8 @@ class _Unmetered:
         return tokens
 
 
-class OpenDesk:
-    """Implements `Desk`, for a cluster with no keys."""
+class OpenAuthorizer:
+    """Implements `Authorizer`, for a cluster with no keys."""
 
     def __init__(self, rings: Rings) -> None:
         self._rings, self._grants = rings, itertools.count()
@@ -189,7 +189,7 @@ class Gateway(Rings):
         async with self.joined(), AsyncExitStack() as stack:
             if self.fronts:
                 await stack.enter_async_context((switchboard := Switchboard(self._host)).listening())
-                await stack.enter_async_context(self.fronts.served(OpenDesk(self)))
+                await stack.enter_async_context(self.fronts.served(OpenAuthorizer(self)))
                 stack.enter_context(switchboard.connecting(cell_of(self.process.name), self.fronts))
             await asyncio.sleep(math.inf)
 
@@ -218,17 +218,17 @@ class Front(Coordinators):
         self.process, self.carried = host.process, 0
         nearest = sorted(gateways, key=lambda each: server.network.delay_s(site, gateways[each].process.site))
         pools = (
-            PoolOrder(cell, REPLICA, ("model",), tuple(each for each in nearest if cell_of(each) == cell))
+            PoolConfig(cell, REPLICA, ("model",), tuple(each for each in nearest if cell_of(each) == cell))
             for cell in dict.fromkeys(map(cell_of, gateways))
         )
-        self._orders = Orders(settings, tuple(pools))
+        self._node_config = NodeConfig(settings, tuple(pools))
         self.spec = Spec(FINGERPRINT, vocabulary, on_carried=self._count_carried)
         self.start = partial(self.open, self.spec)
         me = Hello(FINGERPRINT, site, f"http://{name}:8000", 0, demands_keys=False)
         super().__init__(host, host, me, Home(FrontTiming()))
 
     async def run(self) -> None:
-        self.follow(self._orders, {REPLICA: self.spec})
+        self.follow(self._node_config, {REPLICA: self.spec})
         await super().run()
 
     def _count_carried(self) -> None:

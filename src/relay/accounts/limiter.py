@@ -253,7 +253,7 @@ class Limiter:
             self._spend(name, max(self._unreserved(name, now_s) - tokens, 0), now_s)
 
     def _take_over(self, call: Call, now_s: float) -> None:
-        """If this was the arbiter before, another has since charged for the requests that it lost."""
+        """If this was the rate limiter before, another has since charged for the requests that it lost."""
         for name, slices in call.minutes.items():  # Of two accounts of one minute, the greater lacks less.
             if sum(slices) >= sum(self._sent[name].slices(now_s)):
                 self._sent[name] = _Minute(slices, now_s)

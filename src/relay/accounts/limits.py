@@ -1,10 +1,11 @@
 """A coordinator's side of tenants' limits.
 
-All coordinators ask one gateway's agent, the *arbiter*, so bursts are held too.
+All coordinators ask one gateway's agent, the *rate limiter*, so bursts are held too.
 
 What must always hold: only a new request is ever refused, and a tenant with no limit waits for nothing. A new
-request waits for an arbiter that is slow, or new. Only while that is lost does this coordinator hold its own
-requests to the whole of each limit. A stream keeps its last pace until another comes, so it awaits no call.
+request waits for a rate limiter that is slow, or new. Only while that is lost does this coordinator hold its
+own requests to the whole of each limit. A stream keeps its last pace until another comes, so it awaits no
+call.
 """
 
 import asyncio
@@ -25,17 +26,18 @@ from relay.placement.record import Record
 # Of each choice's output, the next so many always count against a limit. What it does not use is refunded.
 RESERVED_TOKENS = 512
 CALL_EVERY_S = 0.5
-TIMEOUT_S = 3.5  # The agents take a gateway that is silent so long for lost, and have chosen another arbiter.
-SETTLE_S = 1.5  # For every coordinator to hear of a new arbiter, and to tell it its streams.
+# The agents take a gateway that is silent so long for lost, and have chosen another rate limiter.
+TIMEOUT_S = 3.5
+SETTLE_S = 1.5  # For every coordinator to hear of a new rate limiter, and to tell it its streams.
 # On slow machines those two have some *slack*: so many times what a recent call took beyond `SLOW_S`.
 SLACK, SLOW_S, MAX_SLACK_S, SLACK_KEPT_S = 6, 0.3, 8.0, 60.0
-MAX_HELD_S = 10.0  # While arbiters keep changing, a request waits this long at most for one to settle.
-RELEASE_S = 1.0  # The end of a reply waits this long at most for the arbiter to hear of it.
-HANG_UP_S = 0.3  # For the news of one to reach the arbiter, by way of another front and coordinator.
-ALONE_S = 2.0  # After a call has failed. By then the agents have chosen another arbiter.
+MAX_HELD_S = 10.0  # While rate limiters keep changing, a request waits this long at most for one to settle.
+RELEASE_S = 1.0  # The end of a reply waits this long at most for the rate limiter to hear of it.
+HANG_UP_S = 0.3  # For the news of one to reach the rate limiter, by way of another front and coordinator.
+ALONE_S = 2.0  # After a call has failed. By then the agents have chosen another rate limiter.
 assert 2 * CALL_EVERY_S < SETTLE_S < FORGET_S
 
-Arbiter = Callable[[Call], Awaitable[Ruling]]  # It raises OSError.
+RateLimiter = Callable[[Call], Awaitable[Ruling]]  # It raises OSError.
 
 
 class _Pace:
@@ -115,12 +117,12 @@ class Hold:
 
 class Limits:
     def __init__(
-        self, arbiter: Arbiter, look_up: Callable[[str], Tenant], chosen: Callable[[], str] = str
+        self, rate_limiter: RateLimiter, look_up: Callable[[str], Tenant], chosen: Callable[[], str] = str
     ) -> None:
-        """`chosen` says which gateway is the arbiter."""
+        """`chosen` says which gateway is the rate limiter."""
         self._chosen, self._last_chosen, self._changed_s = chosen, "", -math.inf
         self._slack_s, self._answered_s = 0.0, 0.0
-        self._arbiter, self._look_up, self._name = arbiter, look_up, secrets.token_hex(8)
+        self._rate_limiter, self._look_up, self._name = rate_limiter, look_up, secrets.token_hex(8)
         self._own, self._alone_until_s = Limiter(look_up), 0.0
         self._open: set[Hold] = set()  # Those that may run.
         self._claims: list[Hold] = []
@@ -160,7 +162,7 @@ class Limits:
         self._has_news.set()
 
     async def released(self, serial: str) -> None:
-        """Returns once the arbiter knows which of this request's streams have ended."""
+        """Returns once the rate limiter knows which of this request's streams have ended."""
         if call := self._last_calls.get(serial):
             with suppress(TimeoutError):
                 async with asyncio.timeout(RELEASE_S):
@@ -181,14 +183,14 @@ class Limits:
                 serial: call for serial, call in self._last_calls.items() if not call.is_set()
             }
 
-    def _has_new_arbiter(self, now_s: float) -> bool:
+    def _has_new_rate_limiter(self, now_s: float) -> bool:
         """One that may have yet to hear of other coordinators' streams."""
         if (chosen := self._chosen()) != self._last_chosen:
             self._last_chosen, self._changed_s, self._alone_until_s, self._is_unknown = chosen, now_s, 0, True
         return now_s < self._changed_s + SETTLE_S + self._slack_s
 
     def _take_claims(self, now_s: float) -> list[Hold]:
-        before_s = now_s - MAX_HELD_S if self._has_new_arbiter(now_s) else math.inf
+        before_s = now_s - MAX_HELD_S if self._has_new_rate_limiter(now_s) else math.inf
         waiting = [hold for hold in self._claims if hold.is_open]
         self._claims = [hold for hold in waiting if hold.since_s > before_s]
         return [hold for hold in waiting if hold.since_s <= before_s]
@@ -202,7 +204,7 @@ class Limits:
                 name for name in {each.claim.tenant for each in self._open} if self._look_up(name).is_limited
             }
             told.update(hold for hold in self._open if hold.claim.tenant in limited or hold.pace.per_s)
-        if not (claims or told or remembers):  # With a past to hand on, it watches for a new arbiter.
+        if not (claims or told or remembers):  # With a past to hand on, it watches for a new rate limiter.
             return
         uses, asked = [hold.take_use() for hold in told], [hold.claim for hold in claims]
         self._whole_s = now_s + CALL_EVERY_S if is_whole else self._whole_s
@@ -236,11 +238,11 @@ class Limits:
         if (asked_s := time.monotonic()) >= self._alone_until_s:
             with suppress(OSError):
                 async with asyncio.timeout(TIMEOUT_S + self._slack_s):
-                    ruling = await self._arbiter(replace(call, slack_s=self._slack_s))
+                    ruling = await self._rate_limiter(replace(call, slack_s=self._slack_s))
                 self._on_answered(asked_s, now_s := time.monotonic())
                 self._own.follow(ruling, now_s)
                 return ruling
-            if self._has_new_arbiter(now_s := time.monotonic()) and self._changed_s > asked_s:
+            if self._has_new_rate_limiter(now_s := time.monotonic()) and self._changed_s > asked_s:
                 self._own.hear(replace(call, claims=[]), now_s)
                 return Ruling(None, {})
             self._alone_until_s = now_s + ALONE_S

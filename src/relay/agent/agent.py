@@ -18,13 +18,13 @@ from relay.agent.host.machine import HttpApi, Machine
 from relay.agent.host.network import own_host
 from relay.agent.host.state_folder import no_room
 from relay.agent.host.status_printer import StatusPrinter
-from relay.agent.join.polling import NewsPoller
-from relay.agent.pools.assigned_worker import DRAIN_LIMIT_S, PostedWorker
+from relay.agent.join.polling import UpdatePoller
+from relay.agent.pools.assigned_worker import DRAIN_LIMIT_S, AssignedWorker
 from relay.agent.pools.following import EVERY_S, RETRY_S, Follower
 from relay.agent.roster.witness import Witness
 from relay.agent.specs.model_files import ModelFiles
 from relay.agent.usage.pausing import Pause
-from relay.control.orders import CANNOT_OPEN
+from relay.control.node_config import CANNOT_OPEN
 from relay.errors import UserError, first_of
 from relay.system.logs import USAGE_LOST, log_impatiently, report
 from relay.system.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
@@ -90,7 +90,7 @@ class Agent:
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self._front = Child("front", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self._pause = Pause([self._front, self._gateway])
-        self._poller = NewsPoller(
+        self._poller = UpdatePoller(
             machine, self._follower, self._witness, self._printer, self._lag_s, self._pause
         )
         self.services: GatewayServices | None = None
@@ -179,7 +179,7 @@ class Agent:
         async with asyncio.TaskGroup() as group:
             if machine.compute:
                 group.create_task(
-                    PostedWorker(machine, machine.compute, self._worker, self._follower, self._printer).run(
+                    AssignedWorker(machine, machine.compute, self._worker, self._follower, self._printer).run(
                         self._drain
                     )
                 )
@@ -201,7 +201,7 @@ class Agent:
 
     async def _keep_front(self, api: HttpApi) -> None:
         if self._served and self.services:
-            await self._served.until_decided(self.services.steward, self.services.gossiper)
+            await self._served.until_decided(self.services.pool_controller, self.services.gossiper)
         while not self._follower.has_every_model:  # noqa: ASYNC110
             await asyncio.sleep(EVERY_S)
         command = self.machine.front_command(api, self.services.ports if self.services else None)

@@ -1,4 +1,4 @@
-"""What a gateway's machine runs besides its nodes: the registrar, gossip and etcd."""
+"""What a gateway's machine runs besides its nodes: the control server, gossip and etcd."""
 
 import asyncio
 import hmac
@@ -9,6 +9,7 @@ from functools import partial
 
 from relay.agent.admin.pool_status import PoolStatus
 from relay.agent.admin.routes import AdminApi
+from relay.agent.control_server import ControlServer
 from relay.agent.etcd.connection import EtcdConnection
 from relay.agent.etcd.in_use import Chore, EtcdInUse, Persist
 from relay.agent.etcd.member import EtcdMember
@@ -18,9 +19,8 @@ from relay.agent.host.machine import GatewayPorts, HttpApi, Machine
 from relay.agent.join.enrolment import note_gateways
 from relay.agent.pools.cell_keeper import CellKeeper
 from relay.agent.pools.lost_specs import LostSpecs
-from relay.agent.pools.steward import Steward
+from relay.agent.pools.pool_controller import PoolController
 from relay.agent.readiness import Readiness
-from relay.agent.registrar import Registrar
 from relay.agent.roster import gossip
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.specs.model_files import ModelFiles
@@ -29,8 +29,8 @@ from relay.agent.usage.front_removal import FrontStopper
 from relay.agent.usage.other_gateways import OtherGateways
 from relay.cluster.catching_up import CatchUp
 from relay.cluster.duties import DutyTable
-from relay.cluster.joining.client import Registrars
-from relay.cluster.joining.messages import Access, News, SpecSource
+from relay.cluster.joining.client import ControlServers
+from relay.cluster.joining.messages import Access, ClusterUpdate, SpecSource
 from relay.cluster.joining.replica import Replica
 from relay.cluster.protocols import EDITION
 from relay.cluster.roster import Gateway, Roster, next_stamp
@@ -51,7 +51,7 @@ MAX_MACHINES_NAMED = 50
 
 
 class GatewayServices:
-    """Implements the registrar's `RegistrarOwner`."""
+    """Implements the control server's `ControlServerOwner`."""
 
     def __init__(
         self,
@@ -63,12 +63,12 @@ class GatewayServices:
     ) -> None:
         self._machine, self._api, self._model_files, self._terminal = machine, api, model_files, terminal
         self._folder, self._name = machine.folder, machine.identity.name
-        self._registrars = Registrars(self._folder.gateway, gossip.TIMEOUT_S)
+        self._control_servers = ControlServers(self._folder.gateway, gossip.TIMEOUT_S)
         catching_up = CatchUp(self._name, is_new=machine.is_new, needs_company=self._needs_company())
         self.gossiper = Gossiper(
-            self._folder, self._name, catching_up, self._registrars, model_files, self._on_roster
+            self._folder, self._name, catching_up, self._control_servers, model_files, self._on_roster
         )
-        self._others = OtherGateways(self.gossiper, self._registrars)
+        self._others = OtherGateways(self.gossiper, self._control_servers)
         self.accountant = Accountant(self._folder.accounts, self.gossiper, self._others)
         self.ports = GatewayPorts(0, 0, 0)  # Known once it has begun.
         self._salt = hmac.digest(Authority.load(self._folder.node_authority).secret, b"salt", "sha256")
@@ -81,9 +81,9 @@ class GatewayServices:
         self.etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
         self._duties = DutyTable(self.gossiper.roster)
         self._etcd_in_use = EtcdInUse(self._folder, self.gossiper, machine.identity.pin, self.etcd_url)
-        self.steward = Steward(self.gossiper, self._etcd_in_use, model_files, terminal.say)
+        self.pool_controller = PoolController(self.gossiper, self._etcd_in_use, model_files, terminal.say)
         self.lost_specs = LostSpecs(self._folder, self.gossiper, model_files)
-        self._cell_keeper = CellKeeper(self.gossiper, self.steward, terminal.say)
+        self._cell_keeper = CellKeeper(self.gossiper, self.pool_controller, terminal.say)
         self._readiness = Readiness(
             api.url(LOOPBACK), self.gossiper, self.etcd, self._etcd_in_use, terminal.say
         )
@@ -96,13 +96,13 @@ class GatewayServices:
     def _demands_keys(self) -> bool:
         return self.gossiper.demands_keys or self._api.options.api_keys is not None
 
-    def news(self, machine: str) -> News:
+    def update(self, machine: str) -> ClusterUpdate:
         roster = self.gossiper.roster
         if self._duties.roster is not roster:
             self._duties = DutyTable(roster)
         duties = self._duties.of(machine, self._sources(), is_synced=self.gossiper.is_level)
         problem = self.gossiper.problem or self._readiness.problem
-        return News(roster.addresses_for(machine), roster.removed_nodes, problem, duties)
+        return ClusterUpdate(roster.addresses_for(machine), roster.removed_nodes, problem, duties)
 
     def _sources(self) -> dict[str, SpecSource]:
         """This gateway, unless another has a later revision."""
@@ -124,7 +124,7 @@ class GatewayServices:
             longest,
             stray_file,
             salt=self._salt,
-            arbiter=self.accountant.arbiter,
+            rate_limiter=self.accountant.rate_limiter,
         )
 
     def on_refusal(self, caller: str, reason: str) -> None:
@@ -136,35 +136,37 @@ class GatewayServices:
             self._terminal.say("".join(filter(str.isprintable, told)))
 
     async def begin(self, stack: AsyncExitStack, persist: Persist) -> list[Chore]:
-        """Start the registrar. Returns what must then run for as long as `stack` is open."""
+        """Start the control server. Returns what must then run for as long as `stack` is open."""
         folder, listeners = self._folder, self._machine.listeners
-        stack.enter_context(closing(self._registrars))
+        stack.enter_context(closing(self._control_servers))
         self._announce()
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys, editions=frozenset({EDITION})))
         peer_port = stack.enter_context(closing(self._ports)).reserve()
-        pool_status = PoolStatus(self._api.url(LOOPBACK), self.gossiper, self._registrars)
+        pool_status = PoolStatus(self._api.url(LOOPBACK), self.gossiper, self._control_servers)
         admin = AdminApi(
             folder,
             self.gossiper,
             self._api.options.api_keys,
             self._etcd_in_use,
-            self.steward,
+            self.pool_controller,
             self.accountant,
             FrontStopper(self._others, pool_status.linked_fronts),
         )
-        registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use, admin, pool_status)
-        context = folder.registrar.server_context(clients=folder.worker.authority)
-        await stack.enter_async_context(registrar.listening(listeners.bind, self.ports.registrar, context))
+        control_server = ControlServer(self, folder, self.gossiper, self._etcd_in_use, admin, pool_status)
+        context = folder.control_server.server_context(clients=folder.worker.authority)
+        await stack.enter_async_context(
+            control_server.listening(listeners.bind, self.ports.control_server, context)
+        )
         return [
             self.gossiper.run,
             self.accountant.run,
             self._readiness.watch,
-            self.steward.run,
+            self.pool_controller.run,
             self._cell_keeper.run,
             self.lost_specs.run,
-            registrar.news_desk.watch,
-            folder.registrar.keep_fresh,
+            control_server.long_polls.watch,
+            folder.control_server.keep_fresh,
             partial(self._etcd_in_use.run, partial(self._own_member, peer_port), persist),
         ]
 
@@ -202,10 +204,10 @@ class GatewayServices:
         self._claim()
 
     def _claim(self) -> None:
-        registrar, peer, coordinator = map(self._machine.address, self.ports)
+        control_server, peer, coordinator = map(self._machine.address, self.ports)
         announcement = self.gossiper.roster.announcement(
             self._name,
-            registrar,
+            control_server,
             f"https://{peer}",
             time.time(),
             coordinator,
@@ -237,8 +239,8 @@ class GatewayServices:
     async def _own_member(self, peer_port: int, connection: EtcdConnection) -> AsyncIterator[EtcdMember]:
         folder, bind = self._folder, self._machine.listeners.bind
         urls = self.etcd_url, f"https://{LOOPBACK}:{peer_port}"
-        async with tunnel(folder.registrar, self.gossiper, bind, peer_port, self._proxy_port):
-            yield EtcdMember(folder, self.gossiper, self._registrars, connection, self.etcd, *urls)
+        async with tunnel(folder.control_server, self.gossiper, bind, peer_port, self._proxy_port):
+            yield EtcdMember(folder, self.gossiper, self._control_servers, connection, self.etcd, *urls)
 
     def _on_roster(self, before: Roster, roster: Roster) -> None:
         """Files come last. If they cannot be written, this is called again once the roster is saved."""
@@ -259,7 +261,7 @@ class GatewayServices:
             note_gateways(credentials, addresses)
 
     def _tell_of(self, machines: list[str], fate: str) -> None:
-        """Printing holds up the registrar, and one exchange may bring the whole of a large roster."""
+        """Printing holds up the control server, and one exchange may bring the whole of a large roster."""
         if len(machines) > MAX_MACHINES_NAMED:
             self._terminal.say(f"{len(machines):,} machines have {fate}")
         else:

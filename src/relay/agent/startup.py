@@ -27,7 +27,7 @@ from relay.agent.roster.operator_actions import new_token
 from relay.agent.roster.witness import Witness
 from relay.agent.specs.cluster_spec import recipe_at
 from relay.agent.specs.model_files import ModelFiles, copy_to_start
-from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.client import ControlServers, NoAnswerError
 from relay.cluster.joining.messages import ClusterSpec, Layout
 from relay.cluster.joining.replica import Replica
 from relay.cluster.joining.token import Token
@@ -160,11 +160,12 @@ def _claim_ports(folder: StateFolder, listeners: Listeners, node_port: int) -> i
     """Returns the worker's. A gateway's come first, since others know of no other way to find it."""
     roster, identity, last = folder.roster, folder.identity, folder.last_port(node_port)
     if identity and (entry := roster.gateways.get(identity.name)):
-        _, registrar = split_address(entry.address)
+        _, control_server = split_address(entry.address)
         is_only_way_in = len(roster.current_gateways) == 1 and len(roster.everyone - roster.removed) > 1
-        if not listeners.keep(registrar) and is_only_way_in and last:
+        if not listeners.keep(control_server) and is_only_way_in and last:
             raise UserError(
-                f"port {registrar}, at which the other machines look for this gateway, is in use; free it, "
+                f"port {control_server}, at which the other machines look for this gateway, is in "
+                "use; free it, "
                 "or give another --node-port, and then give each `relay join` a new token"
             )
         for address in filter(None, (entry.peer_url, entry.coordinator)):
@@ -350,8 +351,8 @@ def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal, *,
             if not (identity.is_gateway or is_new):
                 enrolment.restore_authority(folder.worker, identity.pin)
                 _renew(folder.worker)
-            with closing(Registrars(folder.worker, polling.TIMEOUT_S)) as registrars:
-                return registrars.ask_any(folder.worker.gateways(), "spec", ClusterSpec)
+            with closing(ControlServers(folder.worker, polling.TIMEOUT_S)) as control_servers:
+                return control_servers.ask_any(folder.worker.gateways(), "spec", ClusterSpec)
         except NoAnswerError as error:
             if identity.is_gateway and (held := folder.replicas()):
                 return held[-1].spec

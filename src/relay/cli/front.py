@@ -18,7 +18,7 @@ def front(
     name: node.Name,
     site: node.Site,
     tls_dir: node.TlsDir,
-    orders: node.Orders,
+    node_config: node.NodeConfig,
     port: node.ApiPort,
     advertise: node.ApiUrl,
     coordinator: Annotated[
@@ -31,7 +31,7 @@ def front(
     import uvloop
 
     from relay.control.host import RealHost
-    from relay.control.orders import OrdersFile
+    from relay.control.node_config import NodeConfigFile
     from relay.coordinator.keys.api_keys import is_exposed
     from relay.front.coordinators import Coordinators
     from relay.front.loader import Loader
@@ -50,8 +50,8 @@ def front(
     logs.configure(name)
     credentials, processes = Credentials.load(tls_dir, name), api.front_processes or 1
     listeners = [open_listener(api.host, port, is_shared=processes > 1) for _ in range(processes)]
-    latest_orders = OrdersFile(orders)
-    loader = Loader(pool.replica for pool in latest_orders().pools if pool.names)
+    latest_node_config = NodeConfigFile(node_config)
+    loader = Loader(pool.replica for pool in latest_node_config().pools if pool.names)
     me = Hello("", site, advertise, os.getpid(), bool(api.api_keys) or is_exposed(api))
     counts = SharedCounts(processes)
 
@@ -62,7 +62,7 @@ def front(
             FrontTiming(notice_s=api.shutdown_delay_s), coordinator, own_key(port) if coordinator else None
         )
         coordinators = Coordinators(host(proxy), host(), me, home)
-        models = Models(latest_orders, loader.open_preprocessor, coordinators, FrontMetrics(counts))
+        models = Models(latest_node_config, loader.open_preprocessor, coordinators, FrontMetrics(counts))
         uvloop.run(serve(listener, credentials, models, api, drain_s))
 
     run_siblings(listeners, run)

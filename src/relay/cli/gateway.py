@@ -16,11 +16,11 @@ def gateway(
     name: node.Name,
     site: node.Site,
     tls_dir: node.TlsDir,
-    orders: node.Orders,
+    node_config: node.NodeConfig,
     port: node.ApiPort,
     advertise: node.ApiUrl,
     listen: Annotated[str, Option(help="HOST:PORT, for fronts.")],
-    agent: Annotated[str, Option(help="The registrar of its agent, which says whom it may answer.")],
+    agent: Annotated[str, Option(help="The control server of its agent, which says whom it may answer.")],
     accounts_dir: Annotated[Path, Option(help="Where usage and the records of requests are kept.")],
     proxy: node.Proxy = None,
     emulated: Annotated[str | None, Option(help="What is not real about the cluster, to show.")] = None,
@@ -31,7 +31,7 @@ def gateway(
 
     from relay.accounts.tabs import Accounts
     from relay.control.host import RealHost
-    from relay.control.orders import OrdersFile
+    from relay.control.node_config import NodeConfigFile
     from relay.coordinator.keys.access import AgentsWord
     from relay.coordinator.keys.api_keys import ApiKeys
     from relay.coordinator.pools import GatewaySettings, Pools
@@ -46,6 +46,6 @@ def gateway(
         RealHost(credentials, [], proxy, listen_at=split_address(listen)),
         AgentsWord(agent, credentials),
     )
-    pools = Pools(host, GatewaySettings(name, site, advertise, emulated), OrdersFile(orders))
+    pools = Pools(host, GatewaySettings(name, site, advertise, emulated), NodeConfigFile(node_config))
     accounts = Accounts(name, accounts_dir)
     uvloop.run(run_coordinator(host, pools, ApiKeys(api, port, word), word, accounts, drain_s))

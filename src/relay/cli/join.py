@@ -109,7 +109,9 @@ def token(
     # that lasts. Set it for a long-lived token, to a name in DNS. See journal/many-machines.md.
     via: Annotated[
         list[str] | None,
-        Option(help="HOST:PORT of a later gateway's registrar. The host may lead to any. May be repeated."),
+        Option(
+            help="HOST:PORT of a later gateway's control server. The host may lead to any. May be repeated."
+        ),
     ] = None,
     revoke: Annotated[str | None, Option(help="End this token now. Machines that it admitted stay.")] = None,
 ) -> None:
@@ -122,7 +124,7 @@ def token(
     for address in via or ():
         if not _can_be_dialled(address):
             raise UserError(
-                f"--via {address!r} is not HOST:PORT; a registrar's port is one above its --node-port"
+                f"--via {address!r} is not HOST:PORT; a control server's port is one above its --node-port"
             )
     folder = gateways_folder(state_dir)
     if revoke is not None:

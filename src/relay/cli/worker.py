@@ -25,7 +25,9 @@ def worker(
     pool: Annotated[str | None, Option(help="The pool to join.", show_default="its machine's")] = None,
     model: options.Model = None,
     replica: node.Replica = None,
-    orders: Annotated[Path | None, Option(help="The file in which its agent gives the settings.")] = None,
+    node_config: Annotated[
+        Path | None, Option(help="The file in which its agent gives the settings.")
+    ] = None,
 ) -> None:
     """Hold one stage of a ring, or wait as a spare."""
     import uvloop
@@ -60,7 +62,7 @@ def worker(
         threads=compute.threads or min(cores(), options.MAX_DEFAULT_THREADS),
         memory_bytes=usable_bytes(compute.memory_gb),
         kv_cache=kv_cache or tls_dir / "kv-cache",
-        orders=orders,
+        node_config=node_config,
     )
     uvloop.run(serve(host, settings))
 

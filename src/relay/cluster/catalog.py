@@ -12,7 +12,7 @@ from functools import cached_property
 from itertools import product
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from relay.cluster.merging import greatest
@@ -66,7 +66,7 @@ class Pool(Struct, frozen=True, order=True, omit_defaults=True):
         return has_its_name and give_same_tokens(self.spec, other.spec)
 
 
-class Posting(Struct, frozen=True, order=True, omit_defaults=True):
+class Assignment(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int
     pool: PoolId
     former: str = ""  # The pool that it was taken from, whose rings must not wait for it.
@@ -84,7 +84,8 @@ class Holding(Struct, frozen=True, order=True, omit_defaults=True):
 
 class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
     pools: dict[PoolId, Pool] = {}
-    postings: dict[str, Posting] = {}  # By machine. See `pool_of`.
+    # By machine. See `pool_of`.
+    assignments: dict[str, Assignment] = field(name="postings", default_factory=dict)
     settings: Settings = Settings()  # Of every pool.
     holders: dict[PoolId, Holding] = {}  # See `cell_gateways`.
 
@@ -95,7 +96,7 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         due = settings.due({id for id, pool in pools.items() if pool.phase is Phase.OPEN})
         return Catalog(
             pools,
-            greatest(self.postings, other.postings),
+            greatest(self.assignments, other.assignments),
             settings.merge(due),
             greatest(self.holders, other.holders),
         )
@@ -104,7 +105,7 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
         """A change that closes our only pool, if the cluster has only later ones. Both are whole catalogs.
 
         A disk from before there were pools makes one of the last `relay serve` that it heard of. As the
-        oldest, that would get every machine that has no posting.
+        oldest, that would get every machine that has no assignment.
         """
         is_stray = len(self.pools) == 1 and bool(cluster.current)
         pairs = product(self.pools.values(), cluster.pools.values())
@@ -117,10 +118,10 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
 
     @cached_property
     def version(self) -> int:
-        """Any merge that changes a phase, a posting, a holding or a setting raises it."""
-        postings = sum(1 + each.stamp for each in self.postings.values())
-        postings += sum(1 + each.stamp for each in self.holders.values())
-        return postings + sum(1 + each.phase for each in self.pools.values()) + self.settings.version
+        """Any merge that changes a phase, an assignment, a holding or a setting raises it."""
+        assignments = sum(1 + each.stamp for each in self.assignments.values())
+        assignments += sum(1 + each.stamp for each in self.holders.values())
+        return assignments + sum(1 + each.phase for each in self.pools.values()) + self.settings.version
 
     @cached_property
     def live(self) -> dict[str, Pool]:
@@ -196,11 +197,11 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
 
     def pool_of(self, machine: str) -> str | None:
         """If its own has ended: in that lineage, the cell of the same number or the oldest; else any."""
-        if (posting := self.postings.get(machine)) is None:
+        if (assignment := self.assignments.get(machine)) is None:
             return self._oldest
-        if posting.pool in self.live:
-            return posting.pool
-        last, like = self.pools.get(posting.pool), suffix_of(posting.pool)
+        if assignment.pool in self.live:
+            return assignment.pool
+        last, like = self.pools.get(assignment.pool), suffix_of(assignment.pool)
         heirs = (id for id, pool in self.open.items() if last and pool.lineage == last.lineage)
         return min(heirs, key=lambda id: suffix_of(id) != like, default=self._oldest)
 
@@ -214,9 +215,9 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
     def _oldest(self) -> str | None:
         return next(iter(self.open or self.live), None)
 
-    def times_posted(self, machine: str) -> int:
-        """Or more. It rises with each posting."""
-        return self.postings[machine].stamp + 1 if machine in self.postings else 0
+    def times_assigned(self, machine: str) -> int:
+        """Or more. It rises with each assignment."""
+        return self.assignments[machine].stamp + 1 if machine in self.assignments else 0
 
     def advance(self, ids: Iterable[str], phase: Phase, failure: str = "") -> "Catalog":
         """This and the next three return a change, to be merged."""
@@ -232,10 +233,10 @@ class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
             sum(1 + each.phase for id, each in self.pools.items() if not suffix_of(id)) - 1 - Phase.OPEN
         )
 
-        def posting(machine: str) -> Posting:
-            return Posting(max(self.times_posted(machine), progress), id, self.pool_of(machine) or "")
+        def assignment(machine: str) -> Assignment:
+            return Assignment(max(self.times_assigned(machine), progress), id, self.pool_of(machine) or "")
 
-        return Catalog(postings={machine: posting(machine) for machine in machines})
+        return Catalog(assignments={machine: assignment(machine) for machine in machines})
 
     def hold(self, gateways: Mapping[str, Iterable[str]]) -> "Catalog":
         """One stamp for all, so that of two gateways' changes, one mostly wins whole."""

@@ -17,9 +17,9 @@ class DutyTable:
         self._pools = {machine: catalog.pool_of(machine) for machine in roster.workers}
         self._sizes, self._departed = Counter(self._pools.values()), defaultdict[str, list[str]](list)
         self._gateways = {id: gateways_of(roster, id) for id in catalog.live}
-        for machine, posting in sorted(catalog.postings.items()):
-            if self._pools.get(machine) != posting.former:
-                self._departed[posting.former].append(machine)
+        for machine, assignment in sorted(catalog.assignments.items()):
+            if self._pools.get(machine) != assignment.former:
+                self._departed[assignment.former].append(machine)
 
     def of(self, machine: str, sources: Mapping[str, SpecSource], *, is_synced: bool) -> Duties:
         """A machine that only runs a worker is told of its own pool alone."""
@@ -49,7 +49,7 @@ class DutyTable:
             pools,
             needed,
             catalog.settings.options,
-            catalog.times_posted(machine),
+            catalog.times_assigned(machine),
             own is not None and catalog.takes_over_streams(own),
             next_spec,
             may_go_back=own is not None and not has_front and catalog.pools[own].phase < Phase.OPEN,

@@ -46,7 +46,8 @@ class Protocols(Struct, frozen=True, array_like=True):
 
 
 UNSTATED = Protocols(0, 0)  # It meets no build's range.
-PROTOCOLS_HEADER = "Relay-Protocols"  # In which an agent's call, and a registrar's reply, state their ranges.
+# In which an agent's call, and a control server's reply, state their ranges.
+PROTOCOLS_HEADER = "Relay-Protocols"
 # Raise the newest when a message, or what one means, changes. CONTRIBUTING.md has the steps.
 SPOKEN = Protocols(oldest=12, newest=12)
 # Raise it when any request would get other tokens: by its prompt, the arithmetic or a grammar.

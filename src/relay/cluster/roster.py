@@ -22,7 +22,7 @@ GATEWAY_SUFFIX, FRONT_SUFFIX = "-gateway", "-front"
 
 class Gateway(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int  # Of two records of one thing, that with the higher stamp is the later.
-    address: str  # HOST:PORT of its registrar.
+    address: str  # HOST:PORT of its control server.
     peer_url: str  # Of its member of etcd.
     coordinator: str = field(name="core", default="")  # HOST:PORT, for fronts.
     has_worker: bool = True

@@ -37,7 +37,7 @@ class Host(Protocol):
 
 
 class RealHost:
-    """Implements `Host`. With no `etcd_urls`, etcd is reached through the gateways' registrars."""
+    """Implements `Host`. With no `etcd_urls`, etcd is reached through the gateways' control servers."""
 
     now_s = staticmethod(time.monotonic)
 
@@ -61,12 +61,12 @@ class RealHost:
     def in_pool(self, pool: str, *, datagrams: bool) -> "RealHost":
         return RealHost(self.credentials, self._etcd_urls, self._proxy, datagrams=datagrams, pool=pool)
 
-    def _registrar_urls(self) -> list[str]:
-        return [url + self._route for url in self.credentials.registrar_urls()]
+    def _control_server_urls(self) -> list[str]:
+        return [url + self._route for url in self.credentials.control_server_urls()]
 
     def etcd(self) -> Etcd:
-        connect = partial(Endpoint, ssl_context=self.credentials.registrar_context(), proxy=self._proxy)
-        return Etcd(self._etcd_urls or self._registrar_urls, connect)
+        connect = partial(Endpoint, ssl_context=self.credentials.control_server_context(), proxy=self._proxy)
+        return Etcd(self._etcd_urls or self._control_server_urls, connect)
 
     def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
         datagrams &= self._datagrams

@@ -1,6 +1,6 @@
 """Where Relay's records live in etcd, and how they are written: as JSON, for `etcdctl get` to show.
 
-These are the keys of one pool. A registrar puts the pool's own prefix before them.
+These are the keys of one pool. A control server puts the pool's own prefix before them.
 """
 
 from collections.abc import Iterator

@@ -1,7 +1,7 @@
 """One pool's shell towards the fronts: takes their streams and questions, and sends tokens and answers.
 
-What must always hold: nothing is done for a front until the `Desk` has checked it, and when its link ends,
-so does all that it began.
+What must always hold: nothing is done for a front until the `Authorizer` has checked it, and when its link
+ends, so does all that it began.
 """
 
 import asyncio
@@ -80,7 +80,7 @@ class Admitted(Protocol):
         """It has so many. Returns how many of those its tenant's limit lets its front have by now."""
 
 
-class Desk(Protocol):
+class Authorizer(Protocol):
     """All that a coordinator decides about a front's requests. Each method raises ApiError or StreamError."""
 
     def standing(self) -> Standing: ...
@@ -153,8 +153,8 @@ class Fronts:
         return not any(link.open for link in self._links.values())
 
     @asynccontextmanager
-    async def served(self, desk: Desk) -> AsyncIterator[None]:
-        self._desk, self._loop = desk, asyncio.get_running_loop()
+    async def served(self, authorizer: Authorizer) -> AsyncIterator[None]:
+        self._authorizer, self._loop = authorizer, asyncio.get_running_loop()
         try:
             async with asyncio.TaskGroup() as tasks:
                 beating = tasks.create_task(self._beat())
@@ -175,7 +175,7 @@ class Fronts:
             self._rings.fronts_naming = {hello.is_named for hello in hellos}
             self._rings.is_used_by_fronts = not all(hello.is_drained for hello in hellos)
             self.hung = {name for name in self.hung if name not in self._host.removed()}
-            standing, now_s = self._desk.standing(), self._host.now_s()
+            standing, now_s = self._authorizer.standing(), self._host.now_s()
             for connection, link in list(self._links.items()):
                 if link.silence.tick(now_s) > self._timing.forget_s:
                     if link.open:
@@ -205,7 +205,7 @@ class Fronts:
     def greet(self, connection: Connection, hello: Hello) -> None:
         name, channel = connection.holder.name, Channel(connection, FROM_FRONT, self._loop, _REPLIES)
         connection.is_trusted, connection.is_paced = lambda: True, lambda: False
-        channel.send(standing := self._desk.standing())
+        channel.send(standing := self._authorizer.standing())
         differs = bool(
             SPOKEN.differences(hello.protocols) or differences(hello.fingerprint, [standing.fingerprint])
         )
@@ -248,7 +248,7 @@ class Fronts:
             return self._spawn(link, request.ticket, self._record(link, request))
         if isinstance(request, Start):
             return self._admit(link, request)
-        tenant = self._desk.tenant_of(link.hello, request.keys, request.path)
+        tenant = self._authorizer.tenant_of(link.hello, request.keys, request.path)
         if isinstance(request, Identify):
             link.channel.send(Identity(request.ticket, tenant))
         elif whole := _uploaded(link, request) if request.path.startswith(ADMIN_PREFIX) else _small(request):
@@ -256,7 +256,7 @@ class Fronts:
             self._spawn(link, request.ticket, self._answer(link, replace(whole, keys=()), tenant))
 
     def _admit(self, link: _Link, start: Start) -> None:
-        grant = self._desk.grant_for(link.hello, start)
+        grant = self._authorizer.grant_for(link.hello, start)
         if earlier := self._granted.get(grant.stream):  # It counts once against its tenant's limits.
             if earlier[1] > start.ticket:  # This came late, by a link that its front has given up.
                 raise StreamError(Reason.UNAVAILABLE)
@@ -265,7 +265,7 @@ class Fronts:
         stack = link.open[start.ticket] = ExitStack()
         self._granted[grant.stream] = link, start.ticket
         stack.callback(self._granted.pop, grant.stream)
-        admitted = stack.enter_context(self._desk.admitted(link.hello, start, grant))
+        admitted = stack.enter_context(self._authorizer.admitted(link.hello, start, grant))
         link.admitted[start.ticket] = admitted
         self._spawn(link, start.ticket, self._start(link, replace(start, job=admitted.job), grant))
 
@@ -279,7 +279,7 @@ class Fronts:
 
     async def _start(self, link: _Link, start: Start, grant: Grant) -> None:
         await (admitted := link.admitted[start.ticket]).check_limits()
-        await self._desk.check_grammar(start.job)
+        await self._authorizer.check_grammar(start.job)
         terms = Terms(
             start.silent_s,
             start.room_slots,
@@ -325,11 +325,11 @@ class Fronts:
             reader.keep_ring_near()
 
     async def _answer(self, link: _Link, ask: Ask, tenant: str | None) -> None:
-        link.channel.send(await self._desk.answer(ask, tenant))
+        link.channel.send(await self._authorizer.answer(ask, tenant))
         del link.open[ask.ticket]
 
     async def _record(self, link: _Link, report: Report) -> None:
-        await self._desk.on_report(link.hello, report)
+        await self._authorizer.on_report(link.hello, report)
         link.channel.send(Recorded(report.ticket))
         del link.open[report.ticket]
 

@@ -1,4 +1,7 @@
-"""A coordinator's pools, each opened and closed as its orders say. Whatever befalls one, the others go on."""
+"""A coordinator's pools, each opened and closed as its node config say.
+
+Whatever befalls one, the others go on.
+"""
 
 import asyncio
 import dataclasses
@@ -15,8 +18,8 @@ from relay.cluster.cells import Shape
 from relay.cluster.joining.replica import Replica
 from relay.cluster.plan import LEAST_HORIZON, Member, Peer
 from relay.control.host import RealHost
-from relay.control.orders import CANNOT_OPEN, OrdersFile, PoolOrder
-from relay.coordinator.fronts import Desk, Fronts
+from relay.control.node_config import CANNOT_OPEN, NodeConfigFile, PoolConfig
+from relay.coordinator.fronts import Authorizer, Fronts
 from relay.coordinator.monitoring.ring_metrics import RingMetrics
 from relay.coordinator.pool_facts import PoolFacts, find_facts
 from relay.coordinator.rings import Rings
@@ -50,10 +53,10 @@ class OpenPool:
 
 
 class Pools:
-    def __init__(self, host: RealHost, settings: GatewaySettings, orders: OrdersFile) -> None:
-        self._host, self._settings, self._orders = host, settings, orders
+    def __init__(self, host: RealHost, settings: GatewaySettings, node_config: NodeConfigFile) -> None:
+        self._host, self._settings, self._node_config = host, settings, node_config
         self._open: dict[str, OpenPool] = {}
-        self._wanted: dict[str, PoolOrder] = {}
+        self._wanted: dict[str, PoolConfig] = {}
         self._facts: dict[str, asyncio.Task[PoolFacts]] = {}  # By record, which cells share.
         self._is_draining = self._is_retired = False
         self._earlier_slots = 0
@@ -70,7 +73,7 @@ class Pools:
 
     @property
     def are_others_elsewhere(self) -> bool:
-        return not all(order.is_held for order in self._orders().pools)
+        return not all(order.is_held for order in self._node_config().pools)
 
     def drain(self) -> None:
         self._is_draining = True
@@ -81,19 +84,19 @@ class Pools:
         for pool in self._open.values():
             pool.rings.on_earlier_cache(slots)
 
-    async def run(self, switchboard: Switchboard, desk_for: Callable[[OpenPool], Desk]) -> None:
+    async def run(self, switchboard: Switchboard, authorizer_for: Callable[[OpenPool], Authorizer]) -> None:
         """For ever."""
         keepers: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
             while True:
-                if orders := self._orders().pools:  # There are none only while the file is damaged.
-                    self._wanted = {order.id: order for order in orders if order.is_held}
+                if node_config := self._node_config().pools:  # There are none only while the file is damaged.
+                    self._wanted = {order.id: order for order in node_config if order.is_held}
                 keepers = {id: task for id, task in keepers.items() if not task.done()}
                 for id in sorted(keepers.keys() - self._wanted.keys()):
                     if not keepers[id].cancelling():
                         keepers[id].cancel()
                 for id in [each for each in self._wanted if each not in keepers]:
-                    keepers[id] = group.create_task(self._keep(self._wanted[id], switchboard, desk_for))
+                    keepers[id] = group.create_task(self._keep(self._wanted[id], switchboard, authorizer_for))
                 for record in self._facts.keys() - {order.replica for order in self._wanted.values()}:
                     self._facts.pop(record).cancel()
                 self._instruct()
@@ -105,19 +108,19 @@ class Pools:
         for pool in self.open:
             order, rings = self._wanted[pool.id], pool.rings
             rings.is_named, rings.departed = bool(order.names), frozenset(order.departed)
-            pool.timing.adopt(self._orders().settings)
+            pool.timing.adopt(self._node_config().settings)
             rings.is_retired = self._is_retired
             if self._is_draining or self._is_retired:
                 rings.drain()
 
     async def _keep(
-        self, order: PoolOrder, switchboard: Switchboard, desk_for: Callable[[OpenPool], Desk]
+        self, order: PoolConfig, switchboard: Switchboard, authorizer_for: Callable[[OpenPool], Authorizer]
     ) -> None:
         while True:
             try:
                 pool = await self._prepare(order)
                 log.info("joining the cluster", model=pool.facts.name, pool=pool.id)
-                async with pool.rings.joined(), pool.fronts.served(desk_for(pool)):
+                async with pool.rings.joined(), pool.fronts.served(authorizer_for(pool)):
                     self._open[pool.id] = pool
                     pool.rings.on_earlier_cache(self._earlier_slots)
                     self._instruct()
@@ -132,13 +135,13 @@ class Pools:
                 self._open.pop(order.id, None)
             await asyncio.sleep(RETRY_S)
 
-    async def _prepare(self, order: PoolOrder) -> OpenPool:
+    async def _prepare(self, order: PoolConfig) -> OpenPool:
         finding = self._facts.get(order.replica)
         if finding is None or (finding.done() and finding.exception()):
             finding = self._facts[order.replica] = asyncio.create_task(find_facts(Path(order.replica)))
         facts, settings = await asyncio.shield(finding), self._settings
         serving = Replica.load(Path(order.replica)).serving
-        (timing := Timing()).adopt(self._orders().settings)
+        (timing := Timing()).adopt(self._node_config().settings)
         horizon = LEAST_HORIZON + time.time_ns() // 1000
         most_rings = Shape(facts.planning.stages, facts.planning.rings).rings_in(order.id)
         planning = dataclasses.replace(

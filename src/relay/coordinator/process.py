@@ -11,11 +11,11 @@ import structlog
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 
-from relay.accounts.courier import Courier
 from relay.accounts.limits import Limits
+from relay.accounts.replicator import Replicator
 from relay.accounts.tabs import Accounts
 from relay.control.host import RealHost
-from relay.coordinator.desk import ModelLimits, RealDesk, open_form_checker
+from relay.coordinator.authorizer import ClusterAuthorizer, ModelLimits, open_form_checker
 from relay.coordinator.keys.access import AgentsWord
 from relay.coordinator.keys.api_keys import ApiKeys
 from relay.coordinator.keys.notices import KeyNotices
@@ -48,9 +48,9 @@ async def run_coordinator(
     registry.register(PoolMetrics(pools))
     ProcessCollector(registry=registry)
     tenants_limits = Limits(
-        word.ask_arbiter, lambda name: keys.of_cluster.tenant(name), lambda: word.access.arbiter
+        word.ask_rate_limiter, lambda name: keys.of_cluster.tenant(name), lambda: word.access.rate_limiter
     )
-    courier = Courier(accounts.book, host.credentials.gateways, word.tell_books)
+    replicator = Replicator(accounts.book, host.credentials.gateways, word.tell_books)
     key_notices = KeyNotices(keys, registry)
     registry.register(accounts.book.gauge)
     meaning = "How late a timer ran in the coordinator."
@@ -60,10 +60,10 @@ async def run_coordinator(
         found = describe_all(pools.open, pool)
         return replace(found, notices=key_notices.lines() + accounts.book.notices) if found else None
 
-    def desk_for(pool: OpenPool) -> RealDesk:
+    def authorizer_for(pool: OpenPool) -> ClusterAuthorizer:
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)
         routes = CoordinatorRoutes(pool.rings, word, limits.context, status, registry)
-        return RealDesk(
+        return ClusterAuthorizer(
             pool.rings, keys, limits, form_checker, routes.answer, accounts, tenants_limits, pool.facts.name
         )
 
@@ -71,7 +71,7 @@ async def run_coordinator(
         chores = [
             host.credentials.keep_fresh(),
             word.follow(pools.on_earlier_cache),
-            pools.run(switchboard, desk_for),
+            pools.run(switchboard, authorizer_for),
         ]
         tasks = [group.create_task(chore) for chore in chores]
         await word.has_opened.wait()
@@ -80,7 +80,7 @@ async def run_coordinator(
             key_notices.follow(),
             accounts.run(),
             tenants_limits.run(),
-            courier.run(),
+            replicator.run(),
         ]
         if keys.file:
             keys.file.look()  # It may have been edited while we waited for the cluster.

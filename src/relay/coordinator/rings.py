@@ -121,7 +121,7 @@ class Rings:
         self.front_has_streams = (
             False  # That of this machine, through whichever coordinator; or it may yet take some.
         )
-        self.is_named = True  # New requests go to this pool, by this coordinator's orders...
+        self.is_named = True  # New requests go to this pool, by this coordinator's node config...
         self.fronts_naming: set[bool] = set()  # ...and whether they do by those of each front that it hears.
         self.is_used_by_fronts = False  # Some front has a stream for it, or may yet have.
         self.departed: frozenset[str] = frozenset()  # Machines that have moved to other pools.

@@ -12,11 +12,11 @@ import structlog
 from msgspec.structs import replace
 
 from relay.control.host import Host
-from relay.control.orders import Orders, PoolOrder
+from relay.control.node_config import NodeConfig, PoolConfig
 from relay.front.outbox import Outbox
 from relay.front.streams.coordinator_table import Coordinator, CoordinatorTable, Home, Spec
 from relay.front.streams.dispatcher import Effect, Front, Redial, Send
-from relay.front.streams.errands import Bill, Errand, HeldStream, Item, Question
+from relay.front.streams.pending_requests import Bill, HeldStream, Item, PendingRequest, Question
 from relay.front.streams.wake_queue import WakeQueue
 from relay.gateway.channel import FROM_COORDINATOR, Channel
 from relay.gateway.errors import ApiError, not_serving
@@ -170,7 +170,7 @@ class Coordinators:
         self.outbox = Outbox(self._record, self.report)
 
     @property
-    def pools(self) -> list[PoolOrder]:
+    def pools(self) -> list[PoolConfig]:
         """Those of our own coordinator come first."""
         return [cell.order for cell in self.front.table.cells.values()]
 
@@ -188,13 +188,13 @@ class Coordinators:
         has_given_notice = self._host.now_s() >= self._stopping_s + self._home.timing.notice_s
         return has_given_notice or self.out_of_time.is_set()
 
-    def follow(self, orders: Orders, specs: Mapping[str, Spec]) -> None:
+    def follow(self, node_config: NodeConfig, specs: Mapping[str, Spec]) -> None:
         """`specs` are those that have been loaded, by their replicas. Call it on the event loop."""
-        settings, home = orders.settings, self._home
+        settings, home = node_config.settings, self._home
         home.timing = dataclasses.replace(
             home.timing, silent_s=settings.suspect_after_s, stall_s=settings.stall_s
         )
-        self.front.table.follow(orders.pools, specs, self._host.now_s())
+        self.front.table.follow(node_config.pools, specs, self._host.now_s())
         self._loop, self._hello_s = asyncio.get_running_loop(), 0
         self._tick()
 
@@ -328,9 +328,9 @@ class Coordinators:
 
     def shut_down(self) -> None:
         self.out_of_time.set()
-        errands: list[Errand] = [*self._streams, *self._questions]
-        for errand in errands:
-            self._perform(self.front.fail(errand, Ended(0, Reason.SHUTDOWN)))
+        pending_requests: list[PendingRequest] = [*self._streams, *self._questions]
+        for pending in pending_requests:
+            self._perform(self.front.fail(pending, Ended(0, Reason.SHUTDOWN)))
 
     def _keep_links(self) -> None:
         wanted = dict.fromkeys(

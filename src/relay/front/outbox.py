@@ -14,7 +14,7 @@ import structlog
 from msgspec.structs import replace
 
 from relay.accounts.totals import Counts, counts_in
-from relay.front.streams.errands import Bill
+from relay.front.streams.pending_requests import Bill
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.messages import Report
 from relay.system.logs import USAGE_LOST

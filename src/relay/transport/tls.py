@@ -25,7 +25,7 @@ from relay.transport import tcp
 
 LOOK_EVERY_S = 1.0
 PROBE_S = 4.0
-MAX_REMEMBERED_HOLDERS = 4096  # A registrar asks at every call.
+MAX_REMEMBERED_HOLDERS = 4096  # A control server asks at every call.
 WARN_EVERY = timedelta(hours=1)
 WARN_AT_SHARE = 0.9  # Of the life that a certificate came with. It should have been renewed long before.
 
@@ -59,9 +59,9 @@ class Credentials:
         self.certificate = directory / "node.pem"
         self.key = directory / "node-key.pem"
         self.files = self.authority, self.certificate, self.key
-        self.registrar_authority = directory / "registrar-ca.pem"
+        self.control_server_authority = directory / "registrar-ca.pem"
         self.gateways_file = directory / "gateways"
-        self.gateways = Watched(self.gateways_file, str.split)  # The addresses of their registrars.
+        self.gateways = Watched(self.gateways_file, str.split)  # The addresses of their control servers.
         self.removed = Names(directory / "removed")  # Of nodes.
         self._contexts: WeakSet[ssl.SSLContext] = WeakSet()
 
@@ -91,12 +91,14 @@ class Credentials:
         """One for all the links that a node dials. Each takes a millisecond to make."""
         return self.client_context()
 
-    def registrar_context(self) -> ssl.SSLContext:
-        """Registrars have an authority of their own, so that no worker can pose as one."""
-        authority = self.registrar_authority if self.registrar_authority.exists() else self.authority
+    def control_server_context(self) -> ssl.SSLContext:
+        """Control servers have an authority of their own, so that no worker can pose as one."""
+        authority = (
+            self.control_server_authority if self.control_server_authority.exists() else self.authority
+        )
         return self._show_certificate(trusting(authority.read_bytes()))
 
-    def registrar_urls(self) -> list[str]:
+    def control_server_urls(self) -> list[str]:
         return [f"https://{address}" for address in self.gateways()]
 
     def server_context(self, clients: Path | None = None) -> ssl.SSLContext:

@@ -25,7 +25,7 @@ from relay.cluster.plan import Member, Peer
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
 from relay.control.membership import Membership
-from relay.control.orders import STAY, OrdersFile
+from relay.control.node_config import STAY, NodeConfigFile
 from relay.control.planner.footprint import footprint_of
 from relay.grammar.constraint import Clocks, Constraints
 from relay.grammar.lark.pool import GrammarPool
@@ -73,7 +73,7 @@ class WorkerSettings:
     threads: int
     memory_bytes: int
     kv_cache: Path  # The folder for stored pages.
-    orders: Path | None  # Under an agent.
+    node_config: Path | None  # Under an agent.
 
 
 def stopwatch_for(floor: ModelledCost) -> Stopwatch:
@@ -120,11 +120,11 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     runner.files.most_files = budget.stored_files
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Otherwise each full collection would stall a step to walk Numba's heap.
-    timing, orders = Timing(), OrdersFile(settings.orders) if settings.orders else None
+    timing, node_config = Timing(), NodeConfigFile(settings.node_config) if settings.node_config else None
     start_own_disk = partial(start_disk, settings.kv_cache)
     worker = Worker(host, member, checkpoint.config, footprints, runner, timing, start_own_disk)
-    timing.adopt(orders().settings if orders else serving)
-    following = [partial(_follow, orders, timing, worker.membership)] if orders else []
+    timing.adopt(node_config().settings if node_config else serving)
+    following = [partial(_follow, node_config, timing, worker.membership)] if node_config else []
     pulsing = partial(_keep_pulsing, worker.engine, timing)
     watching = partial(watch.run, worker.engine.change_drafter)
     try:
@@ -151,10 +151,10 @@ def _backend_digest() -> str:
     return hashlib.sha256(b"".join(map(Path.read_bytes, sources))).hexdigest()
 
 
-async def _follow(file: OrdersFile, timing: Timing, membership: Membership) -> None:
-    async for orders in file.changes():
-        timing.adopt(orders.settings)
-        membership.publish(fetched_spec=orders.fetched_spec)
+async def _follow(file: NodeConfigFile, timing: Timing, membership: Membership) -> None:
+    async for node_config in file.changes():
+        timing.adopt(node_config.settings)
+        membership.publish(fetched_spec=node_config.fetched_spec)
 
 
 async def _keep_weights() -> None:

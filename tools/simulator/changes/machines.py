@@ -11,7 +11,7 @@ from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast
 
-from relay.agent.pools.steward import STALE_S
+from relay.agent.pools.pool_controller import STALE_S
 from relay.cluster.duties import DutyTable
 from relay.cluster.joining.messages import Duties
 from relay.cluster.plan import Member, Peer
@@ -20,7 +20,7 @@ from relay.control import keys
 from relay.control.changes.sight import Sight
 from relay.control.changes.steps import Steps
 from relay.control.etcd.bodies import EtcdError
-from relay.control.orders import Orders, PoolOrder
+from relay.control.node_config import NodeConfig, PoolConfig
 from relay.control.planner.settings import Settings
 from relay.coordinator.fronts import Fronts
 from relay.coordinator.monitoring.ring_metrics import RingMetrics
@@ -44,7 +44,7 @@ from relay.worker.modelled_cost import ModelledCost
 from relay.worker.stage_runner import StageRunner
 from tools.simulator.disk import VirtualDisk
 from tools.simulator.models import timeless_constraints
-from tools.simulator.nodes import OpenDesk, VirtualHost, Worker
+from tools.simulator.nodes import OpenAuthorizer, VirtualHost, Worker
 from tools.simulator.virtual_time import Process, raise_failure
 
 if TYPE_CHECKING:
@@ -89,12 +89,12 @@ class Machine:
         if not (duties := DutyTable(roster).of(self.name, {}, is_synced=True)).is_older_than(self.duties):
             self.duties = duties
 
-    def _orders(self) -> Orders:
+    def _node_config(self) -> NodeConfig:
         pools = (
-            PoolOrder(d.id, d.spec, d.names, d.coordinators, d.machines, d.is_held, d.departed)
+            PoolConfig(d.id, d.spec, d.names, d.coordinators, d.machines, d.is_held, d.departed)
             for d in self.duties.pools
         )
-        return Orders(pools=tuple(pools))
+        return NodeConfig(pools=tuple(pools))
 
     def _member(self, name: str, role: Literal["worker", "gateway"], model: Model, **more: Any) -> Member:
         peer = Peer(name, self.run.rng.getrandbits(63), self.site, name)
@@ -139,11 +139,13 @@ class WorkerMachine(Machine):
 
 
 class _Pools(Pools):
-    def __init__(self, orders: Callable[[], Orders], prepare: Callable[[PoolOrder], OpenPool]) -> None:
-        super().__init__(cast(Any, None), GatewaySettings("", "", ""), cast(Any, orders))
+    def __init__(
+        self, node_config: Callable[[], NodeConfig], prepare: Callable[[PoolConfig], OpenPool]
+    ) -> None:
+        super().__init__(cast(Any, None), GatewaySettings("", "", ""), cast(Any, node_config))
         self._prepare_now = prepare
 
-    async def _prepare(self, order: PoolOrder) -> OpenPool:
+    async def _prepare(self, order: PoolConfig) -> OpenPool:
         await asyncio.sleep(1)
         return self._prepare_now(order)
 
@@ -156,7 +158,7 @@ class GatewayMachine(Machine):
     def start(self) -> None:
         self._host = VirtualHost(self.run.etcds[""], Holder(self.name + GATEWAY_SUFFIX, "gateway"), self.site)
         self.process, self.is_synced = self._host.process, False
-        self._spawn(self._coordinator(), self._gossip(), self._steward())
+        self._spawn(self._coordinator(), self._gossip(), self._pool_controller())
 
     def _host_in(self, pool: str) -> VirtualHost:
         (host := copy.copy(self._host)).server = self.run.etcds[pool]
@@ -164,9 +166,11 @@ class GatewayMachine(Machine):
 
     async def _coordinator(self) -> None:
         async with (switchboard := Switchboard(self._host)).listening():
-            await _Pools(self._orders, self._open).run(switchboard, lambda pool: OpenDesk(pool.rings))
+            await _Pools(self._node_config, self._open).run(
+                switchboard, lambda pool: OpenAuthorizer(pool.rings)
+            )
 
-    def _open(self, order: PoolOrder) -> OpenPool:
+    def _open(self, order: PoolConfig) -> OpenPool:
         model, host, timing = self.run.models[order.replica], self._host_in(order.id), Timing()
         config, planning = model.checkpoint.config, dataclasses.replace(model.planning, timing=timing)
         me = self._member(self.process.name, "gateway", model, is_unnamed=not order.names)
@@ -183,7 +187,7 @@ class GatewayMachine(Machine):
             self._heed(self.roster)
             await asyncio.sleep(POLL_S)
 
-    async def _steward(self) -> None:
+    async def _pool_controller(self) -> None:
         """With no turns, so gateways often take a step at once."""
         steps, now_s = Steps(), self._host.now_s
         while True:
@@ -220,7 +224,7 @@ class FrontMachine(Machine):
         last = None
         while True:
             self._poll()
-            if last != (last := self._orders()):
+            if last != (last := self._node_config()):
                 wanted = {each.spec: self.run.models[each.spec] for each in self.duties.pools}
                 self.specs = {
                     id: self.specs.get(id)

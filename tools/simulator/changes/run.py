@@ -150,8 +150,8 @@ class ChangeRun:
                 raise SimulationError(f"waited {PATIENCE_S:g} s in vain for {what}: {self.roster.catalog}")
             self.clock.run_until(lambda: False, self.clock.now_s + 1)
 
-    def say(self, news: str) -> None:
-        self._tell(f"{self.clock.now_s:8.3f} s  {news}")
+    def say(self, update: str) -> None:
+        self._tell(f"{self.clock.now_s:8.3f} s  {update}")
 
     def record(self, gateway: GatewayMachine, change: Catalog, what: str) -> None:
         before, gateway.roster = self.roster, gateway.roster.merge(Roster(catalog=change))

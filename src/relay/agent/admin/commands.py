@@ -1,4 +1,4 @@
-"""How a registrar begins and ends an operator's command. Every method raises ApiError.
+"""How a control server begins and ends an operator's command. Every method raises ApiError.
 
 A change is decided on what most gateways know, and ends with `confirm`. If its check is one that a merge
 could undo, such as "another model is left", it is decided and confirmed `exclusively`.

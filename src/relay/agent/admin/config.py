@@ -1,4 +1,4 @@
-"""`relay config`, as a registrar does it. A command changes all the settings that it names, or none."""
+"""`relay config`, as a control server does it. A command changes all the settings that it names, or none."""
 
 import asyncio
 from collections.abc import Mapping
@@ -27,7 +27,7 @@ from relay.system.disk import LOOK_EVERY_S
 
 TAKING_UP_S = (
     following.EVERY_S + 3 * LOOK_EVERY_S
-)  # For agents to write their orders, and nodes to read them.
+)  # For agents to write their node config, and nodes to read them.
 
 
 class Config:

@@ -1,4 +1,4 @@
-"""`relay drain`, as a registrar does it: asks a node through etcd to drain, and waits until it has."""
+"""`relay drain`, as a control server does it: asks a node through etcd to drain, and waits until it has."""
 
 import asyncio
 import time

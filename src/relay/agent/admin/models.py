@@ -1,6 +1,6 @@
-"""`relay model`, as a registrar does it: checks that a change can work, records it, and watches it.
+"""`relay model`, as a control server does it: checks that a change can work, records it, and watches it.
 
-Nothing here carries a change out. Once it is recorded, every gateway's `Steward` will.
+Nothing here carries a change out. Once it is recorded, every gateway's `PoolController` will.
 """
 
 import asyncio
@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from relay.agent.admin.commands import Commands, saving
-from relay.agent.pools.steward import Steward, planning_of
+from relay.agent.pools.pool_controller import PoolController, planning_of
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.specs.cluster_spec import with_options
 from relay.agent.specs.new_spec import check_options, spec_for
@@ -47,11 +47,11 @@ class _Change(NamedTuple):
 
 
 class Models:
-    def __init__(self, gossiper: Gossiper, steward: Steward, commands: Commands) -> None:
-        self._gossiper, self._steward, self._files, self._commands = (
+    def __init__(self, gossiper: Gossiper, pool_controller: PoolController, commands: Commands) -> None:
+        self._gossiper, self._pool_controller, self._files, self._commands = (
             gossiper,
-            steward,
-            steward.files,
+            pool_controller,
+            pool_controller.files,
             commands,
         )
 
@@ -239,10 +239,10 @@ class Models:
     async def _staffing(self, pool: Pool, replica: Replica) -> tuple[Staffing, Sight]:
         needs, began_s = await asyncio.to_thread(planning_of, replica), time.monotonic()
         while True:
-            sight = await self._steward.look()
+            sight = await self._pool_controller.look()
             sight = dataclasses.replace(sight, planning={**sight.planning, pool.spec: needs})
             found, now_s = staff(pool.id, pool, [], sight, Loss.SERVICE), time.monotonic()
-            are_moving = not sight.is_at_rest and now_s - self._steward.changed_s < LIMITS_S["absent"]
+            are_moving = not sight.is_at_rest and now_s - self._pool_controller.changed_s < LIMITS_S["absent"]
             may_improve = (are_moving or sight.catalog.retiring) and now_s - began_s < SETTLING_S
             is_hopeless = needs.stages > len(sight.workers)
             if is_hopeless or not may_improve or not (found.lack or found.loss is Loss.SERVICE):
@@ -284,7 +284,7 @@ class Models:
     async def _gateways_behind(self, catalog: Catalog, lineage: int) -> list[str]:
         behind = set[str]()
         for id in (id for id, pool in catalog.open.items() if pool.lineage == lineage):
-            for coordinator in (await self._steward.view(id)).gateways:
+            for coordinator in (await self._pool_controller.view(id)).gateways:
                 gives_none = coordinator.is_unnamed and not coordinator.is_partly_named
                 if coordinator.is_unnamed if id in catalog.current else not gives_none:
                     behind.add(coordinator.peer.name)
@@ -292,7 +292,7 @@ class Models:
 
     def _describe(self, id: str, *, is_settled: bool) -> PoolInfo:
         catalog, workers = self._catalog, self._gossiper.roster.workers
-        pool, step = catalog.pools[id], self._steward.step_of(id)
+        pool, step = catalog.pools[id], self._pool_controller.step_of(id)
         state = _state(catalog, id)
         detail = pool.failure or (step.what if step and state in ("starting", "retiring") else "")
         machines = sum(catalog.pool_of(machine) == id for machine in workers)

@@ -14,7 +14,7 @@ from aiohttp import web
 from relay.agent.join.handler import NotYetError
 from relay.agent.roster.gossip import Gossiper
 from relay.cluster.cell_gateways import gateways_of
-from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.client import ControlServers, NoAnswerError
 from relay.gateway.own_key import OwnKey
 from relay.gateway.status import Status
 from relay.transport.http_client import AsyncClient
@@ -23,8 +23,8 @@ TIMEOUT_S = 2.0
 
 
 class PoolStatus:
-    def __init__(self, own_url: str, gossiper: Gossiper, registrars: Registrars) -> None:
-        self._own_url, self._gossiper, self._registrars = own_url, gossiper, registrars
+    def __init__(self, own_url: str, gossiper: Gossiper, control_servers: ControlServers) -> None:
+        self._own_url, self._gossiper, self._control_servers = own_url, gossiper, control_servers
 
     def routes(self, check_caller: Callable[[web.Request], object]) -> list[web.RouteDef]:
         async def answer(request: web.Request) -> web.Response:
@@ -51,7 +51,9 @@ class PoolStatus:
         for address, theirs in self._gossiper.answering.items():
             if theirs.standing.name in holders:
                 with suppress(NoAnswerError):
-                    return await asyncio.to_thread(self._registrars.send, address, f"status?pool={pool}&here")
+                    return await asyncio.to_thread(
+                        self._control_servers.send, address, f"status?pool={pool}&here"
+                    )
         raise NotYetError("none of its gateways answers")
 
     async def _ask_own_front(self, pool: str) -> bytes:

@@ -1,4 +1,4 @@
-"""`relay remove`, as a registrar does it.
+"""`relay remove`, as a control server does it.
 
 A gateway that runs could be removing this one, so that takes the lock, unless it is forced. No other removal
 needs etcd, which may have lost its quorum with the very gateways that are to be removed.

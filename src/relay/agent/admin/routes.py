@@ -1,6 +1,6 @@
 """The routes under `/admin`, by which an operator reads and changes the cluster.
 
-They are on the registrar, for gateways' certificates. A command with --state-dir calls them there, and a
+They are on the control server, for gateways' certificates. A command with --state-dir calls them there, and a
 gateway forwards to them what an admin key sends it. A route that changes anything answers only once
 `Commands` has confirmed it. Every refusal is the API's own error object.
 """
@@ -25,7 +25,7 @@ from relay.agent.admin.draining import Drains
 from relay.agent.admin.models import Models
 from relay.agent.etcd.in_use import EtcdInUse
 from relay.agent.host.state_folder import StateFolder
-from relay.agent.pools.steward import Steward
+from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.accountant import Accountant, RecordsQuery, UsageQuery
 from relay.agent.usage.front_removal import FrontStopper
@@ -63,14 +63,14 @@ class AdminApi:
         gossiper: Gossiper,
         own_file: Path | None,
         etcd: EtcdInUse,
-        steward: Steward,
+        pool_controller: PoolController,
         accountant: Accountant,
         front_stopper: FrontStopper,
     ) -> None:
         self._accountant, self._commands = accountant, Commands(folder, gossiper, etcd)
         self._drains = Drains(self._commands, gossiper, etcd, folder.gateway)
-        self._models = Models(gossiper, steward, self._commands)
-        self._config = Config(gossiper, self._models, steward.files, self._commands)
+        self._models = Models(gossiper, pool_controller, self._commands)
+        self._config = Config(gossiper, self._models, pool_controller.files, self._commands)
         self._gossiper, self._own_file, self.front_stopper = gossiper, own_file, front_stopper
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 

@@ -1,4 +1,6 @@
-"""A registrar's connections to etcd: to its own member, another gateway's, or the operator's own etcd."""
+"""A control server's connections to etcd: to its own member, another gateway's, or the
+operator's own etcd.
+"""
 
 import asyncio
 import random

@@ -1,7 +1,7 @@
 """What a node may ask of etcd. No I/O.
 
-No node's certificate opens etcd itself. A registrar forwards a node's call only after `permit` has checked
-it. It forwards what was parsed, never the bytes that came, so etcd cannot read the call differently.
+No node's certificate opens etcd itself. A control server forwards a node's call only after `permit` has
+checked it. It forwards what was parsed, never the bytes that came, so etcd cannot read the call differently.
 
 A worker may read Relay's records, hold leases of its own, and write one key: its own, as a worker. A gateway
 may also write plans and the election. Nobody may touch etcd's members, users or history.

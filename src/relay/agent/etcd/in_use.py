@@ -1,7 +1,7 @@
 """The etcd that this gateway lets nodes into: the cluster's own, or the operator's. The roster says which.
 
 So the choice spreads as a removal does. A gateway that has heard of a later one lets nobody into the last.
-A gateway that has no member of the cluster's own reaches it through the registrar of one that has.
+A gateway that has no member of the cluster's own reaches it through the control server of one that has.
 """
 
 import asyncio
@@ -23,7 +23,7 @@ from relay.control.etcd.bodies import EtcdError
 from relay.system.disk import write_whole
 from relay.transport.tls import Credentials
 
-MEMBER_PATH = "/member"  # Of a registrar, for the calls that other gateways pass on.
+MEMBER_PATH = "/member"  # Of a control server, for the calls that other gateways pass on.
 MOST_CALLS = 24  # To it, at once. Past 64 connections of one node's, it closes the oldest.
 RENEWALS_APART_S = 0.1
 LEADERS_PATIENCE_S = 1.0  # It may just have died, and any member can renew a lease, at a higher cost.
@@ -112,7 +112,7 @@ class EtcdInUse:
                 prefix = prefix_of(self._pin) if choice.urls else b""
                 connection = EtcdConnection(choice.urls or [self._own_url], self._context(choice), prefix)
                 stack.push_async_callback(connection.close)
-                context = self._folder.gateway.registrar_context()
+                context = self._folder.gateway.control_server_context()
                 self._through_others = EtcdConnection([], context, most_calls=MOST_CALLS)
                 self._to_leader = EtcdConnection([], context)
                 stack.push_async_callback(self._to_leader.close)
@@ -135,7 +135,7 @@ class EtcdInUse:
 
     def _context(self, choice: EtcdChoice) -> ssl.SSLContext:
         if not choice.urls:
-            return self._folder.registrar.client_context()
+            return self._folder.control_server.client_context()
         if not choice.credentials:
             return ssl.create_default_context()
         for file, content in zip(self._folder.outside_etcd.files, choice.credentials, strict=True):

@@ -16,7 +16,7 @@ from relay.agent.host.child import Child
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.roster.etcd_seats import SEATS
 from relay.agent.roster.gossip import Gossiper
-from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.client import ControlServers, NoAnswerError
 from relay.cluster.joining.messages import EtcdRejoin, EtcdState
 from relay.cluster.roster import Roster
 from relay.control.etcd.bodies import EtcdError
@@ -53,13 +53,13 @@ class EtcdMember:
         self,
         folder: StateFolder,
         gossiper: Gossiper,
-        registrars: Registrars,
+        control_servers: ControlServers,
         connection: EtcdConnection,
         child: Child,
         url: str,
         listen_url: str,
     ) -> None:
-        self._folder, self._gossiper, self._registrars = folder, gossiper, registrars
+        self._folder, self._gossiper, self._control_servers = folder, gossiper, control_servers
         self._connection, self._child, self._url, self._listen_url = connection, child, url, listen_url
         self._name = gossiper.name
         self._peer_url = inner_url(gossiper.roster.gateways[self._name].peer_url)
@@ -79,14 +79,16 @@ class EtcdMember:
 
     @property
     def deputies(self) -> list[str]:
-        """Among more gateways than seats, and while ours is not open: the registrars whose members are."""
+        """Among more gateways than seats, and while ours is not open: the control servers whose
+        members are.
+        """
         if not self._rules.are_seats_scarce or self._gossiper.etcd.has_quorum:
             return []
         return [self._gossiper.roster.gateways[name].address for name in self._rules.with_quorum]
 
     @property
     def leader(self) -> str | None:
-        """Among more gateways than seats, the registrar whose member leads."""
+        """Among more gateways than seats, the control server whose member leads."""
         gossiper, gateways = self._gossiper, self._gossiper.roster.gateways
         if not self._rules.are_seats_scarce:
             return None
@@ -161,7 +163,7 @@ class EtcdMember:
         )
         place_for_etcd(self._folder)  # With none, leave etcd's one place for a learner to another gateway.
         try:
-            peers = await asyncio.to_thread(self._registrars.ask, address, "readmit", list[str], request)
+            peers = await asyncio.to_thread(self._control_servers.ask, address, "readmit", list[str], request)
         except NoAnswerError:
             return None
         self._empty_disk()
@@ -169,7 +171,7 @@ class EtcdMember:
 
     def _command(self, peers: list[str], state: State) -> list[str]:
         return member_command(
-            *(self._name, self._disk, self._url, self._peer_url, peers, state, self._folder.registrar),
+            *(self._name, self._disk, self._url, self._peer_url, peers, state, self._folder.control_server),
             listen_peer_urls=self._listen_url,
             initial_cluster_token=self._token,
             # The check refuses a new member while any other is down, which is when one is wanted most.

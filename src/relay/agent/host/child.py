@@ -16,7 +16,7 @@ from typing import Any
 
 import psutil
 
-from relay.control.orders import STAY
+from relay.control.node_config import STAY
 from relay.placement.timing import HeartbeatTimer
 from relay.system.logs import PULSE, WATCHED, LogFile
 from relay.system.processes import Process, ProcessGroup, describe_exit

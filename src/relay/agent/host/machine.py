@@ -25,7 +25,7 @@ class HttpApi:
 
 
 class GatewayPorts(NamedTuple):
-    registrar: int
+    control_server: int
     etcd_peer: int
     coordinator: int
 
@@ -70,7 +70,7 @@ class Machine:
         own = flags(
             name=self.identity.name + GATEWAY_SUFFIX,
             tls_dir=self.folder.gateway.directory,
-            agent=self.listeners.from_here(ports.registrar),
+            agent=self.listeners.from_here(ports.control_server),
             accounts_dir=self.folder.accounts,
             listen=join_address(self.listeners.bind, ports.coordinator),
             port=api.port,
@@ -97,7 +97,7 @@ class Machine:
 
     @property
     def _common(self) -> list[str]:
-        return flags(site=self.identity.site, orders=self.folder.orders.path)
+        return flags(site=self.identity.site, node_config=self.folder.node_config.path)
 
     def _serving(self, replica: Replica) -> list[str]:
         return [*flags(replica=self.folder.record_of(replica.spec.id)), *arguments(replica.serving)]

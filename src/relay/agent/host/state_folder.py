@@ -12,7 +12,7 @@ from relay.cluster.checked_files import read_checked, with_checksum
 from relay.cluster.joining.replica import Replica
 from relay.cluster.keys.keyring import SHARD_GLOB, Keyring, Shard
 from relay.cluster.roster import Roster, site_of
-from relay.control.orders import OrdersFile
+from relay.control.node_config import NodeConfigFile
 from relay.errors import UserError
 from relay.migrations.names import FORMER_FILES
 from relay.system.disk import FETCHED, last_claimed_s, state_home, write_whole
@@ -38,7 +38,7 @@ class StateFolder:
         self.path, self.overflow = path, Overflow(path)
         self.worker = Credentials(path / "tls" / "worker")  # The machine's own, even if it is a front.
         self.specs = path / "specs"  # A record of each that this machine holds.
-        self.orders = OrdersFile(path / "orders.json")
+        self.node_config = NodeConfigFile(path / "orders.json")
         self.files = path / FETCHED
         self.kv_cache = path / "kv-cache"
         self.logs = path / "logs"
@@ -47,10 +47,10 @@ class StateFolder:
         # The rest is on gateways' machines only.
         self.gateway = Credentials(path / "tls" / "gateway")
         self.front = Credentials(path / "tls" / "front")
-        self.registrar = Credentials(path / "tls" / "registrar")  # Its member of etcd uses these too.
+        self.control_server = Credentials(path / "tls" / "registrar")  # Its member of etcd uses these too.
         self.secrets = path / "secrets"  # Every gateway has the same.
         self.node_authority = self.secrets / "nodes"
-        self.registrar_authority = self.secrets / "registrars"  # Signs nothing that a worker holds.
+        self.control_server_authority = self.secrets / "registrars"  # Signs nothing that a worker holds.
         self.outside_etcd = Credentials(self.secrets / "etcd")
         self.etcd = path / "etcd"
         self.serve_command = path / "serve-command.json"  # What `relay serve` was last given here.
@@ -68,7 +68,7 @@ class StateFolder:
     def save_identity(self, identity: Identity) -> None:
         write_whole(self.path / "identity.json", msgspec.json.encode(identity))
 
-    def registrars(self, roster: Roster) -> list[str]:
+    def control_servers(self, roster: Roster) -> list[str]:
         """Where a command on this gateway's machine reaches each gateway of the roster, its own first."""
         own = identity.name if (identity := self.identity) else None
         others = (each.address for name, each in roster.reachable_gateways.items() if name != own)

@@ -29,7 +29,7 @@ class StatusPrinter:
         finally:
             self._is_aside = False
 
-    def on_news(self, problem: str | None) -> None:
+    def on_update(self, problem: str | None) -> None:
         problem = problem or self._front_problem
         if problem is None and self.problem is not None:
             self._terminal.say(self._when_serving)

@@ -14,7 +14,7 @@ from relay.agent.etcd.tunnel import inner_host
 from relay.agent.host.network import own_site
 from relay.agent.host.state_folder import Identity, StateFolder
 from relay.agent.join.handler import certificate_life, name_for
-from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.client import ControlServers, NoAnswerError
 from relay.cluster.joining.messages import JoinRequest, JoinResponse
 from relay.cluster.joining.token import Token, pin_of
 from relay.cluster.protocols import SPOKEN
@@ -35,11 +35,14 @@ Result = TypeVar("Result")
 
 def found_cluster(folder: StateFolder, site: str) -> Identity:
     """The first machine admits itself."""
-    nodes, registrars = Authority.at(folder.node_authority), Authority.at(folder.registrar_authority)
+    nodes, control_servers = (
+        Authority.at(folder.node_authority),
+        Authority.at(folder.control_server_authority),
+    )
     key = _own_key(folder)
     digest = certificates.key_digest(key.public_key())
     name = folder.roster.name_of(digest) or name_for(site, digest, nodes.secret)
-    identity = Identity(name, pin_of(registrars.pem), is_gateway=True)
+    identity = Identity(name, pin_of(control_servers.pem), is_gateway=True)
     certificates.write_key(folder.worker.key, key)
     folder.save_roster(folder.roster.merge(Roster(machines={name: digest})))
     folder.save_identity(identity)
@@ -52,7 +55,7 @@ def recover_gateway(folder: StateFolder) -> Identity | None:
         return None
     name = roster.name_of(certificates.key_digest(_own_key(folder).public_key()))
     has_authorities = all(
-        any(each.glob("*.pem")) for each in (folder.node_authority, folder.registrar_authority)
+        any(each.glob("*.pem")) for each in (folder.node_authority, folder.control_server_authority)
     )
     return found_cluster(folder, "") if name in roster.gateways and has_authorities else None
 
@@ -66,13 +69,13 @@ def enrol(
     join_request = JoinRequest(
         certificates.signing_request(key), str(token), role, site, own_site(), address, SPOKEN
     )
-    with closing(Registrars(trusting(authority), TIMEOUT_S)) as registrars:
+    with closing(ControlServers(trusting(authority), TIMEOUT_S)) as control_servers:
         addresses = [reached, *token.addresses]
         response = _retrying(
-            lambda: registrars.ask_any(addresses, "enrol", JoinResponse, join_request), terminal
+            lambda: control_servers.ask_any(addresses, "enrol", JoinResponse, join_request), terminal
         )
     certificates.write_key(folder.worker.key, key)
-    write_whole(folder.worker.registrar_authority, authority)
+    write_whole(folder.worker.control_server_authority, authority)
     write_whole(folder.worker.authority, response.authority)
     write_whole(folder.worker.certificate, response.certificate)
     note_gateways(folder.worker, response.gateways)
@@ -89,16 +92,18 @@ def renew(credentials: Credentials) -> None:
     """Renew the certificate by proving that we hold its key, so this works even after it has expired."""
     request = certificates.signing_request(certificates.read_key(credentials.key))
     join_request = JoinRequest(request, protocols=SPOKEN, certificate=_bytes_in(credentials.certificate))
-    with closing(Registrars(trusting(credentials.registrar_authority.read_bytes()))) as registrars:
-        response = registrars.ask_any(credentials.gateways(), "enrol", JoinResponse, join_request)
+    with closing(
+        ControlServers(trusting(credentials.control_server_authority.read_bytes()))
+    ) as control_servers:
+        response = control_servers.ask_any(credentials.gateways(), "enrol", JoinResponse, join_request)
     write_whole(credentials.authority, response.authority)
     write_whole(credentials.certificate, response.certificate)
 
 
 def restore_authority(credentials: Credentials, pin: bytes) -> None:
-    """Fetch the registrars' certificate again, if ours is lost or damaged. Raises NoAnswerError."""
-    if pin_of(_bytes_in(credentials.registrar_authority)) != pin:
-        write_whole(credentials.registrar_authority, _find_cluster(credentials.gateways(), pin)[0])
+    """Fetch the control servers' certificate again, if ours is lost or damaged. Raises NoAnswerError."""
+    if pin_of(_bytes_in(credentials.control_server_authority)) != pin:
+        write_whole(credentials.control_server_authority, _find_cluster(credentials.gateways(), pin)[0])
 
 
 def _bytes_in(path: Path) -> bytes:
@@ -107,19 +112,23 @@ def _bytes_in(path: Path) -> bytes:
 
 def renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
     """A gateway's machine holds the certificate authorities, so it signs its own certificates."""
-    nodes, registrars = Authority.load(folder.node_authority), Authority.load(folder.registrar_authority)
+    nodes, control_servers = (
+        Authority.load(folder.node_authority),
+        Authority.load(folder.control_server_authority),
+    )
     life = certificate_life()
-    for credentials in (folder.registrar, folder.gateway, folder.front):  # Nobody knows these by their keys.
+    # Nobody knows these by their keys.
+    for credentials in (folder.control_server, folder.gateway, folder.front):
         try:
             certificates.read_key(credentials.key)
         except CredentialsError:
             certificates.write_key(credentials.key, certificates.new_key())
-    registrars.issue(folder.registrar, name, "gateway", life, [inner_host(host)])
+    control_servers.issue(folder.control_server, name, "gateway", life, [inner_host(host)])
     nodes.issue(folder.gateway, name + GATEWAY_SUFFIX, "gateway", life)
     nodes.issue(folder.front, name + FRONT_SUFFIX, "front", life)
     nodes.issue(folder.worker, name, "worker", life)
     for credentials in (folder.gateway, folder.worker):
-        write_whole(credentials.registrar_authority, registrars.pem)
+        write_whole(credentials.control_server_authority, control_servers.pem)
 
 
 def note_gateways(credentials: Credentials, addresses: Sequence[str]) -> None:
@@ -136,10 +145,10 @@ def _find_cluster(addresses: Sequence[str], pin: bytes) -> tuple[bytes, str]:
     unverified = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     unverified.check_hostname, unverified.verify_mode = False, ssl.CERT_NONE
     failures, strangers = [], []
-    with closing(Registrars(unverified)) as registrars:
+    with closing(ControlServers(unverified)) as control_servers:
         for address in addresses:
             try:
-                authority = registrars.send(address, "authority")
+                authority = control_servers.send(address, "authority")
             except NoAnswerError as error:
                 failures.append(str(error))
                 continue

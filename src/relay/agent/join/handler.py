@@ -1,4 +1,4 @@
-"""The registrar's side of joining: checks a machine's token, names it, and signs its certificate."""
+"""The control server's side of joining: checks a machine's token, names it, and signs its certificate."""
 
 import asyncio
 import hmac
@@ -142,12 +142,12 @@ class JoinHandler:
         entry = (
             Roster(fronts={name: digest})
             if role == "front"
-            else Roster({name: digest}, catalog=self._posting(name))
+            else Roster({name: digest}, catalog=self._assignment(name))
         )
         self._gossiper.record(entry)
         return name
 
-    def _posting(self, name: str) -> Catalog:
+    def _assignment(self, name: str) -> Catalog:
         catalog, now_s = (roster := self._gossiper.roster).catalog, time.monotonic()
         newcomers = {each: at_s for each, at_s in self._admitted_s.items() if now_s - at_s < NEWCOMER_S}
         self._admitted_s = newcomers | {name: now_s}

@@ -1,7 +1,7 @@
-"""Polls a gateway for news of the cluster, and writes it into files that this machine's nodes watch.
+"""Polls a gateway for updates of the cluster, and writes it into files that this machine's nodes watch.
 
-The news is where the gateways are, who has been removed, and whether there is a new cluster spec or drafter.
-Certificates are renewed here too. While no gateway answers, the nodes go on as they were.
+The updates is where the gateways are, who has been removed, and whether there is a new cluster spec or
+drafter. Certificates are renewed here too. While no gateway answers, the nodes go on as they were.
 """
 
 import asyncio
@@ -17,8 +17,8 @@ from relay.agent.join.handler import certificate_life
 from relay.agent.pools.following import Follower
 from relay.agent.roster.witness import Witness
 from relay.agent.usage.pausing import Pause
-from relay.cluster.joining.client import NewsSource, NoAnswerError
-from relay.cluster.joining.messages import NEWS_HELD_S, News
+from relay.cluster.joining.client import NoAnswerError, UpdateSource
+from relay.cluster.joining.messages import POLL_HELD_S, ClusterUpdate
 from relay.cluster.protocols import EDITION
 from relay.transport.certificates import is_due
 
@@ -32,7 +32,7 @@ OTHER_EDITION = (
 )
 
 
-class NewsPoller:
+class UpdatePoller:
     def __init__(
         self,
         machine: Machine,
@@ -50,7 +50,10 @@ class NewsPoller:
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""
-        async with aclosing(NewsSource(self._credentials, TIMEOUT_S)) as source, asyncio.TaskGroup() as group:
+        async with (
+            aclosing(UpdateSource(self._credentials, TIMEOUT_S)) as source,
+            asyncio.TaskGroup() as group,
+        ):
             group.create_task(self._keep_renewed())
             while True:
                 began_s = time.monotonic()
@@ -58,18 +61,18 @@ class NewsPoller:
                     as_of_s = max(0, time.time() - self._lag_s())
                     self._take(*await self._ask(source), as_of_s)
                 except NoAnswerError as error:
-                    self._printer.on_news(f"no gateway answers this machine ({error})")
+                    self._printer.on_update(f"no gateway answers this machine ({error})")
                     if self._witness:
-                        self._witness.on_no_news()
-                # In a large cluster that machines are joining, there is always news.
-                pause_s = min(self._witness.pause_s(), NEWS_HELD_S) if self._witness else EVERY_S
+                        self._witness.on_no_update()
+                # In a large cluster that machines are joining, there is always updates.
+                pause_s = min(self._witness.pause_s(), POLL_HELD_S) if self._witness else EVERY_S
                 await asyncio.sleep(began_s + pause_s - time.monotonic())
 
-    async def _ask(self, source: NewsSource) -> tuple[str, News]:
+    async def _ask(self, source: UpdateSource) -> tuple[str, ClusterUpdate]:
         """A machine with a front is not held, since what it prints depends on that front too."""
-        addresses, hold_s = self._credentials.gateways(), 0 if self._machine.api else NEWS_HELD_S
+        addresses, hold_s = self._credentials.gateways(), 0 if self._machine.api else POLL_HELD_S
         told = {"has_stopped": str(self._pause.has_stopped)} if self._machine.identity.is_front else {}
-        # A gateway's own registrar comes first, and knows best whether that gateway serves.
+        # A gateway's own control server comes first, and knows best whether that gateway serves.
         return await source.next(addresses[:1] if self._is_gateway else addresses, hold_s, **told)
 
     async def _keep_renewed(self) -> None:
@@ -77,7 +80,7 @@ class NewsPoller:
             with suppress(NoAnswerError, OSError):  # The certificate is good for a long while yet.
                 await asyncio.to_thread(self._renew_if_due)
             share_s = LEAST_SHARE_BETWEEN_RENEWALS * certificate_life().total_seconds()
-            await asyncio.sleep(min(max(share_s, EVERY_S), NEWS_HELD_S))
+            await asyncio.sleep(min(max(share_s, EVERY_S), POLL_HELD_S))
 
     def _renew_if_due(self) -> None:
         machine = self._machine
@@ -88,14 +91,14 @@ class NewsPoller:
                 enrolment.renew(self._credentials)
                 self._renewed_s = time.monotonic()
 
-    def _take(self, source: str, news: News, as_of_s: float) -> None:
+    def _take(self, source: str, update: ClusterUpdate, as_of_s: float) -> None:
         if self._witness:
-            self._witness.on_news(source, news)
-        self._printer.on_news(news.problem if news.edition == EDITION else OTHER_EDITION)
-        self._follower.on_news(news, as_of_s)
-        if news.must_pause:
+            self._witness.on_update(source, update)
+        self._printer.on_update(update.problem if update.edition == EDITION else OTHER_EDITION)
+        self._follower.on_update(update, as_of_s)
+        if update.must_pause:
             self._pause.ask()
         for credentials in self._machine.nodes_credentials:
-            credentials.removed.add(news.removed)  # So a gateway that is behind cannot let a node back in.
+            credentials.removed.add(update.removed)  # So a gateway that is behind cannot let a node back in.
         if not self._is_gateway:
-            enrolment.note_gateways(self._credentials, news.gateways)
+            enrolment.note_gateways(self._credentials, update.gateways)

@@ -1,4 +1,4 @@
-"""Keeps a machine's worker in the pool that it is posted to. To move, it drains and starts again."""
+"""Keeps a machine's worker in the pool that it is assigned to. To move, it drains and starts again."""
 
 import asyncio
 import time
@@ -15,7 +15,7 @@ DRAIN_LIMIT_S = 600.0
 HURRIED_DRAIN_S = 5.0  # If its streams can go on in its next pool, for which new requests are waiting.
 
 
-class PostedWorker:
+class AssignedWorker:
     def __init__(
         self,
         machine: Machine,
@@ -30,9 +30,9 @@ class PostedWorker:
 
     async def run(self, leaving: asyncio.Event) -> None:
         while not leaving.is_set():
-            if posting := self._follower.posting:
+            if assignment := self._follower.assignment:
                 self._child.is_wanted = True
-                await self._serve_in(*posting, leaving)
+                await self._serve_in(*assignment, leaving)
             else:
                 await asyncio.sleep(EVERY_S)
 
@@ -64,7 +64,7 @@ class PostedWorker:
 
     def _belongs_in(self, pool: str, replica: Replica) -> bool:
         """Until the next pool's files are here, it does."""
-        wanted, files = self._follower.posting or (pool, replica)
+        wanted, files = self._follower.assignment or (pool, replica)
         return (wanted, files.paths) == (pool, replica.paths)
 
     def _on_event(self, event: Event) -> None:

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Set
 from contextlib import suppress
 
-from relay.agent.pools.steward import Steward
+from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
 from relay.cluster.catalog import Catalog
 from relay.cluster.cells import Shape
@@ -25,8 +25,10 @@ ABSENT_S = 10.0  # A gateway that is away for less, as for a restart, keeps its 
 
 
 class CellKeeper:
-    def __init__(self, gossiper: Gossiper, steward: Steward, tell: Callable[[str], None]) -> None:
-        self._gossiper, self._steward, self._tell = gossiper, steward, tell
+    def __init__(
+        self, gossiper: Gossiper, pool_controller: PoolController, tell: Callable[[str], None]
+    ) -> None:
+        self._gossiper, self._pool_controller, self._tell = gossiper, pool_controller, tell
         self._silence, self._draining = Stopwatch[str](), Stopwatch[str]()
         self._looked_s = -math.inf  # For drains.
 
@@ -35,10 +37,10 @@ class CellKeeper:
         while True:
             await asyncio.sleep(EVERY_S)
             self._silence.observe(self._gossiper.silent, time.monotonic())
-            if self._gossiper.is_level and self._steward.rank == 0:
+            if self._gossiper.is_level and self._pool_controller.rank == 0:
                 with suppress(EtcdError):
                     for id, pool in self._gossiper.roster.catalog.current.items():
-                        if id == pool.id and (replica := self._steward.files.replicas.get(pool.spec)):
+                        if id == pool.id and (replica := self._pool_controller.files.replicas.get(pool.spec)):
                             await self._keep(id, replica)
 
     async def _keep(self, pool: str, replica: Replica) -> None:
@@ -48,7 +50,7 @@ class CellKeeper:
         due = staffing_with_gateways(roster, pool, live, drained)
         if due == Catalog() and not may_regroup(roster, pool, shape):
             return
-        views = dict(zip(cells, await asyncio.gather(*map(self._steward.view, cells)), strict=True))
+        views = dict(zip(cells, await asyncio.gather(*map(self._pool_controller.view, cells)), strict=True))
         catalog = (roster := self._gossiper.roster).catalog
         if pool not in catalog.current or catalog.cells_of(pool) != cells:
             return
@@ -65,7 +67,7 @@ class CellKeeper:
     async def _drained_gateways(self, roster: Roster) -> set[str]:
         """Those that were draining at the last two looks. One that is only restarting seldom is."""
         if time.monotonic() >= self._looked_s + DRAINS_EVERY_S:
-            views = await asyncio.gather(*map(self._steward.view, roster.catalog.current))
+            views = await asyncio.gather(*map(self._pool_controller.view, roster.catalog.current))
             self._looked_s = time.monotonic()
             self._draining.observe(draining_gateways(views), self._looked_s)
         return set(self._draining.past(ABSENT_S))

@@ -1,7 +1,7 @@
-"""Keeps this machine's files those of its pools, and gives its coordinator and its front their orders.
+"""Keeps this machine's files those of its pools, and gives its coordinator and its front their node config.
 
 A fetch may take hours, so it holds up nothing else, and is given up as soon as its spec is no longer wanted.
-A pool is in the orders only once its files are here.
+A pool is in the node config only once its files are here.
 """
 
 import asyncio
@@ -13,10 +13,10 @@ from relay.agent.host.state_folder import StateFolder
 from relay.agent.host.status_printer import StatusPrinter
 from relay.agent.specs.model_files import ModelFiles
 from relay.cluster.catalog import give_same_tokens
-from relay.cluster.joining.client import NoAnswerError, RefusedError, Registrars
-from relay.cluster.joining.messages import ClusterSpec, Duties, News, PoolDuty
+from relay.cluster.joining.client import ControlServers, NoAnswerError, RefusedError
+from relay.cluster.joining.messages import ClusterSpec, ClusterUpdate, Duties, PoolDuty
 from relay.cluster.joining.replica import Replica
-from relay.control.orders import Orders, PoolOrder
+from relay.control.node_config import NodeConfig, PoolConfig
 from relay.errors import UserError
 from relay.system.terminal import Terminal
 
@@ -24,7 +24,8 @@ EVERY_S, LINKS_EVERY_S = 0.25, 1.0
 RETRY_S = 5.0  # After something could not be done.
 # A gateway that is behind may be answering for a moment. After this long, its older duties are the cluster's.
 PATIENCE_S = 10.0
-MISSED_AFTER_S = 3.0  # With no news for so long, a command may have ended without waiting for this machine.
+# With no updates for so long, a command may have ended without waiting for this machine.
+MISSED_AFTER_S = 3.0
 
 
 class Follower:
@@ -34,16 +35,16 @@ class Follower:
         self._folder, self._files, self._terminal, self._printer = folder, model_files, terminal, printer
         self.own_coordinator: str | None = None  # Where this machine's front finds it.
         self.workers_spec = ""  # That of the worker which is running, and may be leaving.
-        self.orders, self.has_ordered = Orders(), asyncio.Event()
+        self.node_config, self.has_ordered = NodeConfig(), asyncio.Event()
         self._duties = Duties()
-        self._behind_since_s = math.inf  # Since when all news has been older than our duties.
+        self._behind_since_s = math.inf  # Since when all updates has been older than our duties.
         self._as_of_s, self._was_away = 0.0, False
         self._doubted: set[str] = set()
         self._failed: set[str] = set()
         self._tidied: object = None  # What was wanted, and what awaited, when the rest was last deleted.
 
     @property
-    def posting(self) -> tuple[str, Replica] | None:
+    def assignment(self) -> tuple[str, Replica] | None:
         """The pool that the worker should be in, once its files are here."""
         own = next((each for each in self._duties.pools if each.id == self._duties.own_pool), None)
         replica = self._files.replicas.get(own.spec) if own else None
@@ -61,12 +62,12 @@ class Follower:
             id in self._duties.sources or self._folder.record_of(id).exists() for id in lacking - self._failed
         )
 
-    def on_news(self, news: News, as_of_s: float) -> None:
-        """`as_of_s` is a time at which the cluster had confirmed nothing that this news lacks."""
+    def on_update(self, update: ClusterUpdate, as_of_s: float) -> None:
+        """`as_of_s` is a time at which the cluster had confirmed nothing that this updates lacks."""
         now_s = time.monotonic()
         self._behind_since_s = min(self._behind_since_s, now_s)
-        if not news.duties.is_older_than(self._duties) or now_s - self._behind_since_s >= PATIENCE_S:
-            self._duties, self._behind_since_s = news.duties, math.inf
+        if not update.duties.is_older_than(self._duties) or now_s - self._behind_since_s >= PATIENCE_S:
+            self._duties, self._behind_since_s = update.duties, math.inf
             self._was_away |= as_of_s - self._as_of_s > MISSED_AFTER_S
             self._as_of_s = as_of_s
 
@@ -81,7 +82,7 @@ class Follower:
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""
         keepers: dict[str, asyncio.Task[None]] = {}
-        with closing(Registrars(self._folder.worker)) as registrars:
+        with closing(ControlServers(self._folder.worker)) as control_servers:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._keep_links())
                 while True:
@@ -90,9 +91,9 @@ class Follower:
                         keepers.pop(id).cancel()
                         self._failed.discard(id)
                     for id in wanted - keepers.keys():
-                        keepers[id] = group.create_task(self._keep(id, registrars))
+                        keepers[id] = group.create_task(self._keep(id, control_servers))
                     with suppress(OSError):
-                        self._give_orders()
+                        self._give_node_config()
                         self._delete_unwanted(wanted)
                         await self._files.look_for_new_drafters()
                     await asyncio.sleep(EVERY_S)
@@ -103,11 +104,11 @@ class Follower:
                 await asyncio.to_thread(self._files.look_after_links)
             await asyncio.sleep(LINKS_EVERY_S)
 
-    async def _keep(self, id: str, registrars: Registrars) -> None:
+    async def _keep(self, id: str, control_servers: ControlServers) -> None:
         while True:
             try:
                 with suppress(NoAnswerError):
-                    if spec := await self._spec_to_adopt(id, registrars):
+                    if spec := await self._spec_to_adopt(id, control_servers):
                         await self._adopt(spec)
             except RefusedError:
                 raise
@@ -118,12 +119,12 @@ class Follower:
                 await asyncio.sleep(RETRY_S)
             await asyncio.sleep(EVERY_S)
 
-    async def _spec_to_adopt(self, id: str, registrars: Registrars) -> ClusterSpec | None:
+    async def _spec_to_adopt(self, id: str, control_servers: ControlServers) -> ClusterSpec | None:
         """A later revision of a spec has another drafter."""
         held, source = self._files.replicas.get(id), self._duties.sources.get(id)
         last = held or self._folder.replica_of(id)
         if source and (last is None or last.spec.stamp < source.stamp):
-            return await asyncio.to_thread(registrars.ask, source.address, f"spec?id={id}", ClusterSpec)
+            return await asyncio.to_thread(control_servers.ask, source.address, f"spec?id={id}", ClusterSpec)
         return last.spec if last and (held is None or id in self._doubted) else None
 
     async def _adopt(self, spec: ClusterSpec) -> None:
@@ -158,22 +159,22 @@ class Follower:
         if is_sure and wanted and state != self._tidied and self._files.keep_only(kept):
             self._tidied = state
 
-    def _give_orders(self) -> None:
+    def _give_node_config(self) -> None:
         held = [each for each in self._duties.pools if self._spec_for(each)]
         # Until the files of a pool that has taken over a name are here, the last pool keeps that name, and
         # the command waits for us. If it may not have, or they cannot be had, the name has no pool meanwhile.
         coming = (each for each in self._duties.pools if each not in held and each.spec not in self._failed)
         awaited = {name for each in coming for name in each.names}
-        last, self._was_away = () if self._was_away else self.orders.pools, False
+        last, self._was_away = () if self._was_away else self.node_config.pools, False
         kept_names = {each.id: each.names for each in last if awaited.intersection(each.names)}
         pools = tuple(self._order(each, each.names or kept_names.get(each.id, ())) for each in held)
         if pools:
             names = dict.fromkeys(name for each in self._duties.pools for name in each.names)
             fetched = self._duties.next_spec if self._duties.next_spec in self._files.replicas else ""
-            self.orders = Orders(self._duties.settings, pools, tuple(names), fetched)
-            self._folder.orders.write(self.orders)
+            self.node_config = NodeConfig(self._duties.settings, pools, tuple(names), fetched)
+            self._folder.node_config.write(self.node_config)
             self.has_ordered.set()
-            self._folder.orders.date(self._as_of_s)
+            self._folder.node_config.date(self._as_of_s)
 
     def _spec_for(self, duty: PoolDuty) -> str | None:
         """Its own, once that is here. A front with no room for it can use any that gives the same tokens."""
@@ -186,9 +187,9 @@ class Follower:
             else None
         )
 
-    def _order(self, duty: PoolDuty, names: tuple[str, ...]) -> PoolOrder:
+    def _order(self, duty: PoolDuty, names: tuple[str, ...]) -> PoolConfig:
         own_coordinator = [self.own_coordinator] if self.own_coordinator and duty.is_held else []
-        return PoolOrder(
+        return PoolConfig(
             duty.id,
             str(self._folder.record_of(self._spec_for(duty) or duty.spec)),
             names,

@@ -20,7 +20,7 @@ from relay.agent.roster.etcd_seats import SEATS
 from relay.agent.roster.key_store import KeyStore
 from relay.agent.specs.model_files import ModelFiles
 from relay.cluster.catching_up import CatchUp, Standing
-from relay.cluster.joining.client import OTHER_VERSION, NoAnswerError, OtherVersionError, Registrars
+from relay.cluster.joining.client import OTHER_VERSION, ControlServers, NoAnswerError, OtherVersionError
 from relay.cluster.joining.messages import EtcdState, Gossip
 from relay.cluster.keys.keyring import MAX_ROUND_TRIPS, Keyring
 from relay.cluster.roster import Roster
@@ -47,7 +47,7 @@ class Gossiper:
         folder: StateFolder,
         name: str,
         catching_up: CatchUp,
-        registrars: Registrars,
+        control_servers: ControlServers,
         model_files: ModelFiles,
         on_change: Callable[[Roster, Roster], None],
     ) -> None:
@@ -62,7 +62,7 @@ class Gossiper:
         self._leads = set(folder.worker.gateways()) - {each.address for each in self.roster.gateways.values()}
         self._turns = itertools.count()
         self._model_files = model_files
-        self._folder, self._registrars, self._on_change = folder, registrars, on_change
+        self._folder, self._control_servers, self._on_change = folder, control_servers, on_change
         self._heard: dict[str, Heard] = {}  # By address.
         self._synced: dict[str, tuple[float, Standing]] = {}  # Likewise. We have all that it had by then.
         self._of_other_versions: set[str] = set()  # The addresses whose last reply said so.
@@ -308,9 +308,9 @@ class Gossiper:
         return AMONG_MANY_S if self._must_hear_all or theirs.etcd.has_quorum else gateways * EVERY_S / 2
 
     async def _ask(self, address: str, ours: Gossip) -> Gossip:
-        """Raises as `Registrars` does."""
+        """Raises as `ControlServers` does."""
         try:
-            theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
+            theirs = await asyncio.to_thread(self._control_servers.ask, address, "gossip", Gossip, ours)
         except OtherVersionError:
             self._of_other_versions.add(address)
             raise

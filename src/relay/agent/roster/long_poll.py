@@ -1,4 +1,4 @@
-"""Holds each machine's call for news until there is some, so that an idle machine seldom calls."""
+"""Holds each machine's call for updates until there is some, so that an idle machine seldom calls."""
 
 import asyncio
 import hashlib
@@ -7,14 +7,14 @@ from contextlib import suppress
 
 import msgspec
 
-from relay.cluster.joining.messages import NEWS_HELD_S, News
+from relay.cluster.joining.messages import POLL_HELD_S, ClusterUpdate
 
 LOOK_S = 0.2
 
 
-class NewsDesk:
+class LongPolls:
     def __init__(self, sources: Callable[[], object]) -> None:
-        """`sources` gives what any machine's news is made from, so that one look serves all who wait."""
+        """`sources` gives what any machine's updates is made from, so that one look serves all who wait."""
         self._sources, self._changed = sources, asyncio.Event()
 
     async def watch(self) -> None:
@@ -26,17 +26,19 @@ class NewsDesk:
                 self._changed = asyncio.Event()
             await asyncio.sleep(LOOK_S)
 
-    async def answer(self, news: Callable[[], News], last_tag: str, hold_s: float) -> tuple[bytes, str]:
-        """The news and its tag, once that is not `last_tag` or the time is up."""
-        body, tag = _tagged(news())
+    async def answer(
+        self, update: Callable[[], ClusterUpdate], last_tag: str, hold_s: float
+    ) -> tuple[bytes, str]:
+        """The updates and its tag, once that is not `last_tag` or the time is up."""
+        body, tag = _tagged(update())
         with suppress(TimeoutError):
-            async with asyncio.timeout(hold_s if hold_s < NEWS_HELD_S else NEWS_HELD_S):
+            async with asyncio.timeout(hold_s if hold_s < POLL_HELD_S else POLL_HELD_S):
                 while tag == last_tag:
                     await self._changed.wait()
-                    body, tag = _tagged(news())
+                    body, tag = _tagged(update())
         return body, tag
 
 
-def _tagged(news: News) -> tuple[bytes, str]:
-    body = msgspec.json.encode(news)
+def _tagged(update: ClusterUpdate) -> tuple[bytes, str]:
+    body = msgspec.json.encode(update)
     return body, f'"{hashlib.sha256(body).hexdigest()[:32]}"'

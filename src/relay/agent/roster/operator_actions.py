@@ -9,7 +9,7 @@ from functools import partial, reduce
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.roster import gossip
 from relay.cluster.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED
-from relay.cluster.joining.client import TIMEOUT_S, NoAnswerError, OtherVersionError, Registrars
+from relay.cluster.joining.client import TIMEOUT_S, ControlServers, NoAnswerError, OtherVersionError
 from relay.cluster.joining.messages import Gossip
 from relay.cluster.joining.token import Token, make_token, pin_of
 from relay.cluster.keys.keyring import SHARDS_A_MESSAGE, Keyring, Offer
@@ -32,14 +32,14 @@ def new_token(
     names = sorted(gateways, key=lambda name: name != _own_name(folder))
     addresses = {name: gateways[name].address for name in names}
     authority, secret = (
-        Authority.load(folder.registrar_authority).pem,
+        Authority.load(folder.control_server_authority).pem,
         Authority.load(folder.node_authority).secret,
     )
     return make_token(addresses, via, authority, secret, time.time() + 3600 * hours, role)
 
 
 def revoke(folder: StateFolder, token: Token) -> None:
-    if token.pin != pin_of(Authority.load(folder.registrar_authority).pem):
+    if token.pin != pin_of(Authority.load(folder.control_server_authority).pem):
         raise UserError(f"that token is for another cluster than the one in {folder.path}")
     token.check_signature(Authority.load(folder.node_authority).secret)
     record(folder, rumour_of(token.gateways).merge(Roster(revoked=frozenset({token.permission.id.hex()}))))
@@ -131,13 +131,14 @@ def _tell(
 
     def tell(address: str) -> Gossip | NoAnswerError:
         try:
-            with closing(Registrars(folder.gateway, timeout_s)) as registrars:  # It may outlive the rest.
-                return _until_it_has(keys, partial(registrars.ask, address, "gossip", Gossip), message)
+            # It may outlive the rest.
+            with closing(ControlServers(folder.gateway, timeout_s)) as control_servers:
+                return _until_it_has(keys, partial(control_servers.ask, address, "gossip", Gossip), message)
         except NoAnswerError as error:
             return error
 
     threads = ThreadPoolExecutor()
-    calls = [threads.submit(tell, address) for address in folder.registrars(roster)]
+    calls = [threads.submit(tell, address) for address in folder.control_servers(roster)]
     threads.shutdown(wait=False)
     while True:
         done, pending = wait(calls, STRAGGLERS_S)

@@ -3,8 +3,8 @@
 So gateways on old disks learn what they have forgotten, even if all of them have. A part of it is only ever
 replaced by that of a gateway which has merged it, so it never goes back.
 
-While the news says that a gateway has just this copy, it calls only those which that one does not hear.
-With no news, it calls each in turn.
+While the updates says that a gateway has just this copy, it calls only those which that one does not hear.
+With no updates, it calls each in turn.
 """
 
 import asyncio
@@ -23,20 +23,20 @@ from relay.agent.host.state_folder import StateFolder
 from relay.agent.roster import gossip
 from relay.agent.specs.handing_back import to_hand_back
 from relay.cluster.catching_up import PATIENCE_ROUNDS
-from relay.cluster.joining.client import NoAnswerError, Registrars
-from relay.cluster.joining.messages import NEWS_HELD_S, ROSTER, News, Sealed, Testimony
+from relay.cluster.joining.client import ControlServers, NoAnswerError
+from relay.cluster.joining.messages import POLL_HELD_S, ROSTER, ClusterUpdate, Sealed, Testimony
 from relay.cluster.joining.sealing import after_answer, digest_of_parts, to_show
 from relay.cluster.keys.keyring import MAX_ROUND_TRIPS, SHARD_GLOB
 from relay.system.disk import write_whole
 
 EVERY_S = 0.5
 TIMEOUT_S = 2.0
-NEWS_LASTS_S = NEWS_HELD_S + 2 * EVERY_S
+UPDATE_LASTS_S = POLL_HELD_S + 2 * EVERY_S
 # A roster grows with the machines. So by pausing in proportion, together they make some 50 calls a second.
 ROSTER_BYTES_PER_S = 2500
 
 assert (
-    NEWS_LASTS_S + 2 * EVERY_S < PATIENCE_ROUNDS * gossip.EVERY_S
+    UPDATE_LASTS_S + 2 * EVERY_S < PATIENCE_ROUNDS * gossip.EVERY_S
 )  # A restarted gateway is still listening.
 
 
@@ -46,18 +46,18 @@ class Witness:
         self._held = sealed_parts(folder)
         self._whole = self._digest()
         self._saved, self._replacing = dict(self._held), threading.Lock()
-        self._source, self._news, self._news_s = "", News([], [], None), -math.inf
+        self._source, self._update, self._update_s = "", ClusterUpdate([], [], None), -math.inf
 
-    def on_news(self, source: str, news: News) -> None:
-        self._source, self._news, self._news_s = source, news, time.monotonic()
+    def on_update(self, source: str, update: ClusterUpdate) -> None:
+        self._source, self._update, self._update_s = source, update, time.monotonic()
 
-    def on_no_news(self) -> None:
-        self._news_s = -math.inf
+    def on_no_update(self) -> None:
+        self._update_s = -math.inf
 
     def _to_call(self) -> list[str]:
-        if time.monotonic() - self._news_s > NEWS_LASTS_S:
+        if time.monotonic() - self._update_s > UPDATE_LASTS_S:
             return self._credentials.gateways()
-        return [*([] if self._news.sealed == self._whole else [self._source]), *self._news.silent]
+        return [*([] if self._update.sealed == self._whole else [self._source]), *self._update.silent]
 
     def pause_s(self) -> float:
         share = len(self._held.get(ROSTER, Sealed()).content) / ROSTER_BYTES_PER_S
@@ -66,34 +66,43 @@ class Witness:
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine. A dead gateway holds up none of the rest."""
         calls: dict[str, asyncio.Task[None]] = {}
-        with closing(Registrars(self._credentials, TIMEOUT_S)) as registrars:
+        with closing(ControlServers(self._credentials, TIMEOUT_S)) as control_servers:
             async with asyncio.TaskGroup() as group:
                 for turn in itertools.count():
                     if idle := [each for each in self._to_call() if each not in calls or calls[each].done()]:
                         address = idle[turn % len(idle)]
-                        calls[address] = group.create_task(asyncio.to_thread(self._tell, registrars, address))
+                        calls[address] = group.create_task(
+                            asyncio.to_thread(self._tell, control_servers, address)
+                        )
                     await asyncio.sleep(self.pause_s())
 
     def tell_all(self) -> None:
         """Blocks. Raises RefusedError."""
-        with closing(Registrars(self._credentials, TIMEOUT_S)) as registrars, ThreadPoolExecutor() as threads:
-            list(threads.map(lambda address: self._tell(registrars, address), self._credentials.gateways()))
+        with (
+            closing(ControlServers(self._credentials, TIMEOUT_S)) as control_servers,
+            ThreadPoolExecutor() as threads,
+        ):
+            list(
+                threads.map(
+                    lambda address: self._tell(control_servers, address), self._credentials.gateways()
+                )
+            )
 
-    def _tell(self, registrars: Registrars, address: str) -> None:
+    def _tell(self, control_servers: ControlServers, address: str) -> None:
         with suppress(NoAnswerError):
-            theirs = registrars.ask(address, "witness", Testimony, Testimony(self._whole))
+            theirs = control_servers.ask(address, "witness", Testimony, Testimony(self._whole))
             for _ in range(MAX_ROUND_TRIPS):
                 if theirs.whole == self._whole:
                     break
                 shown = to_show(self._held, theirs.parts or {})
-                theirs = registrars.ask(address, "witness", Testimony, Testimony(self._whole, shown))
+                theirs = control_servers.ask(address, "witness", Testimony, Testimony(self._whole, shown))
                 with self._replacing:
                     self._held = after_answer(self._held, shown, theirs.parts or {})
                     self._whole = self._digest()
             for replica in filter(None, map(self._folder.replica_of, theirs.lost)):
                 with suppress(OSError):  # Another worker may have the files.
                     body = msgspec.json.encode(to_hand_back(replica))
-                    registrars.send(address, f"hand-back?id={replica.spec.id}", body)
+                    control_servers.send(address, f"hand-back?id={replica.spec.id}", body)
         self._save()
 
     def _digest(self) -> bytes:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from relay.agent.host.state_folder import StateFolder, no_room
-from relay.agent.pools.steward import Steward
+from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.serve.command import ServeCommand
 from relay.agent.serve.plan import Plan, Planner
@@ -112,12 +112,12 @@ class Served:
                 write_whole(self._folder.serve_command, self._command.words)
         self.has_asked.set()
 
-    async def until_decided(self, steward: Steward, gossiper: Gossiper) -> None:
+    async def until_decided(self, pool_controller: PoolController, gossiper: Gossiper) -> None:
         """Whoever waits for this `relay serve` to be healthy expects its model, unless that cannot serve."""
         for id in [id for id, pool in gossiper.roster.catalog.starting.items() if pool.is_from_serve]:
             deadline_s = time.monotonic() + DECIDING_S
             while id in gossiper.roster.catalog.live and time.monotonic() < deadline_s:
-                is_stuck = (step := steward.step_of(id)) and step.is_stuck
-                if is_stuck or any(each.id == id and each.names for each in self._folder.orders().pools):
+                is_stuck = (step := pool_controller.step_of(id)) and step.is_stuck
+                if is_stuck or any(each.id == id and each.names for each in self._folder.node_config().pools):
                     break
                 await asyncio.sleep(LOOK_EVERY_S)

@@ -18,7 +18,7 @@ from relay.agent.host.state_folder import StateFolder
 from relay.agent.specs.cluster_spec import recipe_at, with_new_drafter
 from relay.agent.specs.kept_files import keep, link, mend_links, paths_in, root_of
 from relay.cluster.catalog import Catalog
-from relay.cluster.joining.client import NoAnswerError, Registrars
+from relay.cluster.joining.client import ControlServers, NoAnswerError
 from relay.cluster.joining.manifest import File
 from relay.cluster.joining.messages import ClusterSpec
 from relay.cluster.joining.replica import CannotWriteError, Fetcher, NoSoundCopyError, Replica
@@ -155,11 +155,11 @@ async def copy_to_start(
     folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
 ) -> Replica:
     """As a machine joins. If the spec is replaced meanwhile, no gateway may have the rest of its files."""
-    with closing(Registrars(folder.worker)) as registrars:
+    with closing(ControlServers(folder.worker)) as control_servers:
         while True:
             copying = asyncio.create_task(copy_files(folder, spec, own_copy, terminal))
             try:
-                later = await _later_spec(registrars, folder, spec, while_running=copying)
+                later = await _later_spec(control_servers, folder, spec, while_running=copying)
             finally:
                 copying.cancel()
                 await asyncio.gather(copying, return_exceptions=True)
@@ -195,8 +195,8 @@ async def _fetch(
         if own_copy
         else "Fetching the model" + ("" if replica.is_whole else "'s tokenizer")
     )
-    with closing(Registrars(folder.worker)) as registrars:
-        fetcher = Fetcher(replica, registrars, folder.worker.gateways)
+    with closing(ControlServers(folder.worker)) as control_servers:
+        fetcher = Fetcher(replica, control_servers, folder.worker.gateways)
         fetching = asyncio.get_running_loop().run_in_executor(
             None, fetcher.lay_out, partial(terminal.wait, what)
         )
@@ -209,12 +209,15 @@ async def _fetch(
 
 
 async def _later_spec(
-    registrars: Registrars, folder: StateFolder, spec: ClusterSpec, while_running: asyncio.Task[Replica]
+    control_servers: ControlServers,
+    folder: StateFolder,
+    spec: ClusterSpec,
+    while_running: asyncio.Task[Replica],
 ) -> ClusterSpec | None:
     while not (await asyncio.wait([while_running], timeout=ASK_AGAIN_S))[0]:
         with suppress(NoAnswerError):
             latest = await asyncio.to_thread(
-                registrars.ask_any, folder.worker.gateways(), "spec", ClusterSpec
+                control_servers.ask_any, folder.worker.gateways(), "spec", ClusterSpec
             )
             if latest.files != spec.files and (latest.id != spec.id or latest.stamp > spec.stamp):
                 return latest

@@ -50,7 +50,7 @@ class Accountant:
         self.pause: Callable[[], bool] = lambda: True  # Stops this gateway for a while. Says whether it has.
 
     @property
-    def arbiter(self) -> str:
+    def rate_limiter(self) -> str:
         """The address of the first gateway, by name, of those that answer. Empty if that is this one.
 
         Members of etcd are preferred, since every gateway soon notices the loss of one of those.

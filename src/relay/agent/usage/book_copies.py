@@ -1,6 +1,6 @@
 """Keeps each book that this gateway has on that book's holders, and drops those that it need not hold.
 
-A coordinator's courier copies its book as it is written. This mends what that leaves: the books of
+A coordinator's replicator copies its book as it is written. This mends what that leaves: the books of
 coordinators that have ended, a holder that is new or has lost its disk, and one that is lost, for which
 another stands in.
 
@@ -24,7 +24,7 @@ from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.cluster.joining.client import NoAnswerError
 from relay.gateway.errors import ApiError
 
-ROUND_S = 2 * COPY_EVERY_S  # By the next round, a courier that works has delivered what we have now.
+ROUND_S = 2 * COPY_EVERY_S  # By the next round, a replicator that works has delivered what we have now.
 LOST_S = 10.0  # Another stands in for a gateway that has been silent, or has taken no page, for so long.
 PAGES_A_ROUND = 5  # For each gateway, so that a large copy is spread out, and holds up no other.
 PAGE_S = 15.0  # For a gateway to save one. A busy one is slow, and is not lost.
@@ -80,7 +80,7 @@ class BookCopies:
                 await self.mend(time.monotonic())
 
     async def mend(self, now_s: float) -> None:
-        """One round. It gives only what we had at the last, which leaves a live book to its courier."""
+        """One round. It gives only what we had at the last, which leaves a live book to its replicator."""
         ours, roster = await self._folder.use(Database.versions), self._gossiper.roster
         settled = {book: min(version, self._last_round.get(book, 0)) for book, version in ours.items()}
         self._last_round = ours

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from typing import TypeVar
 
 from relay.agent.roster.gossip import EVERY_S, Gossiper
-from relay.cluster.joining.client import NoAnswerError, RefusedError, Registrars
+from relay.cluster.joining.client import ControlServers, NoAnswerError, RefusedError
 
 CALLS_AT_ONCE = 8
 SILENT_S, LONGEST_CALL_S = 3.0, 600.0  # Either ends a patient call.
@@ -18,8 +18,8 @@ Result = TypeVar("Result")
 class OtherGateways:
     """Each call raises NoAnswerError."""
 
-    def __init__(self, gossiper: Gossiper, registrars: Registrars) -> None:
-        self._gossiper, self._registrars = gossiper, registrars
+    def __init__(self, gossiper: Gossiper, control_servers: ControlServers) -> None:
+        self._gossiper, self._control_servers = gossiper, control_servers
 
     @property
     def answering(self) -> dict[str, str]:
@@ -28,14 +28,16 @@ class OtherGateways:
 
     async def ask(self, name: str, path: str, reply: type[Result], request: object) -> Result:
         with _refusal_as_no_answer():
-            return await asyncio.to_thread(self._registrars.ask, self._address_of(name), path, reply, request)
+            return await asyncio.to_thread(
+                self._control_servers.ask, self._address_of(name), path, reply, request
+            )
 
     async def ask_patiently(
         self, name: str, path: str, reply: type[Result], request: object, most_s: float = LONGEST_CALL_S
     ) -> Result:
         """For a call that adds up or copies a great deal. It lasts until that gateway falls silent."""
         call = asyncio.create_task(
-            self._registrars.ask_at_length(self._address_of(name), path, reply, request)
+            self._control_servers.ask_at_length(self._address_of(name), path, reply, request)
         )
         heard_s = began_s = time.monotonic()
         try:

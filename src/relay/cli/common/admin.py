@@ -59,8 +59,8 @@ class Cluster:
         from relay.agent.host.state_folder import gateways_folder
 
         folder = gateways_folder(Path(state_dir) if state_dir else None)
-        registrars = [f"https://{address}" for address in folder.registrars(folder.roster)]
-        return _send(method, registrars, path, content, {}, folder.gateway.registrar_context())
+        control_servers = [f"https://{address}" for address in folder.control_servers(folder.roster)]
+        return _send(method, control_servers, path, content, {}, folder.gateway.control_server_context())
 
 
 def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) -> None:
@@ -71,10 +71,10 @@ def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) ->
     folder, name = gateways_folder(state_dir), machine_of(node)
     if folder.identity and name == folder.identity.name:
         raise UserError(f"{name} is this machine; run this on another gateway's")
-    others = folder.registrars(folder.roster.merge(Roster(removed=frozenset({name}))))
+    others = folder.control_servers(folder.roster.merge(Roster(removed=frozenset({name}))))
     urls = [f"https://{address}" for address in others]
     body = msgspec.json.encode({"node": node, "force": force})
-    response = _send("POST", urls, "/remove", body, {}, folder.gateway.registrar_context())
+    response = _send("POST", urls, "/remove", body, {}, folder.gateway.control_server_context())
     if not response.is_success:
         raise _refusal_in(response)
 

@@ -1,4 +1,4 @@
-"""Calls to gateways' registrars. Most block, so an event loop makes them from a thread."""
+"""Calls to gateways' control servers. Most block, so an event loop makes them from a thread."""
 
 import asyncio
 import ssl
@@ -13,14 +13,14 @@ from typing import TypeVar
 import httpx
 import msgspec
 
-from relay.cluster.joining.messages import News
+from relay.cluster.joining.messages import ClusterUpdate
 from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN, Protocols
 from relay.errors import UserError
 from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials
 
 TIMEOUT_S = 5.0
-IDLE_S = 60.0  # A connection is kept for this long, which is less than a registrar keeps it.
+IDLE_S = 60.0  # A connection is kept for this long, which is less than a control server keeps it.
 HEAD_START_S = 0.25
 REFUSED = 403
 SAME_VERSION = "install the same version on every machine"
@@ -45,7 +45,7 @@ class RefusedError(UserError):
     """The cluster has said no, and will again."""
 
 
-class Registrars:
+class ControlServers:
     """Every call raises NoAnswerError or RefusedError."""
 
     def __init__(self, identity: Credentials | ssl.SSLContext, timeout_s: float = TIMEOUT_S) -> None:
@@ -120,7 +120,8 @@ class Registrars:
 
     def _context(self) -> ssl.SSLContext:
         if isinstance(self._identity, Credentials):
-            return Credentials(self._identity.directory).registrar_context()  # Nobody keeps this one fresh.
+            # Nobody keeps this one fresh.
+            return Credentials(self._identity.directory).control_server_context()
         return self._identity
 
     def _new_client(self) -> httpx.Client:
@@ -149,26 +150,29 @@ def first_to_answer(addresses: Sequence[str], call: Callable[[str], object]) -> 
         threads.shutdown(wait=False)
 
 
-class NewsSource:
-    """Calls for news, which a registrar may hold until it has some. They can be cancelled."""
+class UpdateSource:
+    """Calls for updates, which a control server may hold until it has some. They can be cancelled."""
 
     def __init__(self, credentials: Credentials, timeout_s: float) -> None:
-        self._http = AsyncClient(verify=credentials.registrar_context(), trust_env=False)
+        self._http = AsyncClient(verify=credentials.control_server_context(), trust_env=False)
         self._http.headers[PROTOCOLS_HEADER] = str(SPOKEN)
         self._timeout_s, self._last_tag = timeout_s, ""
         self._failed_s: dict[str, float] = {}
 
-    async def next(self, addresses: Iterable[str], hold_s: float, **told: str) -> tuple[str, News]:
-        """And who gave it. Raises as `Registrars` does."""
+    async def next(self, addresses: Iterable[str], hold_s: float, **told: str) -> tuple[str, ClusterUpdate]:
+        """And who gave it. Raises as `ControlServers` does."""
         failures = []
         for address in sorted(addresses, key=lambda each: self._failed_s.get(each, 0)):
             query, self._last_tag = {"last": self._last_tag, "hold_s": str(hold_s), **told}, ""
             try:
                 with _calling(address):
-                    url, timeout_s = f"https://{address}/news", self._timeout_s + hold_s * bool(query["last"])
+                    url, timeout_s = (
+                        f"https://{address}/update",
+                        self._timeout_s + hold_s * bool(query["last"]),
+                    )
                     response = await self._http.get(url, params=query, timeout=timeout_s)
                 self._last_tag = response.headers.get("ETag", "")
-                return address, _decoded(address, _content_of(address, response), News)
+                return address, _decoded(address, _content_of(address, response), ClusterUpdate)
             except NoAnswerError as error:
                 self._failed_s[address] = time.time()
                 failures.append(str(error))

@@ -1,4 +1,4 @@
-"""What agents send to a gateway's registrar, and what it answers: JSON over HTTPS."""
+"""What agents send to a gateway's control server, and what it answers: JSON over HTTPS."""
 
 import hashlib
 from dataclasses import asdict
@@ -18,8 +18,8 @@ from relay.options import SITE_PATTERN, LiveOptions, ServingOptions
 from relay.system.disk import NAME_PATTERN
 from relay.transport.tls import Role
 
-ACCESS_HELD_S = 1.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
-NEWS_HELD_S = 3.0  # Likewise a worker's machine, for `News`.
+ACCESS_HELD_S = 1.0  # The longest that a control server keeps a gateway waiting for a change of `Access`.
+POLL_HELD_S = 3.0  # Likewise a worker's machine, for `ClusterUpdate`.
 
 DECIDING_TOKENS = ("model", "chat_template", "quantize", "max_model_len", "override_generation_config")
 
@@ -46,7 +46,7 @@ class JoinResponse(Struct, frozen=True):
     name: str
     certificate: bytes
     authority: bytes
-    gateways: list[str]  # Their registrars' addresses.
+    gateways: list[str]  # Their control servers' addresses.
     secrets: dict[FileName, bytes] = {}  # For a gateway only: the certificate authorities' files.
     roster: Roster | None = None  # Likewise.
 
@@ -113,7 +113,7 @@ class SpecSource(Struct, frozen=True, order=True):
 
 
 class PoolDuty(Struct, frozen=True, omit_defaults=True):
-    """As `PoolOrder`, less what only the machine itself knows."""
+    """As `PoolConfig`, less what only the machine itself knows."""
 
     id: PoolId
     spec: SpecId
@@ -133,25 +133,25 @@ class Duties(Struct, frozen=True):
     pools: tuple[PoolDuty, ...] = ()
     sources: dict[SpecId, SpecSource] = {}
     settings: LiveOptions = LiveOptions()
-    times_posted: int = 0
+    times_assigned: int = 0
     streams_follow: bool = False  # Those of the pool that its worker is leaving can go on in `own_pool`.
     next_spec: SpecId = ""  # Of a pool that may take the only ring, so its files are fetched beforehand.
     may_go_back: bool = False  # `own_pool` may yet be given up, so the last one's files are kept.
 
     def is_older_than(self, other: "Duties") -> bool:
         """Of two gateways that each know something new, heed the one that knows where this machine goes."""
-        return (self.times_posted, self.version) < (other.times_posted, other.version)
+        return (self.times_assigned, self.version) < (other.times_assigned, other.version)
 
 
-class News(Struct, frozen=True):
+class ClusterUpdate(Struct, frozen=True):
     """What every agent polls a gateway for."""
 
-    gateways: list[str]  # Their registrars' addresses.
+    gateways: list[str]  # Their control servers' addresses.
     removed: list[str]  # Nodes.
     problem: str | None  # Why the cluster is not serving.
     duties: Duties = Duties()
     sealed: bytes = b""  # The digest of the sealed copy. Empty if this gateway wants to see the caller's.
-    silent: list[str] = []  # The registrars that this one does not hear.
+    silent: list[str] = []  # The control servers that this one does not hear.
     edition: int = EDITION
     must_pause: bool = False  # For a machine with only a front, which is about to be removed.
 
@@ -212,7 +212,7 @@ class Access(Struct, frozen=True):
     stray_file: str | None = None  # An `api-keys` in the state folder, which Relay does not read.
     keys: Offer = Offer()
     salt: bytes = b""  # The same on every gateway, and known to nobody else.
-    arbiter: str = ""  # The registrar that holds tenants to their limits. Empty for its own.
+    rate_limiter: str = ""  # The control server that holds tenants to their limits. Empty for its own.
 
 
 class EtcdRejoin(Struct, frozen=True):

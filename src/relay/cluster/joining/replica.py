@@ -22,7 +22,7 @@ import msgspec
 import structlog
 from msgspec import Struct
 
-from relay.cluster.joining.client import NoAnswerError, NotFoundError, Registrars, first_to_answer
+from relay.cluster.joining.client import ControlServers, NoAnswerError, NotFoundError, first_to_answer
 from relay.cluster.joining.manifest import File, Piece, Progress
 from relay.cluster.joining.messages import ClusterSpec
 from relay.errors import UserError
@@ -116,9 +116,9 @@ class Fetcher:
     """Fills in a replica from whichever gateways answer. Every method blocks, and raises UserError."""
 
     def __init__(
-        self, replica: Replica, registrars: Registrars, gateways: Callable[[], Sequence[str]]
+        self, replica: Replica, control_servers: ControlServers, gateways: Callable[[], Sequence[str]]
     ) -> None:
-        self._replica, self._registrars, self._gateways = replica, registrars, gateways
+        self._replica, self._control_servers, self._gateways = replica, control_servers, gateways
         self._supplied: set[Named] = set()
         self._source: str | None = None  # The gateway that is answering.
         self._failed_s: dict[str, float] = {}  # When each last did.
@@ -197,7 +197,7 @@ class Fetcher:
             try:
                 content = b""
                 with suppress(NotFoundError):
-                    content = self._registrars.send(address, f"files/{quote(name)}", headers=wanted)
+                    content = self._control_servers.send(address, f"files/{quote(name)}", headers=wanted)
                 if content and content.count(0) == len(content) and not piece.matches(content):
                     raise NoAnswerError(f"{address} is still fetching it too")
             except NoAnswerError as error:
@@ -226,7 +226,7 @@ class Fetcher:
             return source
 
     def _greet(self, address: str) -> None:
-        self._registrars.send(address, "news")
+        self._control_servers.send(address, "update")
 
 
 def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoint:
@@ -234,7 +234,7 @@ def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoi
     replica = Replica.load(path)
     checkpoint = replica.open()
     if credentials and not replica.is_whole:
-        fetcher = Fetcher(replica, Registrars(credentials), credentials.gateways)
+        fetcher = Fetcher(replica, ControlServers(credentials), credentials.gateways)
         checkpoint.supply = lambda extents: fetcher.supply(extents, _LoggedProgress())
         checkpoint.release = fetcher.release
     return checkpoint

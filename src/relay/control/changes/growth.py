@@ -29,7 +29,7 @@ def admission(roster: Roster, machine: str, shape: Shape, newcomers: Sequence[st
     if (first := roster.catalog.pool_of(machine)) is None:
         return Catalog()
     moves = _seats(roster.catalog, members_of(roster, first), shape, [machine], newcomers)
-    moves[first] = [each for each in moves.get(first, ()) if each != machine]  # It is there unless posted.
+    moves[first] = [each for each in moves.get(first, ()) if each != machine]  # It is there unless assigned.
     return _moving(roster.catalog, first, moves)
 
 
@@ -41,7 +41,7 @@ def bequest(id: str, machines: Sequence[str], sight: Sight) -> Catalog:
     is_of_its_model = catalog.pools[heir].lineage == catalog.pools[id].lineage
     if (is_of_its_model and suffix_of(heir) == suffix_of(id)) or not (shape := sight.shape_of(heir)):
         return catalog.post(machines, heir)
-    members = {cell: sight.posted_to(cell) for cell in catalog.cells_of(heir)}
+    members = {cell: sight.assigned_to(cell) for cell in catalog.cells_of(heir)}
     return _moving(catalog, heir, _seats(catalog, members, shape, machines, newcomers=()))
 
 

@@ -28,14 +28,14 @@ class Sight:
         return {member.peer.name: member for member in members if member.peer.name in self.workers}
 
     @cached_property
-    def _posted(self) -> dict[str | None, list[str]]:
-        posted: dict[str | None, list[str]] = {}
+    def _assigned(self) -> dict[str | None, list[str]]:
+        assigned: dict[str | None, list[str]] = {}
         for machine in sorted(self.workers):
-            posted.setdefault(self.catalog.pool_of(machine), []).append(machine)
-        return posted
+            assigned.setdefault(self.catalog.pool_of(machine), []).append(machine)
+        return assigned
 
-    def posted_to(self, pool: str) -> list[str]:
-        return self._posted.get(pool, [])
+    def assigned_to(self, pool: str) -> list[str]:
+        return self._assigned.get(pool, [])
 
     def replaced_by(self, pool: str) -> list[str]:
         lineage = self.catalog.pools[pool].lineage
@@ -48,7 +48,7 @@ class Sight:
 
     def arrived_in(self, pool: str) -> list[Member]:
         """Those that it can use."""
-        members = (self.views[pool].members.get(machine) for machine in self.posted_to(pool))
+        members = (self.views[pool].members.get(machine) for machine in self.assigned_to(pool))
         return [member for member in members if member and not member.draining]
 
     def sound_rings(self, pool: str) -> list[Plan]:
@@ -83,7 +83,7 @@ class Sight:
         """Whether every worker is in its own pool, and each stage loaded. Until then more may become free."""
         for pool, view in self.views.items():
             staged = {spec.worker.name for plan in view.plans.values() for spec in plan.stages}
-            for machine in self.posted_to(pool):
+            for machine in self.assigned_to(pool):
                 if machine not in view.members or (machine in staged and view.members[machine].loading):
                     return False
         return not self.catalog.retiring and all(map(self.sound_rings, self.catalog.current))

@@ -102,18 +102,18 @@ def release(id: str, sight: Sight) -> Catalog:
     staged, partners = {spec.worker for spec in stages}, {spec.partner for spec in stages}
     # The heir has all the new requests, so until it has spares of its own, it needs these more.
     shape = sight.shape_of(heir)
-    kept = staged if shape and len(sight.posted_to(heir)) < 2 * shape.stages else staged | partners
+    kept = staged if shape and len(sight.assigned_to(heir)) < 2 * shape.stages else staged | partners
     return bequest(id, [each.peer.name for each in sight.arrived_in(id) if each.peer not in kept], sight)
 
 
 def enlarge(id: str, pool: Pool, sight: Sight) -> list[str]:
     """Machines for one more of the rings that a model was asked to have, from one that has more than its."""
     catalog, needs = sight.catalog, sight.planning[pool.spec]
-    posted = sum(len(sight.posted_to(cell)) for cell in catalog.cells_of(id))
-    if posted >= machines_asked_for(needs) or catalog.unconfirmed or catalog.retiring:
+    assigned = sum(len(sight.assigned_to(cell)) for cell in catalog.cells_of(id))
+    if assigned >= machines_asked_for(needs) or catalog.unconfirmed or catalog.retiring:
         return []
-    is_smallest = id == min(catalog.cells_of(id), key=lambda cell: len(sight.posted_to(cell)))
-    wanted = needs.stages - len(sight.posted_to(id)) % needs.stages
+    is_smallest = id == min(catalog.cells_of(id), key=lambda cell: len(sight.assigned_to(cell)))
+    wanted = needs.stages - len(sight.assigned_to(id)) % needs.stages
     spares = [each for each in sight.arrived_in(id) if not sight.views[id].generation_of(each.peer)]
     donors = [each for each in catalog.current if _excess(each, sight) >= wanted]
     recruits = staff(id, pool, spares[: needs.stages - wanted], sight, Loss.RING, donors).recruits
@@ -139,8 +139,8 @@ def _offers(id: str, taker: Pool, sight: Sight) -> Iterator[Offer]:
         if is_replaced:
             yield Offer(Loss.NOTHING, is_other, list(workers.values()))
         elif taker.phase is Phase.OPEN and not sight.sound_rings(id):  # A served model outranks a change.
-            posted = filter(None, map(sight.present.get, sight.posted_to(id)))
-            yield Offer(Loss.CHANGE, is_other, sorted(posted, key=lambda each: each.peer in workers))
+            assigned = filter(None, map(sight.present.get, sight.assigned_to(id)))
+            yield Offer(Loss.CHANGE, is_other, sorted(assigned, key=lambda each: each.peer in workers))
         return
     rings = [[workers.pop(spec.worker) for spec in plan.stages] for plan in sight.sound_rings(id)]
     asked_for = (settings.rings or 1) * (1 + settings.standby) if settings else len(rings)

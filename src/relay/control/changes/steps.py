@@ -163,7 +163,7 @@ class Steps:
             if self._has_lasted("lacking", id, are_too_few and pool.phase is Phase.SWITCHING):
                 return self._abandon(id, "too few of its workers start; see each one's worker.log")
             return Step(f"machines are moving to it: {', '.join(moving)}")
-        has_begun = any(posting.pool == id for posting in sight.catalog.postings.values())
+        has_begun = any(assignment.pool == id for assignment in sight.catalog.assignments.values())
         is_settled = pool.phase is Phase.SWITCHING or sight.is_at_rest or self._has_lasted("restless", id)
         # A pool that has lost the machines that it began on may be what kills them.
         is_suspect = has_begun and any(map(sight.sound_rings, sight.replaced_by(id)))
@@ -232,7 +232,7 @@ class Steps:
     def _workers_of(self, id: str, staying: Condition = "lingering") -> tuple[list[Member], list[str]]:
         """Those that it has, and those that it may yet count on."""
         sight, moving = self._sight, []
-        for machine in sight.posted_to(id):
+        for machine in sight.assigned_to(id):
             if machine not in sight.views[id].members:
                 condition: Condition = "vanished" if (id, machine) in self._lives else "absent"
                 elsewhere = sight.present.get(machine)
@@ -262,12 +262,12 @@ class Steps:
     def _awaits_more_rings(self, id: str) -> bool:
         """Only while the last model serves."""
         sight, needs = self._sight, self._sight.planning[self._sight.catalog.pools[id].spec]
-        expected = min(len(sight.posted_to(id)), machines_asked_for(needs)) // needs.stages
+        expected = min(len(sight.assigned_to(id)), machines_asked_for(needs)) // needs.stages
         can_wait = any(map(sight.sound_rings, sight.replaced_by(id)))
         return can_wait and len(sight.sound_rings(id)) < expected and not self._has_lasted("partial", id)
 
     def _dying_in(self, id: str) -> str | None:
-        machines = self._sight.posted_to(id)
+        machines = self._sight.assigned_to(id)
         return next((each for each in machines if len(self._lives.get((id, each), ())) > MOST_LIVES), None)
 
     def _unless_idle(self, id: str, what: str) -> Step:
@@ -310,8 +310,8 @@ class Steps:
             return Step(
                 "it is closed, and its machines move on", end if is_cancelled else self._leaving(id, end)
             )
-        if not is_cancelled and (freed := release(id, sight)).postings:
-            return Step(f"it lets {len(freed.postings)} of its machines go", freed)
+        if not is_cancelled and (freed := release(id, sight)).assignments:
+            return Step(f"it lets {len(freed.assignments)} of its machines go", freed)
         has_streams = not is_cancelled and any(each.has_streams for each in sight.views[id].gateways)
         return (self._keep(id, pool) if has_streams else None) or Step("it is finishing its streams")
 
@@ -322,8 +322,8 @@ class Steps:
         return self._has_lasted("ringless", id, is_ringless) and not sight.sound_rings(id)
 
     def _leaving(self, id: str, end: Catalog) -> Catalog:
-        """Ending a pool sends all its machines to one other. They are posted only if that will not do."""
+        """Ending a pool sends all its machines to one other. They are assigned only if that will not do."""
         sight = self._sight
-        ended, moves = sight.catalog.merge(end), bequest(id, sight.posted_to(id), sight)
-        will_do = all(ended.pool_of(machine) == each.pool for machine, each in moves.postings.items())
+        ended, moves = sight.catalog.merge(end), bequest(id, sight.assigned_to(id), sight)
+        will_do = all(ended.pool_of(machine) == each.pool for machine, each in moves.assignments.items())
         return end if will_do else end.merge(moves)

@@ -17,7 +17,8 @@ import aiohttp
 UNREACHABLE_S = 2.0  # For a machine to acknowledge what it was sent.
 CALL_TIMEOUT_S = 3.0
 ABANDON_S = 10.0  # For a call that nobody waits for.
-IDLE_CONNECTION_S = 60.0  # Less than a registrar keeps one. Those of one slow spell then serve in the next.
+# Less than a control server keeps one. Those of one slow spell then serve in the next.
+IDLE_CONNECTION_S = 60.0
 
 assert UNREACHABLE_S < CALL_TIMEOUT_S < ABANDON_S
 

@@ -1,6 +1,6 @@
 """Whom a gateway may answer, as its agent tells it: which keys, or nobody while it is behind its cluster.
 
-It comes from the agent's memory, by way of the registrar, and so does not depend on a disk.
+It comes from the agent's memory, by way of the control server, and so does not depend on a disk.
 """
 
 import asyncio
@@ -29,13 +29,13 @@ BOOKS_TIMEOUT_S = 4.0
 
 
 class AgentsWord:
-    def __init__(self, registrar: str, credentials: Credentials) -> None:
+    def __init__(self, control_server: str, credentials: Credentials) -> None:
         self.access, self.keys = Access("the gateway is starting"), Keyring()
         self.has_opened = asyncio.Event()
         self._credentials, self._heard_s, self._others_demand_keys = credentials, 0.0, False
         self.http = AsyncClient(
-            base_url=f"https://{registrar}",
-            verify=credentials.registrar_context(),
+            base_url=f"https://{control_server}",
+            verify=credentials.control_server_context(),
             headers={PROTOCOLS_HEADER: str(SPOKEN)},
             timeout=TIMEOUT_S,
             trust_env=False,
@@ -82,7 +82,7 @@ class AgentsWord:
                     calls[address] = tasks.create_task(ask(address))
 
     async def _ask(self, origin: str, held: Access) -> Access | None:
-        """Merges the keys that come. Returns what to ask that registrar with next, if it answered."""
+        """Merges the keys that come. Returns what to ask that control server with next, if it answered."""
         try:
             reply = await self.http.post(f"{origin}/access", content=msgspec.json.encode(held))
             access = msgspec.json.decode(reply.raise_for_status().content, type=Access)
@@ -100,9 +100,9 @@ class AgentsWord:
         problem = access.problem if hashes == theirs.hashes else access.problem or held.problem
         return replace(access, problem=problem, keys=Offer(hashes))
 
-    async def ask_arbiter(self, call: Call) -> Ruling:
+    async def ask_rate_limiter(self, call: Call) -> Ruling:
         """Raises OSError."""
-        origin = self.access.arbiter and f"https://{self.access.arbiter}"
+        origin = self.access.rate_limiter and f"https://{self.access.rate_limiter}"
         try:
             reply = await self.http.post(f"{origin}/limits", content=msgspec.json.encode(call))
             return msgspec.json.decode(reply.raise_for_status().content, type=Ruling)

@@ -1,7 +1,8 @@
-"""The models in a front's orders: loads and closes them as they come and go, and gives each request its own.
+"""The models in a front's node config: loads and closes them as they come and go, and gives each request its
+own.
 
-What must always hold: a request gets the spec that the orders then name, if need be after waiting for it,
-and no spec is closed under a request.
+What must always hold: a request gets the spec that the node config then name, if need be after waiting for
+it, and no spec is closed under a request.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ from collections.abc import Callable
 
 import structlog
 
-from relay.control.orders import Orders, OrdersFile
+from relay.control.node_config import NodeConfig, NodeConfigFile
 from relay.errors import UserError
 from relay.front.body.addressee import Addressee, guessed_model
 from relay.front.coordinators import Coordinators
@@ -35,15 +36,15 @@ log = structlog.get_logger()
 class Models:
     def __init__(
         self,
-        orders: OrdersFile,
+        node_config: NodeConfigFile,
         open_preprocessor: Callable[[str], Preprocessor],
         coordinators: Coordinators,
         metrics: FrontMetrics,
     ) -> None:
         """A spec goes by the path of its replica, which is what `open_preprocessor` is given."""
-        self._latest_orders, self._open_preprocessor = orders, open_preprocessor
+        self._latest_node_config, self._open_preprocessor = node_config, open_preprocessor
         self.coordinators, self.metrics = coordinators, metrics
-        self._orders, self._absences = Orders(), Absences()
+        self._node_config, self._absences = NodeConfig(), Absences()
         self._replicas: dict[
             str, str
         ] = {}  # By the model's name. The first is for a request that gives none.
@@ -56,31 +57,32 @@ class Models:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._look()
-                for replica in dict.fromkeys(pool.replica for pool in self._orders.pools):
+                for replica in dict.fromkeys(pool.replica for pool in self._node_config.pools):
                     if replica not in self._keepers:
                         self._keepers[replica] = tasks.create_task(self._keep(replica))
                 await asyncio.sleep(HEARTBEAT_S)
 
     def _look(self) -> None:
-        if (as_of_s := self._latest_orders.as_of_s()) != self._absences.as_of_s:
-            self._latest_orders.look_again()
-        if (orders := self._latest_orders()).pools and orders is not self._orders:  # Unless damaged.
-            self._follow(orders)
+        if (as_of_s := self._latest_node_config.as_of_s()) != self._absences.as_of_s:
+            self._latest_node_config.look_again()
+        # Unless damaged.
+        if (node_config := self._latest_node_config()).pools and node_config is not self._node_config:
+            self._follow(node_config)
         self._absences.observe(as_of_s, time.time(), is_in_touch=self.first_that_is_up is not None)
-        self.coordinators.front.are_orders_in_doubt = self._absences.are_orders_in_doubt(time.time())
-        self.coordinators.front.are_orders_stale = self._absences.are_orders_stale
+        self.coordinators.front.is_config_in_doubt = self._absences.is_config_in_doubt(time.time())
+        self.coordinators.front.is_config_stale = self._absences.is_config_stale
 
-    def _follow(self, orders: Orders) -> None:
-        self._orders = orders
-        self._replicas = {name: pool.replica for pool in orders.pools for name in pool.names}
+    def _follow(self, node_config: NodeConfig) -> None:
+        self._node_config = node_config
+        self._replicas = {name: pool.replica for pool in node_config.pools for name in pool.names}
         self._named_s = {each: self._named_s.get(each, time.monotonic()) for each in self._replicas.values()}
-        for pool in orders.pools:
+        for pool in node_config.pools:
             if pool.names:
                 self.metrics.of(pool.names[0])
-        self.coordinators.follow(orders, {replica: model.spec for replica, model in self._open.items()})
+        self.coordinators.follow(node_config, {replica: model.spec for replica, model in self._open.items()})
 
     def _is_ordered(self, replica: str) -> bool:
-        return any(pool.replica == replica for pool in self._orders.pools)
+        return any(pool.replica == replica for pool in self._node_config.pools)
 
     async def _keep(self, replica: str) -> None:
         """One that is outdated is opened afresh, so that no request sees its fingerprint change."""
@@ -89,7 +91,7 @@ class Models:
                 if last := self._open.get(replica):
                     outdated.create_task(_close_when_idle(last))
                 self._open[replica] = model
-                self._follow(self._orders)
+                self._follow(self._node_config)
                 log.info("model loaded", model=model.facts.name)
                 while self._is_of_use(replica, model):  # noqa: ASYNC110
                     await asyncio.sleep(FIRST_PAUSE_S)
@@ -101,7 +103,7 @@ class Models:
         return not (self.coordinators.is_outdated(model.spec) if self._is_ordered(replica) else model.is_idle)
 
     async def _load(self, replica: str) -> OpenModel | None:
-        """Tries for as long as it is in the orders."""
+        """Tries for as long as it is in the node config."""
         backoff = Backoff(FIRST_PAUSE_S, LONGEST_PAUSE_S)
         while self._is_ordered(replica):
             try:
@@ -142,7 +144,9 @@ class Models:
         if not self._replicas:
             raise not_serving(Problem("this cluster has no model just now"), to_operator=False)
         if name is not None and name not in self._replicas:
-            raise model_not_found(dict.fromkeys(pool.names[0] for pool in self._orders.pools if pool.names))
+            raise model_not_found(
+                dict.fromkeys(pool.names[0] for pool in self._node_config.pools if pool.names)
+            )
         return next(iter(self._named_s)) if name is None else self._replicas[name]
 
     def _is_ready(self, replica: str) -> bool:
@@ -150,13 +154,13 @@ class Models:
         return replica in self._open and self._open[replica].spec.is_settled
 
     async def _until_informed(self) -> None:
-        while self._absences.may_have_missed_orders(time.time()):  # noqa: ASYNC110
+        while self._absences.may_have_missed_node_config(time.time()):  # noqa: ASYNC110
             await asyncio.sleep(HEARTBEAT_S)
 
     async def _until(self, awaited: Callable[[], list[str]]) -> None:
         """Each replica is awaited for `--stall-s` from when it was given a name."""
         while not self.coordinators.out_of_time.is_set() and any(  # noqa: ASYNC110
-            time.monotonic() < self._named_s[each] + self._orders.settings.stall_s for each in awaited()
+            time.monotonic() < self._named_s[each] + self._node_config.settings.stall_s for each in awaited()
         ):
             await asyncio.sleep(HEARTBEAT_S)
 
@@ -166,8 +170,8 @@ class Models:
             model := self._to_resume(addressee.model, addressee.system_fingerprint)
         ):
             return model
-        wanted = addressee.model or next(iter(self._orders.names), None)
-        if wanted in self._orders.names and wanted not in self._replicas:
+        wanted = addressee.model or next(iter(self._node_config.names), None)
+        if wanted in self._node_config.names and wanted not in self._replicas:
             raise not_serving(Problem(NOT_LOADED), to_operator=False)
         return await self.named(addressee.model if len(self._named_s) > 1 else None)
 
@@ -177,7 +181,9 @@ class Models:
         Of several, one that is up is preferred, then the longest context, and then the name.
         """
         found = []
-        for pool in sorted(self._orders.pools, key=lambda each: (name not in each.names, not each.names)):
+        for pool in sorted(
+            self._node_config.pools, key=lambda each: (name not in each.names, not each.names)
+        ):
             may_serve = name in (None, *pool.names) if pool.names else pool.machines > 0
             if may_serve and self._is_ready(pool.replica):
                 model = self._open[pool.replica]
@@ -192,7 +198,7 @@ class Models:
     ) -> tuple[OpenModel, ParsedRequest | DirectReply]:
         """By the helpers of the model that the body is for. Raises ApiError."""
         await self._until_informed()
-        guess, lacks_one = None, not all(map(self._replicas.__contains__, self._orders.names))
+        guess, lacks_one = None, not all(map(self._replicas.__contains__, self._node_config.names))
         if len(self._keepers) > 1 or lacks_one or not all(map(self._is_ready, self._named_s)):
             guess = Addressee(name if (name := guessed_model(content)) in self._replicas else None)
         model = await self.choose(guess or Addressee())

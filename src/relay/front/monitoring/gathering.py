@@ -6,7 +6,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from relay.control.orders import PoolOrder
+from relay.control.node_config import PoolConfig
 from relay.front.coordinators import Coordinators
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.messages import Ask, Keys
@@ -20,18 +20,18 @@ async def gather_status(
     coordinators: Coordinators, keys: Keys, pool: str | None, *, here: bool = False
 ) -> Status:
     """Of every pool, or of this one, or with "" of those that our own coordinator holds. Raises ApiError."""
-    orders = {order.id: order for order in coordinators.pools}
-    if pool and pool not in orders:
+    node_config = {order.id: order for order in coordinators.pools}
+    if pool and pool not in node_config:
         await coordinators.tenant_of(keys, "/status")
         raise ApiError(404, "no_such_pool", "The cluster has no pool with that id.")
     status = await _ask(coordinators, keys, f"pool={pool or ''}" + "&here=1" * here)
     described = {each.id for each in status.pools}
-    others = [order for id, order in orders.items() if id not in described and not order.is_held]
+    others = [order for id, order in node_config.items() if id not in described and not order.is_held]
     if pool is None and described and others:
         status = merged(
             [status, *await asyncio.gather(*(_ask_briefly(coordinators, keys, each) for each in others))]
         )
-    return replace(status, all_pools=sorted(orders))
+    return replace(status, all_pools=sorted(node_config))
 
 
 async def _ask(coordinators: Coordinators, keys: Keys, query: str) -> Status:
@@ -41,7 +41,7 @@ async def _ask(coordinators: Coordinators, keys: Keys, query: str) -> Status:
     return msgspec.json.decode(answer.body, type=Status)
 
 
-async def _ask_briefly(coordinators: Coordinators, keys: Keys, order: PoolOrder) -> Status:
+async def _ask_briefly(coordinators: Coordinators, keys: Keys, order: PoolConfig) -> Status:
     with suppress(ApiError, TimeoutError):
         async with asyncio.timeout(PATIENCE_S):
             return await _ask(coordinators, keys, f"pool={order.id}")

@@ -18,7 +18,7 @@ from relay.front.http.key_headers import keys_in
 from relay.front.reply.choice import Choice
 from relay.front.reply.replies import Reply
 from relay.front.request.parsed_request import ParsedRequest
-from relay.front.streams.errands import Bill, Item
+from relay.front.streams.pending_requests import Bill, Item
 from relay.gateway.protocol.bills import MAX_REQUEST_ID_CHARS, Label, Line, Summary
 from relay.gateway.protocol.messages import Report
 

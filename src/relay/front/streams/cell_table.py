@@ -1,4 +1,4 @@
-"""The pools in a front's orders: which of them it has links to, and in which each stream should run.
+"""The pools in a front's node config: which of them it has links to, and in which each stream should run.
 
 A *cell* is one of several pools that give the same tokens. A conversation hashes to an order of the cells,
 the same on every front, and runs in the first that has the least against it. See journal/cells.md.
@@ -10,7 +10,7 @@ import math
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 
-from relay.control.orders import PoolOrder
+from relay.control.node_config import PoolConfig
 from relay.front.streams.coordinator_table import Coordinator, CoordinatorTable, Home, Spec
 from relay.placement.affinity import by_weight
 from relay.placement.router import PREFILL_WEIGHT, SLACK_STREAMS
@@ -57,7 +57,7 @@ class CellTable:
         self._mean_streams: dict[Spec, float] = {}  # For each ring.
         self._busy_s = -math.inf
 
-    def follow(self, pools: Sequence[PoolOrder], specs: Mapping[str, Spec], now_s: float) -> None:
+    def follow(self, pools: Sequence[PoolConfig], specs: Mapping[str, Spec], now_s: float) -> None:
         """`specs` are those that have been loaded, by their replicas."""
         known, self.cells = self.cells, {}
         is_change = bool(known) or any(spec.is_settled for spec in specs.values())
@@ -66,7 +66,7 @@ class CellTable:
         ):
             if spec := specs.get(order.replica):
                 if (cell := known.get(order.id)) is None or cell.spec is not spec:
-                    cell = CoordinatorTable(PoolOrder(order.id, order.replica), spec, self.home)
+                    cell = CoordinatorTable(PoolConfig(order.id, order.replica), spec, self.home)
                     self.wake(now_s)  # Its caches may be the largest, and so set the context.
                 if is_change and order.names and not cell.order.names:
                     cell.named_s = now_s
@@ -87,7 +87,7 @@ class CellTable:
         }
 
     def forget(self, spec: Spec) -> None:
-        """It has left the orders, and its last request has ended."""
+        """It has left the node config, and its last request has ended."""
         self._serving.pop(spec, None)
 
     def serving(self, spec: Spec | None) -> list[CoordinatorTable]:

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from relay.cluster.protocols import SPOKEN
 from relay.control.fingerprint import differences
-from relay.control.orders import PoolOrder
+from relay.control.node_config import PoolConfig
 from relay.gateway.protocol.messages import Standing
 from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.pool_load import PoolLoad
@@ -85,14 +85,14 @@ class Coordinator:
 
 
 class CoordinatorTable:
-    def __init__(self, order: PoolOrder, spec: Spec, home: Home) -> None:
+    def __init__(self, order: PoolConfig, spec: Spec, home: Home) -> None:
         self.order, self.spec, self._home = order, spec, home
         self.coordinators: dict[str, Coordinator] = {}  # Those to have links to, in the order of preference.
         self.standing: Standing | None = None  # The latest from a coordinator that was the best at the time.
         self.load = PoolLoad()  # Likewise, while there are links.
         self.unreported = 0  # Streams that we have sent since then.
         self.lost_s = -math.inf  # When a coordinator last closed its link, or fell silent.
-        self.named_s = -math.inf  # When a change of orders gave it a name, unless it has served since.
+        self.named_s = -math.inf  # When a change of node config gave it a name, unless it has served since.
         self.lacks_spares_until_s = -math.inf  # A change of pools has them on the move.
         self._up_s = -math.inf  # When it last had a ring that was heard.
         self._served_s = -math.inf  # Likewise, but it is kept when no coordinator is ready.

@@ -4,8 +4,8 @@ coordinator.
 Whatever goes wrong with a coordinator or a cell, the remedy is to start the stream again elsewhere, from its
 tokens.
 
-What must always hold: a stream's tokens only grow, each from its own offset. An open errand is with one
-coordinator or is waiting for one, and no wait is without end.
+What must always hold: a stream's tokens only grow, each from its own offset. An open pending request is with
+one coordinator or is waiting for one, and no wait is without end.
 """
 
 import itertools
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from relay.control.fingerprint import differ_only_in_arithmetic
 from relay.front.streams.cell_table import CellTable, Wish, coordinator_to_ask, prefill_s
 from relay.front.streams.coordinator_table import Coordinator, CoordinatorTable, Home, Spec
-from relay.front.streams.errands import Errand, HeldStream, Question
+from relay.front.streams.pending_requests import HeldStream, PendingRequest, Question
 from relay.gateway.protocol.messages import (
     Accepted,
     Answer,
@@ -69,81 +69,84 @@ class Redial(NamedTuple):
     coordinator: Coordinator
 
 
-Effect = Send | Redial | Errand  # An errand is an effect when it has news for its reader.
+Effect = Send | Redial | PendingRequest  # A pending request is an effect when it has news for its reader.
 
 
 class Front:
     def __init__(self, home: Home) -> None:
         self.home, self.table = home, CellTable(home)
         self._tickets = itertools.count(1)
-        self._placed: dict[Coordinator, dict[int, Errand]] = defaultdict(dict)
-        self._waiting: dict[Errand, None] = {}
+        self._placed: dict[Coordinator, dict[int, PendingRequest]] = defaultdict(dict)
+        self._waiting: dict[PendingRequest, None] = {}
         self._tell_s = 0.0  # When coordinators are next told what clients have been sent.
         self._streams: set[HeldStream] = set()
         self._conversations: Counter[bytes] = Counter()
-        self.are_orders_in_doubt = self.are_orders_stale = False  # See `Absences`.
-        self._awaiting_orders: dict[Errand, None] = {}  # Their model may have been replaced before they came.
+        self.is_config_in_doubt = self.is_config_stale = False  # See `Absences`.
+        # Their model may have been replaced before they came.
+        self._awaiting_node_config: dict[PendingRequest, None] = {}
 
     @property
     def _timing(self) -> FrontTiming:
         return self.home.timing
 
-    def open(self, errand: Errand, now_s: float) -> list[Effect]:
-        self._waiting[errand] = None
-        if isinstance(errand, HeldStream):
-            self._streams.add(errand)
-            is_new = not errand.tokens
-            if is_new and (self._is_known_replaced(errand) or self._relies_on_doubtful_orders(errand, now_s)):
-                self._awaiting_orders[errand] = None
-        if isinstance(errand, HeldStream) or errand.pool is not None:
+    def open(self, pending: PendingRequest, now_s: float) -> list[Effect]:
+        self._waiting[pending] = None
+        if isinstance(pending, HeldStream):
+            self._streams.add(pending)
+            is_new = not pending.tokens
+            if is_new and (
+                self._is_known_replaced(pending) or self._relies_on_doubtful_node_config(pending, now_s)
+            ):
+                self._awaiting_node_config[pending] = None
+        if isinstance(pending, HeldStream) or pending.pool is not None:
             self.table.wake(now_s)
-        return self._place(errand, now_s) or self._end_if_hopeless(errand, now_s)
+        return self._place(pending, now_s) or self._end_if_hopeless(pending, now_s)
 
-    def _relies_on_doubtful_orders(self, stream: HeldStream, now_s: float) -> bool:
+    def _relies_on_doubtful_node_config(self, stream: HeldStream, now_s: float) -> bool:
         """Not if a coordinator that agrees with them is there to say why it cannot begin."""
-        if not self.are_orders_in_doubt:
+        if not self.is_config_in_doubt:
             return False
         cells = [each for each in self._serving(stream) if each.order.names]
         is_heard = any(coordinator.fitness.hears_us for cell in cells for coordinator in cell.usable)
         is_known_down = is_heard and not any(cell.is_up(now_s) for cell in cells)
         return bool(cells) and not is_known_down
 
-    def _is_known_replaced(self, stream: Errand) -> bool:
-        """Whether a coordinator says that the pool which our stale orders name has lost that name."""
-        return self.are_orders_stale and any(
+    def _is_known_replaced(self, stream: PendingRequest) -> bool:
+        """Whether a coordinator says that the pool which our stale node config name has lost that name."""
+        return self.is_config_stale and any(
             coordinator.standing and not (coordinator.is_silent or coordinator.standing.is_named)
             for cell in self._serving(stream)
             if cell.order.names
             for coordinator in cell.usable
         )
 
-    def _stop_awaiting_orders(self) -> list[Effect]:
-        streams, self._awaiting_orders, effects = self._awaiting_orders, {}, list[Effect]()
+    def _stop_awaiting_node_config(self) -> list[Effect]:
+        streams, self._awaiting_node_config, effects = self._awaiting_node_config, {}, list[Effect]()
         for stream in streams:
             is_unnamed = (cells := self._serving(stream)) and not any(cell.order.names for cell in cells)
             if is_unnamed or self._is_known_replaced(stream):
                 effects += self.fail(stream, Ended(0, Reason.UNAVAILABLE, REPLACED))
         return effects
 
-    def close(self, errand: Errand, *, is_answered: bool = False) -> list[Effect]:
+    def close(self, pending: PendingRequest, *, is_answered: bool = False) -> list[Effect]:
         """Must be called, however it ends."""
-        self._awaiting_orders.pop(errand, None)
-        self._waiting.pop(errand, None)
-        if isinstance(errand, HeldStream) and errand in self._streams:
-            self._streams.remove(errand)
-            if (others := self._conversations.pop(errand.conversation, 1) - 1) > 0:
-                self._conversations[errand.conversation] = others
-        told, coordinator = _told([errand]), self._withdraw(errand)
-        return [*told, Send(coordinator, Close(errand.ticket, is_answered))] if coordinator else []
+        self._awaiting_node_config.pop(pending, None)
+        self._waiting.pop(pending, None)
+        if isinstance(pending, HeldStream) and pending in self._streams:
+            self._streams.remove(pending)
+            if (others := self._conversations.pop(pending.conversation, 1) - 1) > 0:
+                self._conversations[pending.conversation] = others
+        told, coordinator = _told([pending]), self._withdraw(pending)
+        return [*told, Send(coordinator, Close(pending.ticket, is_answered))] if coordinator else []
 
     def has_streams_for(self, cell: CoordinatorTable) -> bool:
         """Any that is there, is waiting and may go there, or may outgrow a smaller cell and come back."""
         placed = (
-            errand
+            pending
             for coordinator in cell.coordinators.values()
-            for errand in self._placed[coordinator].values()
+            for pending in self._placed[coordinator].values()
         )
-        waiting = (errand for errand in self._waiting if errand.spec is cell.spec)
+        waiting = (pending for pending in self._waiting if pending.spec is cell.spec)
         cramped = (each for each in self._streams if each.spec is cell.spec and _may_outgrow(each, cell))
         return any(isinstance(each, HeldStream) for each in itertools.chain(placed, waiting, cramped))
 
@@ -167,15 +170,15 @@ class Front:
         for message in messages:
             if isinstance(message, Standing):
                 self._on_standing(coordinator, message, now_s)
-            elif (errand := placed.get(message.ticket)) is None:
+            elif (pending := placed.get(message.ticket)) is None:
                 continue
-            elif not (isinstance(message, Update) and isinstance(errand, HeldStream)):
-                effects += self._on_reply(errand, message, now_s)
-            elif message.is_out_of_room and self._is_cut_short(errand, coordinator.cell):
-                effects += self._leave_cell(errand, coordinator, now_s) or self.fail(errand, _OUTGROWN)
+            elif not (isinstance(message, Update) and isinstance(pending, HeldStream)):
+                effects += self._on_reply(pending, message, now_s)
+            elif message.is_out_of_room and self._is_cut_short(pending, coordinator.cell):
+                effects += self._leave_cell(pending, coordinator, now_s) or self.fail(pending, _OUTGROWN)
             else:
-                errand.extend(message, now_s)
-                effects.append(errand)
+                pending.extend(message, now_s)
+                effects.append(pending)
         return effects
 
     def _on_standing(self, coordinator: Coordinator, standing: Standing, now_s: float) -> None:
@@ -191,7 +194,7 @@ class Front:
     def _has_larger_cell(self, stream: HeldStream, cell: CoordinatorTable) -> bool:
         return any(each.most_slots > cell.most_slots for each in self.table.serving(stream.spec))
 
-    def _check(self, messages: Sequence[ToFront], placed: dict[int, Errand], vocabulary: int) -> None:
+    def _check(self, messages: Sequence[ToFront], placed: dict[int, PendingRequest], vocabulary: int) -> None:
         lengths: dict[int, int] = {}
         for each in messages:
             if isinstance(each, Update) and isinstance(stream := placed.get(each.ticket), HeldStream):
@@ -201,8 +204,8 @@ class Front:
                     raise ProtocolError("no such token")
                 lengths[each.ticket] = each.offset + len(each.tokens)
 
-    def _on_reply(self, errand: Errand, message: ToFront, now_s: float) -> list[Effect]:
-        match errand, message:
+    def _on_reply(self, pending: PendingRequest, message: ToFront, now_s: float) -> list[Effect]:
+        match pending, message:
             case HeldStream() as stream, Accepted() as accepted:
                 stream.on_accepted(accepted)
                 return [stream]
@@ -222,7 +225,7 @@ class Front:
                 self._withdraw(question)
             case Question() as question, Refusal() as refusal:
                 return self._on_question_refused(question, refusal, now_s)
-        return [errand]
+        return [pending]
 
     def _on_question_refused(self, question: Question, refusal: Refusal, now_s: float) -> list[Effect]:
         """One cell's being down is not its model's."""
@@ -264,9 +267,9 @@ class Front:
         stream.refusal, stream.retry_s, self._waiting[stream] = refusal, now_s + pause_s, None
         return []
 
-    def fail(self, errand: Errand, failure: Ended | Refusal) -> list[Effect]:
-        errand.failure = errand.failure or failure
-        return [*self.close(errand), errand]
+    def fail(self, pending: PendingRequest, failure: Ended | Refusal) -> list[Effect]:
+        pending.failure = pending.failure or failure
+        return [*self.close(pending), pending]
 
     def on_link_lost(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
         """A coordinator frees the streams of a link that it has lost."""
@@ -274,16 +277,19 @@ class Front:
         return self._lose(coordinator, now_s) + self._place_waiting(now_s)
 
     def tick(self, now_s: float) -> list[Effect]:
-        """Call at every heartbeat, and after new orders.
+        """Call at every heartbeat, and after new node config.
 
         Then link to the coordinators of the `linked` cells.
         """
         table, effects = self.table, list[Effect]()
-        if not self.are_orders_in_doubt:
-            effects += self._stop_awaiting_orders()
+        if not self.is_config_in_doubt:
+            effects += self._stop_awaiting_node_config()
         if self._streams:
             table.wake(now_s)
-        table.tick({coordinator.cell for coordinator, errands in self._placed.items() if errands}, now_s)
+        table.tick(
+            {coordinator.cell for coordinator, pending_requests in self._placed.items() if pending_requests},
+            now_s,
+        )
         for coordinator in list(self._placed):
             if coordinator.cell.coordinators.get(coordinator.address) is not coordinator:
                 effects += self._lose(coordinator, now_s)
@@ -291,7 +297,9 @@ class Front:
                 effects += self._leave_coordinator(coordinator, now_s) + self._move_stuck(coordinator, now_s)
         if now_s >= self._tell_s:
             self._tell_s = now_s + self._timing.tell_s
-            effects += _told(each for errands in self._placed.values() for each in errands.values())
+            effects += _told(
+                each for pending_requests in self._placed.values() for each in pending_requests.values()
+            )
         dead = [
             Redial(coordinator)
             for cell in table.linked
@@ -302,13 +310,13 @@ class Front:
 
     def _lose(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
         effects: list[Effect] = []
-        for errand in list(self._placed[coordinator].values()):
-            errand.losses += 1
-            self._take_back(errand, now_s)
-            if isinstance(errand, Question) and not errand.may_be_repeated:
-                effects += self.fail(errand, Refusal(0, 503, "not_confirmed", UNCONFIRMED))
-            elif errand.losses > MAX_LOSSES:
-                effects += self._give_up(errand)
+        for pending in list(self._placed[coordinator].values()):
+            pending.losses += 1
+            self._take_back(pending, now_s)
+            if isinstance(pending, Question) and not pending.may_be_repeated:
+                effects += self.fail(pending, Refusal(0, 503, "not_confirmed", UNCONFIRMED))
+            elif pending.losses > MAX_LOSSES:
+                effects += self._give_up(pending)
         del self._placed[coordinator]
         return effects
 
@@ -319,10 +327,10 @@ class Front:
             (best := cell.best(now_s)) and cell.drawbacks(best, now_s) < cell.drawbacks(coordinator, now_s)
         ):
             return []
-        for ticket, errand in list(self._placed[coordinator].items()):
-            may_move = isinstance(errand, HeldStream) or errand.may_be_repeated
-            if may_move and self._choose(errand, now_s) is not coordinator:
-                self._take_back(errand, now_s)
+        for ticket, pending in list(self._placed[coordinator].items()):
+            may_move = isinstance(pending, HeldStream) or pending.may_be_repeated
+            if may_move and self._choose(pending, now_s) is not coordinator:
+                self._take_back(pending, now_s)
                 effects.append(Send(coordinator, Close(ticket)))
         return effects
 
@@ -356,44 +364,46 @@ class Front:
         stream.tried, stream.cell = (*stream.tried, coordinator.cell), None
         return [farewell, *self._place(stream, now_s)]
 
-    def _take_back(self, errand: Errand, now_s: float) -> None:
-        coordinator, errand.was_placed = self._withdraw(errand), True
+    def _take_back(self, pending: PendingRequest, now_s: float) -> None:
+        coordinator, pending.was_placed = self._withdraw(pending), True
         assert coordinator
-        if not (isinstance(errand, HeldStream) and errand.is_complete):
-            errand.since_s = errand.since_s if errand.refusal else _served_until_s(errand, coordinator, now_s)
-            self._waiting[errand] = None
+        if not (isinstance(pending, HeldStream) and pending.is_complete):
+            pending.since_s = (
+                pending.since_s if pending.refusal else _served_until_s(pending, coordinator, now_s)
+            )
+            self._waiting[pending] = None
 
-    def _withdraw(self, errand: Errand) -> Coordinator | None:
-        coordinator, errand.coordinator = errand.coordinator, None
+    def _withdraw(self, pending: PendingRequest) -> Coordinator | None:
+        coordinator, pending.coordinator = pending.coordinator, None
         if coordinator:
-            del self._placed[coordinator][errand.ticket]
-        if isinstance(errand, HeldStream):
-            errand.is_running = False
+            del self._placed[coordinator][pending.ticket]
+        if isinstance(pending, HeldStream):
+            pending.is_running = False
         return coordinator
 
     def _place_waiting(self, now_s: float) -> list[Effect]:
         """Streams that have begun go first, since their clients see the gap."""
         effects: list[Effect] = []
-        for errand in sorted(self._waiting, key=lambda each: not _is_accepted(each)):
-            if errand.refusal:
-                effects += self._end_if_hopeless(errand, now_s) or self._place(errand, now_s)
+        for pending in sorted(self._waiting, key=lambda each: not _is_accepted(each)):
+            if pending.refusal:
+                effects += self._end_if_hopeless(pending, now_s) or self._place(pending, now_s)
             else:
-                effects += self._place(errand, now_s) or self._end_if_hopeless(errand, now_s)
+                effects += self._place(pending, now_s) or self._end_if_hopeless(pending, now_s)
         return effects
 
-    def _place(self, errand: Errand, now_s: float) -> list[Effect]:
-        must_wait = now_s < errand.retry_s or errand in self._awaiting_orders
-        if must_wait or (coordinator := self._choose(errand, now_s)) is None:
+    def _place(self, pending: PendingRequest, now_s: float) -> list[Effect]:
+        must_wait = now_s < pending.retry_s or pending in self._awaiting_node_config
+        if must_wait or (coordinator := self._choose(pending, now_s)) is None:
             return []
-        del self._waiting[errand]
-        errand.coordinator, errand.ticket = coordinator, next(self._tickets)
-        self._placed[coordinator][errand.ticket] = errand
-        if isinstance(errand, HeldStream) and errand.cell is not coordinator.cell:
-            errand.cell, errand.advanced_s = coordinator.cell, now_s
+        del self._waiting[pending]
+        pending.coordinator, pending.ticket = coordinator, next(self._tickets)
+        self._placed[coordinator][pending.ticket] = pending
+        if isinstance(pending, HeldStream) and pending.cell is not coordinator.cell:
+            pending.cell, pending.advanced_s = coordinator.cell, now_s
             coordinator.cell.unreported += 1
-        if isinstance(errand, HeldStream):
-            return [Send(coordinator, self._start_for(errand, coordinator, now_s))]
-        return [Send(coordinator, errand.message(now_s))]
+        if isinstance(pending, HeldStream):
+            return [Send(coordinator, self._start_for(pending, coordinator, now_s))]
+        return [Send(coordinator, pending.message(now_s))]
 
     def _start_for(self, stream: HeldStream, coordinator: Coordinator, now_s: float) -> Start:
         start = stream.message(now_s)
@@ -402,12 +412,12 @@ class Front:
             start = replace(start, room_slots=min(start.room_slots, coordinator.cell.most_slots))
         return start
 
-    def _choose(self, errand: Errand, now_s: float) -> Coordinator | None:
-        if isinstance(errand, Question):
-            return self._coordinator_for_question(errand, now_s)
-        if (cell := self._cell_for(errand, now_s)) is None:
+    def _choose(self, pending: PendingRequest, now_s: float) -> Coordinator | None:
+        if isinstance(pending, Question):
+            return self._coordinator_for_question(pending, now_s)
+        if (cell := self._cell_for(pending, now_s)) is None:
             return None
-        if self._is_homebound(errand):
+        if self._is_homebound(pending):
             return cell.own
         best = cell.best(now_s)
         if best is None or best.address == cell.order.coordinators[0]:
@@ -415,7 +425,7 @@ class Front:
         # The rest share the streams of the first, so that none of them has twice its load.
         equals = (each for each in cell.usable if cell.drawbacks(each, now_s) == cell.drawbacks(best, now_s))
         # But a request's choices stay together, since a coordinator queues them as one.
-        fellow = errand.item.bill.coordinator if errand.item else None
+        fellow = pending.item.bill.coordinator if pending.item else None
         return min(equals, key=lambda each: (each is not fellow, len(self._placed[each])))
 
     def _coordinator_for_question(self, question: Question, now_s: float) -> Coordinator | None:
@@ -434,15 +444,17 @@ class Front:
                 return own
         return coordinator_to_ask(self._serving(question), now_s, is_about_model=bool(question.spec))
 
-    def _serving(self, errand: Errand) -> list[CoordinatorTable]:
-        if isinstance(errand, Question) and errand.pool is not None:
-            return list(filter(None, [self.table.cells.get(errand.pool)]))
-        cells = self.table.serving(errand.spec)
-        return [each for each in cells if each not in errand.tried] if isinstance(errand, Question) else cells
+    def _serving(self, pending: PendingRequest) -> list[CoordinatorTable]:
+        if isinstance(pending, Question) and pending.pool is not None:
+            return list(filter(None, [self.table.cells.get(pending.pool)]))
+        cells = self.table.serving(pending.spec)
+        return (
+            [each for each in cells if each not in pending.tried] if isinstance(pending, Question) else cells
+        )
 
-    def _is_homebound(self, errand: Errand) -> bool:
+    def _is_homebound(self, pending: PendingRequest) -> bool:
         """Its key is good only at our own coordinator, which can serve it."""
-        return self.home.key in errand.keys and any(map(self._is_at_home, self._serving(errand)))
+        return self.home.key in pending.keys and any(map(self._is_at_home, self._serving(pending)))
 
     def _is_at_home(self, cell: CoordinatorTable) -> bool:
         return self.home.address in cell.order.coordinators
@@ -467,13 +479,13 @@ class Front:
         is_popular = self._conversations[stream.conversation] >= POPULAR_STREAMS
         return Wish(stream.conversation, stream.length, is_popular, stream.tried)
 
-    def _may_yet_begin(self, errand: Errand, now_s: float) -> bool:
-        cells = self._serving(errand)
+    def _may_yet_begin(self, pending: PendingRequest, now_s: float) -> bool:
+        cells = self._serving(pending)
         others = (
             coordinator
             for cell in cells
             for coordinator in cell.usable
-            if coordinator is not errand.coordinator
+            if coordinator is not pending.coordinator
         )
         is_any_awaited = any(cell.is_awaited(now_s) or cell.is_dialling(now_s) for cell in cells)
         is_between_pools = not cells  # The next is still being loaded.
@@ -481,22 +493,24 @@ class Front:
             is_between_pools or is_any_awaited or any(coordinator.fitness.is_ready for coordinator in others)
         )
 
-    def _end_if_hopeless(self, errand: Errand, now_s: float) -> list[Effect]:
-        waited_s = now_s - errand.since_s
-        if _is_accepted(errand):
-            is_key_refused = isinstance(errand.refusal, Refusal)
+    def _end_if_hopeless(self, pending: PendingRequest, now_s: float) -> list[Effect]:
+        waited_s = now_s - pending.since_s
+        if _is_accepted(pending):
+            is_key_refused = isinstance(pending.refusal, Refusal)
             has_hope = waited_s < (self._timing.hold_s if is_key_refused else self._timing.stall_s)
-        elif errand.spec and any(cell.is_coming_up(now_s) for cell in self._serving(errand)):
-            has_hope, errand.since_s = True, now_s
+        elif pending.spec and any(cell.is_coming_up(now_s) for cell in self._serving(pending)):
+            has_hope, pending.since_s = True, now_s
         else:
-            has_hope = waited_s < self._timing.hold_s and self._may_yet_begin(errand, now_s)
-        return [] if has_hope else self._give_up(errand)
+            has_hope = waited_s < self._timing.hold_s and self._may_yet_begin(pending, now_s)
+        return [] if has_hope else self._give_up(pending)
 
-    def _give_up(self, errand: Errand) -> list[Effect]:
+    def _give_up(self, pending: PendingRequest) -> list[Effect]:
         unserved = (
-            Ended(0, Reason.STALLED) if _is_accepted(errand) else Ended(0, Reason.UNAVAILABLE, NO_COORDINATOR)
+            Ended(0, Reason.STALLED)
+            if _is_accepted(pending)
+            else Ended(0, Reason.UNAVAILABLE, NO_COORDINATOR)
         )
-        return self.fail(errand, errand.refusal or unserved)
+        return self.fail(pending, pending.refusal or unserved)
 
 
 def _may_outgrow(stream: HeldStream, refuge: CoordinatorTable) -> bool:
@@ -509,19 +523,19 @@ def _may_outgrow(stream: HeldStream, refuge: CoordinatorTable) -> bool:
     return stream.cell.most_slots < min(stream.room_slots, refuge.most_slots or math.inf)
 
 
-def _told(errands: Iterable[Errand]) -> list[Effect]:
+def _told(pending_requests: Iterable[PendingRequest]) -> list[Effect]:
     """One stream of each request speaks for all its choices."""
-    running = (each for each in errands if isinstance(each, HeldStream) and each.is_running)
+    running = (each for each in pending_requests if isinstance(each, HeldStream) and each.is_running)
     streams = {id(each.item.bill): each for each in running if each.item}.values()
     return [
         Send(each.coordinator, told) for each in streams if each.coordinator and (told := each.take_told())
     ]
 
 
-def _served_until_s(errand: Errand, coordinator: Coordinator, now_s: float) -> float:
+def _served_until_s(pending: PendingRequest, coordinator: Coordinator, now_s: float) -> float:
     """`--stall-s` does not start afresh for a stream that had stalled before it lost its coordinator."""
-    if isinstance(errand, HeldStream) and errand.is_accepted:
-        return max(errand.since_s, errand.advanced_s, now_s - coordinator.useless_s)
+    if isinstance(pending, HeldStream) and pending.is_accepted:
+        return max(pending.since_s, pending.advanced_s, now_s - coordinator.useless_s)
     return now_s
 
 
@@ -537,5 +551,5 @@ def _is_well(cell: CoordinatorTable, now_s: float) -> bool:
     return cell.is_up(now_s) and cell.load.wait_s <= cell.timing.lag_s
 
 
-def _is_accepted(errand: Errand) -> bool:
-    return isinstance(errand, HeldStream) and errand.is_accepted
+def _is_accepted(pending: PendingRequest) -> bool:
+    return isinstance(pending, HeldStream) and pending.is_accepted

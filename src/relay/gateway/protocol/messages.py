@@ -63,7 +63,7 @@ class Standing(_Message, frozen=True):
     load: PoolLoad = PoolLoad()
     protocols: Protocols = SPOKEN
     down_s: Seconds = 0  # How long none of its rings has taken requests, or been loading.
-    is_named: bool = True  # By its own orders, this pool gets new requests.
+    is_named: bool = True  # By its own node config, this pool gets new requests.
 
 
 class Start(_Message, frozen=True, forbid_unknown_fields=True):

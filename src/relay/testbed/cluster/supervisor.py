@@ -1,8 +1,8 @@
 """`relay up`: runs the agent of `relay serve`, those of `relay join`, and the link emulator between them.
 
-Each agent has a thread of this process, and its own state folder. They are admitted by the real registrar,
-and their nodes reach etcd through its guard. Two things differ from real machines: names are given and not
-drawn, and all share one copy of the model's files.
+Each agent has a thread of this process, and its own state folder. They are admitted by the real control
+server, and their nodes reach etcd through its guard. Two things differ from real machines: names are given
+and not drawn, and all share one copy of the model's files.
 
 Every start founds a new cluster, since the last run's machines may not be this one's. Only the keys stay.
 """
@@ -233,7 +233,7 @@ class Supervisor:
         for kind, child in agent.children.items():
             name = role.name if kind == "worker" else f"{role.name}-{kind}"
             child.log.path, proxy_port, url = self._log(name), self._ports.reserve(), None
-            if kind == "etcd" and agent.services:  # Nodes reach it through the registrar.
+            if kind == "etcd" and agent.services:  # Nodes reach it through the control server.
                 url = agent.services.etcd_url
                 host = EmulatedHost(name, role.site, machine.folder.gateway.gateways()[0], None)
             else:

@@ -20,7 +20,7 @@ CANNOT_OPEN = "cannot open a pool"  # When a node logs this, its agent checks th
 STAY = signal.SIGUSR2  # To a worker, it takes SIGTERM back.
 
 
-class PoolOrder(Struct, frozen=True):
+class PoolConfig(Struct, frozen=True):
     id: str
     replica: str  # The path of the agent's record of its spec and files.
     names: tuple[str, ...] = ()  # The models that new requests get from it. None as it comes up or retires.
@@ -30,23 +30,23 @@ class PoolOrder(Struct, frozen=True):
     departed: tuple[str, ...] = ()  # Machines that have moved to other pools.
 
 
-class Orders(Struct, frozen=True):
+class NodeConfig(Struct, frozen=True):
     settings: LiveOptions = LiveOptions()
-    pools: tuple[PoolOrder, ...] = ()
+    pools: tuple[PoolConfig, ...] = ()
     names: tuple[str, ...] = ()  # Of every model, the default first, even if its files are not here.
-    fetched_spec: str = ""  # Its worker could start with that at once, if it were posted there.
+    fetched_spec: str = ""  # Its worker could start with that at once, if it were assigned there.
 
 
-class OrdersFile(Watched[Orders]):
+class NodeConfigFile(Watched[NodeConfig]):
     """Call it for the latest."""
 
     def __init__(self, path: Path) -> None:
         super().__init__(path, _parse)
         self.path, self._dated = path, path.with_suffix(".date")
 
-    def write(self, orders: Orders) -> None:
+    def write(self, node_config: NodeConfig) -> None:
         """Raises OSError, and the nodes then go on with the last."""
-        self.publish(msgspec.json.format(msgspec.json.encode(orders)).decode())
+        self.publish(msgspec.json.format(msgspec.json.encode(node_config)).decode())
 
     def date(self, as_of_s: float) -> None:
         """Say when they were last known to be the cluster's. That takes no room. Raises OSError."""
@@ -54,24 +54,27 @@ class OrdersFile(Watched[Orders]):
         os.utime(self._dated, (as_of_s, as_of_s))
 
     def as_of_s(self) -> float:
-        """By the wall clock, which runs on while a machine is suspended. Orders with no date never age."""
+        """By the wall clock, which runs on while a machine is suspended.
+
+        Node config with no date never age.
+        """
         try:
             return self._dated.stat().st_mtime
         except OSError:
             return math.inf
 
-    async def changes(self) -> AsyncIterator[Orders]:
-        """The present orders, and then each new one. Any number of tasks may follow them."""
+    async def changes(self) -> AsyncIterator[NodeConfig]:
+        """The present node config, and then each new one. Any number of tasks may follow them."""
         last = None
         while True:
-            if (orders := self()) is not last:
-                yield (last := orders)
+            if (node_config := self()) is not last:
+                yield (last := node_config)
             await asyncio.sleep(LOOK_EVERY_S)
 
 
-def _parse(text: str) -> Orders:
+def _parse(text: str) -> NodeConfig:
     """A damaged file counts as empty, until the agent has written it again."""
     try:
-        return msgspec.json.decode(text, type=Orders)
+        return msgspec.json.decode(text, type=NodeConfig)
     except msgspec.DecodeError:
-        return Orders()
+        return NodeConfig()

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from relay.agent.pools import steward
+from relay.agent.pools import pool_controller
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.protocols import EDITION
 
@@ -15,14 +15,16 @@ def test_a_pause_after_one_step_ends_the_round(monkeypatch, pause_s: float, reco
     async def spread() -> None:
         clock.monotonic.return_value += pause_s
 
-    monkeypatch.setattr(steward, "time", clock := Mock(monotonic=Mock(return_value=0.0)))
+    monkeypatch.setattr(pool_controller, "time", clock := Mock(monotonic=Mock(return_value=0.0)))
     pools = (Pool(Phase.STARTING, stamp, "spec", ("name",)) for stamp in (1, 2))
     catalog = Catalog({each.id: each for each in pools})
     steps = {id: Mock(change=catalog.advance([id], Phase.SWITCHING)) for id in catalog.pools}
-    monkeypatch.setattr(steward, "Steps", lambda: Mock(decide=lambda *_: steps))
+    monkeypatch.setattr(pool_controller, "Steps", lambda: Mock(decide=lambda *_: steps))
     gossiper = Mock(roster=Mock(catalog=catalog), answering={}, spread=spread)
 
-    asyncio.run(steward.Steward(gossiper, Mock(), Mock(), Mock())._step(Mock(catalog=catalog), 0.0))
+    asyncio.run(
+        pool_controller.PoolController(gossiper, Mock(), Mock(), Mock())._step(Mock(catalog=catalog), 0.0)
+    )
 
     assert gossiper.record.call_count == recorded
 
@@ -35,7 +37,7 @@ def test_the_last_gateway_looks_after_the_pools_if_the_first_cannot_see_its_work
     gossiper.name = "d"
     for name, each in gossiper.answering.items():
         each.standing.name = name
-    last = steward.Steward(gossiper, Mock(), Mock(), Mock())
+    last = pool_controller.PoolController(gossiper, Mock(), Mock(), Mock())
     last.files.unsound = {}
 
     assert last._has_a_turn() == looks

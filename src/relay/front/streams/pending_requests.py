@@ -50,7 +50,7 @@ class Item:
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
-class _Errand:
+class _PendingRequest:
     since_s: float  # When it arrived, or when the last coordinator that had taken it ceased to serve it.
     spec: Spec | None = None  # With none, any coordinator will do.
     coordinator: Coordinator | None = None
@@ -65,7 +65,7 @@ class _Errand:
 
 
 @dataclass(slots=True, eq=False)
-class HeldStream(_Errand):
+class HeldStream(_PendingRequest):
     keys: Keys
     job: Job
     tokens: list[int]  # Committed.
@@ -161,7 +161,7 @@ class HeldStream(_Errand):
 
 
 @dataclass(slots=True, eq=False)
-class Question(_Errand):
+class Question(_PendingRequest):
     asked: Identify | Ask | Report
     is_for_own_coordinator: bool = False
     pool: str | None = None  # Only a coordinator of this one can answer.
@@ -186,4 +186,4 @@ class Question(_Errand):
         return replace(self.asked, ticket=self.ticket)
 
 
-Errand = HeldStream | Question
+PendingRequest = HeldStream | Question

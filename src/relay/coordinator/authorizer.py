@@ -83,8 +83,8 @@ def open_form_checker() -> ProcessPool:
     return ProcessPool(_flaw_in_form)
 
 
-class RealDesk:
-    """Implements `Desk`."""
+class ClusterAuthorizer:
+    """Implements `Authorizer`."""
 
     def __init__(
         self,

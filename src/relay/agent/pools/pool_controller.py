@@ -33,7 +33,7 @@ MACHINES_READ_PER_S = 200  # So a large cluster is looked at less often.
 STALE_S = 10.0  # What took longer than this to see is not acted on, and nothing has lasted across such a gap.
 
 
-class Steward:
+class PoolController:
     def __init__(
         self, gossiper: Gossiper, etcd: EtcdInUse, files: ModelFiles, tell: Callable[[str], None]
     ) -> None:

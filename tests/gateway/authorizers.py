@@ -1,4 +1,4 @@
-"""A coordinator's desk, and a front's request to it."""
+"""A coordinator's authorizer, and a front's request to it."""
 
 from collections.abc import Iterable
 from types import SimpleNamespace
@@ -10,7 +10,7 @@ from relay.backend.interface import Sampling
 from relay.cluster.joining.messages import Access
 from relay.cluster.keys.keyring import Keyring, digest_of
 from relay.cluster.plan import View
-from relay.coordinator.desk import ModelLimits, RealDesk
+from relay.coordinator.authorizer import ClusterAuthorizer, ModelLimits
 from relay.coordinator.keys.api_keys import ApiKeys
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.messages import Hello, Start
@@ -23,13 +23,13 @@ START = Start(1, (KEY,), Job("anyone", (1, 2), 9, Sampling(1, prompt_logprobs=1)
 
 
 @pytest.fixture
-def desk_with(tmp_path):
-    def desk(keys: str, accounts=None, revoked: Iterable[str] = ()) -> RealDesk:
+def authorizer_with(tmp_path):
+    def authorizer(keys: str, accounts=None, revoked: Iterable[str] = ()) -> ClusterAuthorizer:
         (path := tmp_path / "keys").write_text(f"{keys}\n")
         rings, api = SimpleNamespace(view=View()), ApiOptions(api_keys=path)
         word = SimpleNamespace(keys=Keyring.of(revoked=map(digest_of, revoked)), access=Access(None))
-        return RealDesk(
+        return ClusterAuthorizer(
             rings, ApiKeys(api, 1, word), ModelLimits(100, 100), None, None, accounts, MagicMock(), "toy"
         )
 
-    return desk
+    return authorizer

@@ -18,13 +18,13 @@ from relay.accounts.pages import COPY_EVERY_S, Books
 
 PARTNERS = COPIES - 1
 
-Tell = Callable[[str, Books], Awaitable[Books]]  # To a registrar's address. It raises OSError.
+Tell = Callable[[str, Books], Awaitable[Books]]  # To a control server's address. It raises OSError.
 
 
-class Courier:
-    def __init__(self, book: Book, registrars: Callable[[], Sequence[str]], tell: Tell) -> None:
-        """The `registrars` begin with the book's holders, and the first is this gateway's own."""
-        self._book, self._registrars, self._tell = book, registrars, tell
+class Replicator:
+    def __init__(self, book: Book, control_servers: Callable[[], Sequence[str]], tell: Tell) -> None:
+        """The `control_servers` begin with the book's holders, and the first is this gateway's own."""
+        self._book, self._control_servers, self._tell = book, control_servers, tell
         self._are_due = [asyncio.Event() for _ in range(1 + PARTNERS)]  # By route.
 
     async def run(self) -> None:
@@ -41,7 +41,11 @@ class Courier:
                     each.set()
 
     def _addresses(self, route: int) -> Sequence[str]:
-        return self._registrars()[route::PARTNERS] if route else self._registrars()[: self._book.is_failing]
+        return (
+            self._control_servers()[route::PARTNERS]
+            if route
+            else self._control_servers()[: self._book.is_failing]
+        )
 
     async def _keep_to(self, route: int) -> None:
         book, turn, held = self._book, 0, dict[str, int]()

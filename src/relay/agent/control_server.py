@@ -1,7 +1,7 @@
 """The HTTPS server on a gateway's machine by which other machines join, fetch the model and reach etcd.
 
 A caller is identified by its certificate. Only the routes that lead to a certificate are open without one.
-A front's opens only the news, the spec, and what of the model is not weights.
+A front's opens only the updates, the spec, and what of the model is not weights.
 Until the gateway is level with its cluster, it answers only the routes by which it catches up.
 """
 
@@ -28,17 +28,17 @@ from relay.agent.host.state_folder import StateFolder
 from relay.agent.join.handler import JoinHandler, NotYetError, removal_notice
 from relay.agent.pools.lost_specs import LostSpecs
 from relay.agent.roster.gossip import Gossiper
-from relay.agent.roster.long_poll import NewsDesk
+from relay.agent.roster.long_poll import LongPolls
 from relay.cluster.catalog import POOL_PATTERN
 from relay.cluster.joining.client import REFUSED, SAME_VERSION
 from relay.cluster.joining.messages import (
     ACCESS_HELD_S,
     Access,
+    ClusterUpdate,
     EtcdRejoin,
     Gossip,
     HandedBack,
     JoinRequest,
-    News,
     Testimony,
 )
 from relay.cluster.joining.replica import SPEC_HEADER, Replica
@@ -63,7 +63,7 @@ IDLE_CONNECTION_S = 75.0
 ACCESS_LOOK_S = 0.05
 NO_MEMBER = "this gateway runs no member of etcd"
 # By these a machine learns its duties, or adds to what this gateway stores. It must speak our protocol.
-BETWEEN_AGENTS = {"/news", "/spec", "/gossip", "/witness", "/hand-back", "/readmit", "/books", "/pause"}
+BETWEEN_AGENTS = {"/update", "/spec", "/gossip", "/witness", "/hand-back", "/readmit", "/books", "/pause"}
 BETWEEN_AGENTS |= {"/subtotals", "/hand-over"}
 GATEWAYS: Sequence[Role] = ("gateway",)
 NODES: Sequence[Role] = ("worker", "gateway")
@@ -72,22 +72,22 @@ FRONTS_TOO: Sequence[Role] = (*NODES, "front")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 
-class RegistrarOwner(Protocol):
-    """The agent whose registrar this is."""
+class ControlServerOwner(Protocol):
+    """The agent whose control server this is."""
 
     @property
     def replicas(self) -> Mapping[str, Replica]: ...
     @property
     def lost_specs(self) -> LostSpecs: ...
-    def news(self, machine: str) -> News: ...
+    def update(self, machine: str) -> ClusterUpdate: ...
     def access(self) -> Access: ...
     def on_refusal(self, caller: str, reason: str) -> None: ...
 
 
-class Registrar:
+class ControlServer:
     def __init__(
         self,
-        host: RegistrarOwner,
+        host: ControlServerOwner,
         folder: StateFolder,
         gossiper: Gossiper,
         etcd: EtcdInUse,
@@ -97,14 +97,14 @@ class Registrar:
         self._host, self._gossiper, self._in_use = host, gossiper, etcd
         self._allowances = guard.Allowances()
         self._joins = JoinHandler(folder, gossiper)
-        self._authority = Authority.load(folder.registrar_authority)
+        self._authority = Authority.load(folder.control_server_authority)
         self._lease_secret = self._authority.secret
         self._seal_secret = Authority.load(folder.node_authority).secret
         self._sealed = SealedCopy(gossiper.roster, gossiper.keys, self._seal_secret)
         self._reading_a_large_copy, self._keys_changed = asyncio.Lock(), asyncio.Event()
         gossiper.key_store.on_change = self._keys_changed.set
         self._admin, self._pool_status = admin, pool_status
-        self.news_desk = NewsDesk(lambda: (gossiper.roster, self._news_for(gossiper.name)))
+        self.long_polls = LongPolls(lambda: (gossiper.roster, self._update_for(gossiper.name)))
 
     @asynccontextmanager
     async def listening(self, host: str, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:
@@ -113,7 +113,7 @@ class Registrar:
         app.on_response_prepare.append(_state_protocols)
         app.router.add_get("/authority", self._show_authority)
         app.router.add_post("/enrol", self._enrol)
-        app.router.add_get("/news", self._news)
+        app.router.add_get("/update", self._update)
         app.router.add_get("/spec", self._spec)
         app.router.add_get("/files/{name:.+}", self._file)
         app.router.add_post("/v3/{call:.+}", self._etcd)
@@ -192,28 +192,28 @@ class Registrar:
                 self._host.on_refusal(request.remote or "?", str(error))
             raise
 
-    async def _news(self, request: web.Request) -> web.Response:
+    async def _update(self, request: web.Request) -> web.Response:
         name = self._identify(request, FRONTS_TOO).name
         if said := request.query.get("has_stopped"):
             self._admin.front_stopper.hear(machine_of(name), has_stopped=said == str(True))
 
-        def news() -> News:
+        def update() -> ClusterUpdate:
             self._identify(request, FRONTS_TOO)  # It may have been removed since.
             if name != self._gossiper.name:  # Our own agent asks so as to tell the operator what is wrong.
                 self._caller(request, FRONTS_TOO)
-            return self._news_for(machine_of(name))
+            return self._update_for(machine_of(name))
 
         last_tag, hold_s = request.query.get("last", ""), float(request.query.get("hold_s", 0))
-        body, tag = await self.news_desk.answer(news, last_tag, hold_s)
+        body, tag = await self.long_polls.answer(update, last_tag, hold_s)
         return web.Response(body=body, content_type="application/json", headers={"ETag": tag})
 
-    def _news_for(self, machine: str) -> News:
+    def _update_for(self, machine: str) -> ClusterUpdate:
         gossiper, gateways = self._gossiper, self._gossiper.roster.gateways
         wants_witness = machine not in gossiper.roster.machines or gossiper.awaited_workers
         sealed = b"" if wants_witness or self._host.lost_specs.asked_for else self._seal().digest
         silent = [gateways[name].address for name in gossiper.silent]
         must_pause = self._admin.front_stopper.is_asked(machine)
-        return replace(self._host.news(machine), sealed=sealed, silent=silent, must_pause=must_pause)
+        return replace(self._host.update(machine), sealed=sealed, silent=silent, must_pause=must_pause)
 
     async def _access(self, request: web.Request) -> web.Response:
         """Held until it differs from what the caller has."""
