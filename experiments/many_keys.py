@@ -18,7 +18,7 @@ from pathlib import Path
 import httpx
 import psutil
 
-from relay.agent.roster.witness import sealed_parts
+from relay.agent.roster.witness import encrypted_parts
 from relay.cluster.keys.keyring import new_key
 from tools.machines import Machine, Machines
 
@@ -101,7 +101,7 @@ def main(count: int = 100_000, changes: int = 20) -> None:
             began_s, _ = time.monotonic(), run(first, "import", str(file))
             print(f"import of {count:,}: confirmed in {time.monotonic() - began_s:.1f} s")
             machines.wait_until(lambda: all(answers(gateways, key, 200) for key in keys[:30]))
-            machines.wait_until(lambda: len(sealed_parts(worker.folder)) > len(first.folder.keys.shards))
+            machines.wait_until(lambda: len(encrypted_parts(worker.folder)) > len(first.folder.keys.shards))
         agents = [psutil.Process(each.process.pid) for each in (first, worker)]
         before = [each.io_counters().write_bytes for each in agents]
         with longest_pauses(first, "the changes"):

@@ -32,7 +32,7 @@ a fifth may spend its funds on starting, and then gain those streams nothing.
 
 ## Making the two work together
 
-Each guard passed its own tests, and together they failed five. The cases are in `tests/simulator/test_ledger.py` and `tests/simulator/floor.py`.
+Each guard passed its own tests, and together they failed five. The cases are in `tests/simulator/test_speculation_budget.py` and `tests/simulator/floor.py`.
 
 | what went wrong | the change |
 |---|---|

@@ -26,7 +26,7 @@ Earlier releases check no format, but each opens the file `lock` before it reads
 
 We first meant to convert everything from the folder alone. Three things need other machines' word.
 
-- **A worker's sealed copy.** Only gateways can read it, so `migrations/sealed.py` converts it when it is shown.
+- **A worker's sealed copy.** Only gateways can read it, so `migrations/encrypted.py` converts it when it is shown.
 - **0.5's notes of flags and commands.** The disk of `relay serve` may have missed a command, and its flags would then undo that. Other gateways lack the specs to tell which flags a command changed. So `migrations/flags.py` runs once that gateway has caught up.
 - **0.3's keys.** It recorded no deletion, so only a later list shows one, and an old disk may turn up at any time. Issuing a list's keys would bring deleted ones back. Closing the lists as each folder is converted would let one gateway that was upgraded too soon outrank the others' later edits. So lists stay in the keyring (`key_lists.py`).
   0.4's records did go: each is an issue or a revocation ([S410](bugs/s410-old-copies-bring-keys-back.md)).

@@ -23,8 +23,8 @@ from typing import Any, Literal, NamedTuple
 import msgspec
 
 from relay.cluster.catching_up import LISTEN_ROUNDS, PATIENCE_ROUNDS, CatchUp, Standing
-from relay.cluster.joining import sealing
-from relay.cluster.joining.messages import ROSTER, Sealed
+from relay.cluster.joining import encryption
+from relay.cluster.joining.messages import ROSTER, Encrypted
 from relay.cluster.keys import key_commands
 from relay.cluster.keys.key_commands import CreateKey, ImportedKey, RevokeKeys
 from relay.cluster.keys.keyring import (
@@ -38,7 +38,7 @@ from relay.cluster.keys.keyring import (
 )
 from relay.cluster.roster import Gateway, Roster, rumour_of
 from relay.errors import UserError
-from relay.migrations.sealed import unseal
+from relay.migrations.encrypted import decrypt_copy
 from relay.migrations.stored_keys import StoredKeys
 
 GATEWAYS, WORKERS = tuple(f"g-{each}" for each in "abcdefg"), ("w-a", "w-b", "w-c")
@@ -130,12 +130,12 @@ class Disk:
     roster: Roster = field(default_factory=Roster)
     keys: Keyring = field(default_factory=Keyring)
     old_keys: StoredKeys | None = None  # In a roster that has yet to be migrated.
-    parts: Mapping[str, Sealed] = field(default_factory=dict)  # A worker has only these.
+    parts: Mapping[str, Encrypted] = field(default_factory=dict)  # A worker has only these.
 
     @cached_property
     def knowledge(self) -> Knowledge:
         if self.parts:
-            return Knowledge(*unseal(self.parts, SECRET)[:2])
+            return Knowledge(*decrypt_copy(self.parts, SECRET)[:2])
         return Knowledge(
             self.roster, self.keys.merge(self.old_keys.converted().shards if self.old_keys else {})
         )
@@ -152,7 +152,7 @@ class Machine:
     side: int = 0  # Of a partition.
     memory: Disk = field(default_factory=Disk)
     catching_up: CatchUp | None = None  # A worker has none.
-    sealed: sealing.SealedCopy | None = None
+    encrypted: encryption.EncryptedCopy | None = None
     # The rest is for the checks alone.
     started: int = 0
     horizon: int = 0  # The earliest start of any gateway whose word it has.
@@ -328,29 +328,29 @@ class History:
         gateway = self._machines[names[self._rounds % len(names)]]
         if not gateway.is_up or gateway.side != worker.side:
             return
-        answer: dict[str, Sealed] = {}
+        answer: dict[str, Encrypted] = {}
         for _ in self._trips(may_break=False):
             if worker.name in gateway.roster.removed:
                 break
-            shown = sealing.to_show(worker.memory.parts, answer)
+            shown = encryption.to_show(worker.memory.parts, answer)
             answer = self._hear_worker(gateway, worker.name, shown)
             if not answer or worker.name in gateway.roster.removed:
                 break
-            if (parts := sealing.after_answer(worker.memory.parts, shown, answer)) != worker.memory.parts:
+            if (parts := encryption.after_answer(worker.memory.parts, shown, answer)) != worker.memory.parts:
                 worker.memory = Disk(parts=parts)
         if not worker.is_full:
             worker.disk = worker.memory
 
-    def _hear_worker(self, gateway: Machine, name: str, shown: dict[str, Sealed]) -> dict[str, Sealed]:
+    def _hear_worker(self, gateway: Machine, name: str, shown: dict[str, Encrypted]) -> dict[str, Encrypted]:
         has_content = any(part.content for part in shown.values()) and self._rules.are_workers_witnesses
-        roster, keys, has_keys = unseal(shown if has_content else {}, SECRET)
+        roster, keys, has_keys = decrypt_copy(shown if has_content else {}, SECRET)
         self._learn(gateway, gateway.roster, gateway.keys.from_worker(keys).shards)
-        is_all, before = _seal(gateway).covers(shown), gateway.roster
+        is_all, before = _encrypt(gateway).covers(shown), gateway.roster
         self._learn(gateway, roster.merge(Roster(machines={name: ""})))
         gateway.rule.on_hearsay(before, gateway.roster)
         if is_all:
             gateway.rule.on_worker(name)
-        return _seal(gateway).answer(shown, roster_has_keys=has_keys)
+        return _encrypt(gateway).answer(shown, roster_has_keys=has_keys)
 
     def _round(self) -> None:
         self._now, self._rounds = self._now + 1, self._rounds + 1
@@ -416,8 +416,8 @@ class History:
         if joiner.is_gateway:
             self._exchange(joiner, gateway)
         else:
-            answer = _seal(gateway).answer({}, roster_has_keys=False)
-            joiner.disk = joiner.memory = Disk(parts=sealing.after_answer({}, {}, answer))
+            answer = _encrypt(gateway).answer({}, roster_has_keys=False)
+            joiner.disk = joiner.memory = Disk(parts=encryption.after_answer({}, {}, answer))
 
     def _new_key(self, tenant: str) -> str:
         self._tenants[digest := digest_of(f"key-{self._now}-{len(self._tenants)}")] = {tenant}
@@ -692,10 +692,10 @@ def _differing(ours: Keyring, theirs: Keyring) -> dict[str, Shard]:
     return {name: ours.shards[name] for name, hash in ours.hashes.items() if theirs.hashes.get(name) != hash}
 
 
-def _seal(gateway: Machine) -> sealing.SealedCopy:
-    last = gateway.sealed
+def _encrypt(gateway: Machine) -> encryption.EncryptedCopy:
+    last = gateway.encrypted
     if last is None or last.roster != gateway.roster or last.keys is not gateway.keys:
-        last = gateway.sealed = sealing.SealedCopy(gateway.roster, gateway.keys, SECRET, last)
+        last = gateway.encrypted = encryption.EncryptedCopy(gateway.roster, gateway.keys, SECRET, last)
     return last
 
 
@@ -704,7 +704,9 @@ def _old_disk(name: str, roster: Roster, api_keys: dict[str, Any]) -> Disk:
         return Disk(roster, old_keys=msgspec.convert(api_keys, StoredKeys))
     plain = msgspec.json.encode(msgspec.to_builtins(roster) | {"api_keys": api_keys})
     return Disk(
-        parts={ROSTER: Sealed(digest_of(plain.decode()).encode(), sealing.encrypt(ROSTER, plain, SECRET))}
+        parts={
+            ROSTER: Encrypted(digest_of(plain.decode()).encode(), encryption.encrypt(ROSTER, plain, SECRET))
+        }
     )
 
 

@@ -67,7 +67,7 @@ class Played:
     def close(self, *_):
         pass
 
-    def seal(self, *_):
+    def cache_pages(self, *_):
         return []
 
     rewind = settle = conclude = unpin = close

@@ -19,7 +19,7 @@ A large draft model that catches up after a small step could also trip the worke
 
 ## Test
 
-`tests/simulator/test_ledger.py` has the case, and one in which a good sibling must still gain there. `tests/simulator/test_floor_at_random.py` draws
+`tests/simulator/test_speculation_budget.py` has the case, and one in which a good sibling must still gain there. `tests/simulator/test_floor_at_random.py` draws
 caches that only just hold their streams. The watchdog's is in `tests/simulator/test_stalls.py`.
 
 ## Cost

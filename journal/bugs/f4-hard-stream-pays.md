@@ -22,7 +22,7 @@ row would still wait at each stage for the step of drafts that is under way, or 
 ## Test
 
 `tests/simulator/test_slowest_stream.py` has a stream that is never guessed, and one that asks for no drafts, on five rings. The first case is in
-`tests/simulator/test_ledger.py`.
+`tests/simulator/test_speculation_budget.py`.
 
 `tests/simulator/test_floor_at_random.py` fails at `bdec4ca`, as it is. Of its seeds 28 to 57, six miss there: 48 at 0.55, 53 at 0.66, 33 at 0.67, 41 at 0.83,
 and 55 and 56 at 0.94.

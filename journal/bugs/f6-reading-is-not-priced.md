@@ -16,7 +16,7 @@ A head's lead-in of 256 rows, and a sibling's reading of the prompt, had no pric
 
 ## Test
 
-`tests/simulator/test_ledger.py` has both cases. `tests/simulator/test_floor_at_random.py` draws the drafter, its hit rate, the texts, the stages, the
+`tests/simulator/test_speculation_budget.py` has both cases. `tests/simulator/test_floor_at_random.py` draws the drafter, its hit rate, the texts, the stages, the
 links, the cache and the lengths, and holds the median, the slowest and the total to 0.95.
 
 ## Cost

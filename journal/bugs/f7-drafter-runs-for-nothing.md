@@ -17,7 +17,7 @@ taps. For three trips after that, steps are cut evenly, since streams that had w
 
 ## Test
 
-`test_a_middling_drafter_keeps_up_on_a_busy_ring` in `tests/simulator/test_ledger.py`, and `tests/simulator/test_floor_at_random.py`.
+`test_a_middling_drafter_keeps_up_on_a_busy_ring` in `tests/simulator/test_speculation_budget.py`, and `tests/simulator/test_floor_at_random.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ The toy then made 0.98 of off for one stream and 1.02 for eight, in 25 pairs on 
 
 ## Test
 
-`test_one_stage_stops_tending_trees_for_a_text_that_nothing_predicts` in `tests/simulator/test_ledger.py`. Virtual time does not charge for that work, so the
+`test_one_stage_stops_tending_trees_for_a_text_that_nothing_predicts` in `tests/simulator/test_speculation_budget.py`. Virtual time does not charge for that work, so the
 test's stopwatch does.
 Since that one is planted, `test_a_workers_own_stopwatch_stops_the_toys_trees_too` runs the toy with a worker's real stopwatch and no modelled cost. It has the same
 bound: the trees take under half of 400 tokens. They take about 75, and all 400 with the stopwatch stopped.

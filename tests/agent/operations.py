@@ -209,7 +209,7 @@ class Site:
             first.folder.save_identity(Identity(first.name, b"", is_gateway=True))
             gateways = {box.name: Gateway(1, box.name, "") for box in self.boxes}
             first.merge(first.folder.roster.merge(Roster(dict.fromkeys([*WORKERS, *gateways], ""), gateways)))
-            self.sealed = first.roster
+            self.encrypted = first.roster
         if not is_cut_off:
             self.gossip()
             asyncio.run(self._hand_back())
@@ -219,7 +219,7 @@ class Site:
         return is_done
 
     async def _hand_back(self) -> None:
-        folder, catalog = self.first.folder, self.sealed.catalog
+        folder, catalog = self.first.folder, self.encrypted.catalog
         for id, handed in self.on_workers.items():
             is_lost = not (any(box.folder.replica_of(id) for box in self.up) or at_hand(folder, id, catalog))
             if is_lost and (made := at_hand(folder, id, catalog, handed)):
@@ -233,13 +233,13 @@ class Site:
         return running.done() and running.result() is None
 
     def gossip(self, change: Catalog = Catalog()) -> None:  # noqa: B008
-        """The workers take part, with their sealed copy."""
-        self.sealed = reduce(Roster.merge, (box.roster for box in self.up), self.sealed).merge(
+        """The workers take part, with their encrypted copy."""
+        self.encrypted = reduce(Roster.merge, (box.roster for box in self.up), self.encrypted).merge(
             Roster(catalog=change)
         )
         for box in self.up:
             with suppress(OSError):
-                box.merge(self.sealed)
+                box.merge(self.encrypted)
 
     def begin(self, *commands: Coroutine[None, None, Any]) -> list[Any]:
         """All at once. Returns each one's answer, or its error. Of two changes, the later goes on."""
@@ -249,7 +249,9 @@ class Site:
             return await asyncio.gather(*commands, return_exceptions=True)
 
         answers = asyncio.run(run())
-        self.gossip(self.sealed.catalog.advance(list(self.sealed.catalog.starting)[:-1], Phase.CANCELLED))
+        self.gossip(
+            self.encrypted.catalog.advance(list(self.encrypted.catalog.starting)[:-1], Phase.CANCELLED)
+        )
         return answers
 
     def do(self, command: Coroutine[None, None, Any]) -> dict[str, Any]:
@@ -260,24 +262,24 @@ class Site:
     def settle(self) -> dict[str, Any]:
         self.gossip()
         asyncio.run(self._fetch())
-        self.gossip(self.sealed.catalog.advance(self.sealed.catalog.starting, Phase.OPEN))
-        for id, pool in self.sealed.catalog.retiring.items():
+        self.gossip(self.encrypted.catalog.advance(self.encrypted.catalog.starting, Phase.OPEN))
+        for id, pool in self.encrypted.catalog.retiring.items():
             end = Phase.ABANDONED if pool.phase is Phase.CANCELLED else Phase.CLOSED
-            self.gossip(self.sealed.catalog.advance([id], end))
+            self.gossip(self.encrypted.catalog.advance([id], end))
         for box in self.up:
             box.files.unannounced.clear()
-            box.files.keep_only({pool.spec for pool in self.sealed.catalog.live.values()})
+            box.files.keep_only({pool.spec for pool in self.encrypted.catalog.live.values()})
             box.files.look_after_links()
         with suppress(OSError):
             self.on_workers = {id: to_hand_back(each) for id, each in self.up[0].files.replicas.items()}
         return self.state
 
     async def _fetch(self) -> None:
-        for id in {pool.spec for pool in self.sealed.catalog.wanted.values()}:
+        for id in {pool.spec for pool in self.encrypted.catalog.wanted.values()}:
             for box in sorted(self.up, key=lambda box: not box.folder.replica_of(id)):
                 held = next(filter(None, (each.folder.replica_of(id) for each in (box, *self.up))), None)
                 is_lost = id not in box.files.replicas and (not held or len(self.boxes) == 1)
-                if is_lost and (made := at_hand(box.folder, id, self.sealed.catalog)) != held:
+                if is_lost and (made := at_hand(box.folder, id, self.encrypted.catalog)) != held:
                     await box.files.announce(made)
                 elif id not in box.files.replicas:
                     await box.files.adopt(held.spec, Notes())

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from relay.agent.roster.witness import sealed_parts
-from relay.migrations.sealed import unseal
+from relay.agent.roster.witness import encrypted_parts
+from relay.migrations.encrypted import decrypt_copy
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.transport.certificates import Authority
 from tests.agent.changing import NO_WORKER, SIBLING, change, serves
@@ -91,7 +91,9 @@ def test_a_restored_gateway_takes_files_that_have_since_been_edited_from_its_wor
     machines.wait_until(lambda: not first.folder.roster.catalog.needs_tending)
     chosen = first.folder.roster.catalog.current
     secret = Authority.load(first.folder.node_authority).secret
-    machines.wait_until(lambda: unseal(sealed_parts(worker.folder), secret).roster.catalog.live == chosen)
+    machines.wait_until(
+        lambda: decrypt_copy(encrypted_parts(worker.folder), secret).roster.catalog.live == chosen
+    )
     write_template(template, "two")
     (model / "tokenizer.json").unlink()
 

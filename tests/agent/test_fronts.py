@@ -255,7 +255,13 @@ def test_it_has_no_secret_and_no_weights_and_can_fetch_none(fronted):
     wanted = [(name, tensors[0]), (whole.drafter, whole.files[whole.drafter].pieces[0])]
 
     assert not any(piece.is_in(replica.path(name)) for piece in tensors)
-    kept = (folder.secrets, folder.keys_folder, folder.roster_file, folder.sealed_roster, folder.sealed_keys)
+    kept = (
+        folder.secrets,
+        folder.keys_folder,
+        folder.roster_file,
+        folder.encrypted_roster,
+        folder.encrypted_keys,
+    )
     assert not any(map(os.path.exists, (*kept, replica.path(whole.drafter))))
     url, trust = credentials.control_server_urls()[0], credentials.control_server_context()
     with httpx.Client(base_url=url, verify=trust, trust_env=False) as http:

@@ -121,7 +121,7 @@ def test_a_command_whose_pool_is_given_up_changes_nothing(site: Site) -> None:
 def test_a_file_that_changes_before_it_is_fetched_is_named(site: Site) -> None:
     site.serve()
     site.begin(site.first.replace(site.model("b")))
-    [pool] = site.sealed.catalog.starting.values()
+    [pool] = site.encrypted.catalog.starting.values()
     shutil.copy(site.model("c") / "model.safetensors", site.model("b"))
 
     with pytest.raises(UserError):

@@ -126,10 +126,10 @@ def test_many_keys_reach_a_newcomer_and_a_worker_and_come_back_from_that(machine
     machines.wait_until(lambda: status_for(second, "none"))
     assert {status_for(second, f"key-of-the-tenant-{number}") for number in range(0, 5000, 100)} == {200}
     machines.wait_until(
-        lambda: len(list(worker.folder.sealed_keys.glob("??"))) == 256 == len(second.folder.keys.shards)
+        lambda: len(list(worker.folder.encrypted_keys.glob("??"))) == 256 == len(second.folder.keys.shards)
     )
 
-    files = [*first.folder.keys_folder.iterdir(), *worker.folder.sealed_keys.iterdir()]
+    files = [*first.folder.keys_folder.iterdir(), *worker.folder.encrypted_keys.iterdir()]
     before = {file: file.stat().st_ino for file in files}
     assert revoke_key(second, "key-of-the-tenant-0").returncode == 0
     machines.wait_until(lambda: sum(file.stat().st_ino != before[file] for file in files) == 2)

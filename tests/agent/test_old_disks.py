@@ -8,10 +8,10 @@ import httpx
 import psutil
 import pytest
 
-from relay.agent.roster.witness import sealed_parts
+from relay.agent.roster.witness import encrypted_parts
 from relay.cluster.keys.keyring import digest_of
 from relay.cluster.roster import Gateway, Roster
-from relay.migrations.sealed import unseal
+from relay.migrations.encrypted import decrypt_copy
 from relay.transport.certificates import Authority
 from tests.agent.machines import ask, import_keys, power_off, revoke_key, status_for
 from tests.agent.machines import machines as machines
@@ -96,7 +96,10 @@ def test_a_worker_reminds_the_only_gateway_of_all_that_its_old_disk_lacks(machin
 
 def has_heard(worker: Machine, gateway: Machine) -> bool:
     secret = Authority.at(gateway.folder.node_authority).secret
-    return unseal(sealed_parts(worker.folder), secret)[:2] == (gateway.folder.roster, gateway.folder.keys)
+    return decrypt_copy(encrypted_parts(worker.folder), secret)[:2] == (
+        gateway.folder.roster,
+        gateway.folder.keys,
+    )
 
 
 def test_a_disk_that_names_no_other_gateway_admits_nobody_with_a_later_token(machines: Machines) -> None:

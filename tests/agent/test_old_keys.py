@@ -14,13 +14,13 @@ import pytest
 
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.roster.first_keys import gather_keys, make_first_keys
-from relay.agent.roster.witness import sealed_parts
-from relay.cluster.joining import sealing
-from relay.cluster.joining.messages import ROSTER, Sealed
+from relay.agent.roster.witness import encrypted_parts
+from relay.cluster.joining import encryption
+from relay.cluster.joining.messages import ROSTER, Encrypted
 from relay.cluster.keys.keyring import Keyring, digest_of, id_of
 from relay.cluster.roster import Roster
+from relay.migrations.encrypted import decrypt_copy
 from relay.migrations.folder import migrate
-from relay.migrations.sealed import unseal
 from relay.migrations.stored_keys import StoredKey, StoredKeys
 from relay.options import ApiOptions
 
@@ -106,12 +106,14 @@ def test_the_records_of_0_4_in_a_shard_of_0_5_or_0_6_become_issues_and_revocatio
     folder.keys_folder.mkdir()
     for name, content in shards.items():
         (folder.keys_folder / f"{name}.json").write_bytes(content)
-    on_a_worker = {name: Sealed(b"", sealing.encrypt(name, each, b"secret")) for name, each in shards.items()}
+    on_a_worker = {
+        name: Encrypted(b"", encryption.encrypt(name, each, b"secret")) for name, each in shards.items()
+    }
 
     migrated(folder)
 
     assert tenants(folder.keys) == {"kept"} and folder.keys.shard(deleted).revoked == {deleted}
-    assert unseal(on_a_worker, b"secret").keys == folder.keys
+    assert decrypt_copy(on_a_worker, b"secret").keys == folder.keys
 
 
 def test_no_file_brings_back_a_key_that_was_deleted_under_0_4(tmp_path: Path) -> None:
@@ -170,12 +172,14 @@ def test_the_old_file_stays_if_it_is_the_one_that_api_keys_names(tmp_path: Path)
 
 def test_a_workers_copy_from_0_4_has_the_keys_and_stays_until_it_has_their_shards() -> None:
     worker = FOLDERS / "0.4" / "worker"
-    parts, secret = sealed_parts(StateFolder(worker)), bytes.fromhex((worker / "seal-secret").read_text())
+    parts, secret = encrypted_parts(StateFolder(worker)), bytes.fromhex((worker / "seal-secret").read_text())
 
-    roster, keys, roster_has_keys = unseal(parts, secret)
+    roster, keys, roster_has_keys = decrypt_copy(parts, secret)
 
     assert tenants(keys) == IN_USE and roster.removed and roster_has_keys
-    few, many = (sealing.SealedCopy(roster, each, secret) for each in (keys, keys.merge(text_of(1).shards)))
+    few, many = (
+        encryption.EncryptedCopy(roster, each, secret) for each in (keys, keys.merge(text_of(1).shards))
+    )
     assert few.answer(parts, roster_has_keys=True)[ROSTER].content
     assert not many.answer(parts, roster_has_keys=True)[ROSTER].content
 

@@ -84,7 +84,7 @@ class History:
         calls = [(rng.choice(boxes).set if x is settings else rng.choice(boxes).replace)(**x) for x in asked]
         with full_disks() if (is_full := rng.random() < 0.15) else nullcontext():
             answers = self.site.begin(*calls)
-        cancelled = list(self.site.sealed.catalog.starting) if rng.random() < 0.2 else []
+        cancelled = list(self.site.encrypted.catalog.starting) if rng.random() < 0.2 else []
         if cancelled:
             self.site.begin(rng.choice(boxes).cancel())
         held = 0
@@ -95,7 +95,7 @@ class History:
                 assert is_full or is_overtaken, repr(answer)
                 continue
             pool = answer.pool if values is settings else answer
-            if not pool or pool.pool in self.site.sealed.catalog.wanted:
+            if not pool or pool.pool in self.site.encrypted.catalog.wanted:
                 assert not (pool and pool.pool in cancelled)
                 held += 1
                 for name, value in values.items():

@@ -152,7 +152,7 @@ def test_the_earlier_command_withdraws_a_change(site: Site) -> None:
     before = site.serve()
     site.start(kv_disk_gb=1.0)
 
-    assert site.serve(kv_disk_gb=20.0) == before and len(site.sealed.catalog.pools) == 2
+    assert site.serve(kv_disk_gb=20.0) == before and len(site.encrypted.catalog.pools) == 2
 
 
 def test_a_model_that_was_removed_stays_so_until_another_is_named(site: Site) -> None:
@@ -161,9 +161,9 @@ def test_a_model_that_was_removed_stays_so_until_another_is_named(site: Site) ->
     site.do(site.last.models.remove(NameModel(name=NAME, wait=False)))
 
     site.serve(speculation="off")
-    assert [pool.names for pool in site.sealed.catalog.current.values()] == [("small",)]
+    assert [pool.names for pool in site.encrypted.catalog.current.values()] == [("small",)]
     site.serve(model=site.model("c"))
-    assert [pool.names for pool in site.sealed.catalog.current.values()] == [("small",), (NAME,)]
+    assert [pool.names for pool in site.encrypted.catalog.current.values()] == [("small",), (NAME,)]
 
 
 @on_one_gateway
@@ -209,9 +209,11 @@ def add_small(site: Site) -> None:
 
 def forget_notes(site: Site) -> None:
     """Relay 0.5 made none."""
-    catalog = site.sealed.catalog
-    site.sealed = replace(site.sealed, catalog=replace(catalog, settings=replace(catalog.settings, notes={})))
-    site.first.folder.save_roster(site.sealed)
+    catalog = site.encrypted.catalog
+    site.encrypted = replace(
+        site.encrypted, catalog=replace(catalog, settings=replace(catalog.settings, notes={}))
+    )
+    site.first.folder.save_roster(site.encrypted)
     site.first.power_on()
 
 
@@ -220,17 +222,17 @@ def forget_notes(site: Site) -> None:
 def test_a_model_stays_removed_though_it_had_moved(site: Site, release: str) -> None:
     site.serve()
     site.serve(model=shutil.copytree(site.model("a"), site.path / "new-disk" / "a"))
-    first = site.sealed.catalog.current
+    first = site.encrypted.catalog.current
     add_small(site)
     if release == "0.5":
-        site.gossip(site.sealed.catalog.advance(first, Phase.REMOVED))
+        site.gossip(site.encrypted.catalog.advance(first, Phase.REMOVED))
         forget_notes(site)
     else:
         site.do(site.last.models.remove(NameModel(name=NAME, wait=False)))
 
     site.serve(speculation="off")
 
-    assert [pool.names for pool in site.sealed.catalog.current.values()] == [("small",)]
+    assert [pool.names for pool in site.encrypted.catalog.current.values()] == [("small",)]
     assert "--speculation" in site.said
 
 
@@ -275,11 +277,11 @@ def test_an_early_gguf_file_that_0_6_served_stops_the_start_only_if_there_is_no_
 
 @pytest.mark.parametrize("site", [3], indirect=True)
 def test_weights_that_are_damaged_do_not_replace_the_other_gateways_copies(site: Site) -> None:
-    before, pools = site.serve(), site.sealed.catalog.pools
+    before, pools = site.serve(), site.encrypted.catalog.pools
     weights = site.model("a") / "model.safetensors"
     weights.write_bytes(weights.read_bytes()[:-64] + bytes(64))
 
-    assert site.serve() == site.serve() == before and site.sealed.catalog.pools == pools
+    assert site.serve() == site.serve() == before and site.encrypted.catalog.pools == pools
     assert "relay model replace" in site.said and site.first.replica.is_intact()
 
 
@@ -299,10 +301,10 @@ def test_what_no_command_can_give_moves_with_its_model_or_is_named(site: Site) -
 def test_a_replacement_inherits_settings_only_once_they_are_confirmed(site: Site, end: Phase) -> None:
     before, settings = site.serve(), {"max_queue_s": 7, "kv_disk_gb": 3}
     site.begin(site.first.set(**settings))
-    site.gossip(site.sealed.catalog.advance(ids := [*site.sealed.catalog.starting], Phase.SWITCHING))
+    site.gossip(site.encrypted.catalog.advance(ids := [*site.encrypted.catalog.starting], Phase.SWITCHING))
 
     async def decide() -> None:
-        site.gossip(site.sealed.catalog.advance(ids, end))
+        site.gossip(site.encrypted.catalog.advance(ids, end))
 
     site.begin(site.first.replace(site.model("b")), decide())
 
@@ -328,7 +330,7 @@ def test_a_replacement_that_is_lost_before_it_is_confirmed_stops_no_reboot(site:
     site.serve()
     site.do(site.first.replace(site.model("b")))
     site.begin(site.first.replace(site.model("c")))
-    site.gossip(site.sealed.catalog.advance(site.sealed.catalog.starting, Phase.SWITCHING))
+    site.gossip(site.encrypted.catalog.advance(site.encrypted.catalog.starting, Phase.SWITCHING))
 
     shutil.rmtree(site.model("c"))
 
@@ -355,8 +357,8 @@ def test_an_added_model_that_the_flags_then_name_is_theirs(site: Site) -> None:
 def test_a_lone_machine_keeps_its_model_until_there_are_machines_for_the_next(site: Site) -> None:
     site.serve()
     chosen = site.do(site.first.replace(site.model("b")))
-    site.sealed = replace(site.sealed, machines={site.first.name: ""})
-    site.first.folder.save_roster(site.sealed)
+    site.encrypted = replace(site.encrypted, machines={site.first.name: ""})
+    site.first.folder.save_roster(site.encrypted)
 
     site.start(model=site.model("c"), stages=2)
 
@@ -389,13 +391,13 @@ def test_damaged_weights_do_not_spread_from_an_old_disk_either(site: Site) -> No
     site.serve()
     backup = site.first.back_up()
     site.do(site.last.set(kv_disk_gb=3))
-    pools, weights = site.sealed.catalog.pools, site.model("a") / "model.safetensors"
+    pools, weights = site.encrypted.catalog.pools, site.model("a") / "model.safetensors"
     weights.write_bytes(weights.read_bytes()[:-64] + bytes(64))
     site.first.restore(backup)
 
     site.serve(kv_disk_gb=5.0)
 
-    assert site.sealed.catalog.pools == pools and site.first.replica.is_intact()
+    assert site.encrypted.catalog.pools == pools and site.first.replica.is_intact()
     assert "--kv-disk-gb" in site.said
 
 
@@ -404,37 +406,37 @@ def test_damaged_weights_do_not_spread_from_an_old_disk_either(site: Site) -> No
 def test_a_damaged_header_of_a_gguf_file_does_not_spread(site: Site, split: dict) -> None:
     write_gguf(site.path / "small.gguf", random_model("llama"), fields=PLAIN_TOKENIZER, **split)
     site.serve(model=(file := min(site.path.glob("small*.gguf"))))
-    pools, content, field = site.sealed.catalog.pools, bytearray(file.read_bytes()), b"rope.freq_base"
+    pools, content, field = site.encrypted.catalog.pools, bytearray(file.read_bytes()), b"rope.freq_base"
     content[content.index(field) + len(field) + 7] ^= 4
     file.write_bytes(content)
 
     site.serve()
 
-    assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
+    assert site.encrypted.catalog.pools == pools and "may be damaged" in site.said
 
 
 @pytest.mark.parametrize("site", [3], indirect=True)
 def test_a_damaged_shard_that_no_layer_reads_does_not_spread(site: Site) -> None:
     shard = add_unused_shard(site.model("a"))
     site.serve()
-    pools = site.sealed.catalog.pools
+    pools = site.encrypted.catalog.pools
     shard.write_bytes(shard.read_bytes()[:-64] + bytes(64))
 
     site.serve()
 
-    assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
+    assert site.encrypted.catalog.pools == pools and "may be damaged" in site.said
 
 
 @pytest.mark.parametrize("site", [3], indirect=True)
 def test_a_new_flag_does_not_spread_damaged_weights_that_a_command_chose(site: Site) -> None:
     site.serve()
     site.do(site.first.replace(site.model("b")))
-    pools, weights = site.sealed.catalog.pools, site.model("b") / "model.safetensors"
+    pools, weights = site.encrypted.catalog.pools, site.model("b") / "model.safetensors"
     weights.write_bytes(weights.read_bytes()[:-64] + bytes(64))
 
     site.serve(kv_disk_gb=5.0)
 
-    assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
+    assert site.encrypted.catalog.pools == pools and "may be damaged" in site.said
 
 
 @pytest.mark.parametrize("site", [3], indirect=True)
@@ -443,12 +445,12 @@ def test_nor_those_that_a_command_chose_on_another_gateway(site: Site, model: st
     site.serve()
     there = shutil.copytree(site.model(model), site.path / "there" / model)
     site.do(site.last.models.replace(ServeModel(name=NAME, model=str(there), max_model_len=64, wait=False)))
-    pools, weights = site.sealed.catalog.pools, site.first.replica.path(f"model/{model}/model.safetensors")
+    pools, weights = site.encrypted.catalog.pools, site.first.replica.path(f"model/{model}/model.safetensors")
     weights.write_bytes(weights.read_bytes()[:-64] + bytes(64))
 
     site.start(kv_disk_gb=5.0)
 
-    assert site.sealed.catalog.pools == pools and "may be damaged" in site.said
+    assert site.encrypted.catalog.pools == pools and "may be damaged" in site.said
 
 
 @on_one_gateway
@@ -467,8 +469,8 @@ def test_a_lone_machine_keeps_a_commands_model_that_a_flag_has_added_to(site: Si
     site.serve()
     site.do(site.first.replace(site.model("b")))
     chosen = site.serve(kv_disk_gb=3.0)
-    site.sealed = replace(site.sealed, machines={site.first.name: ""})
-    site.first.folder.save_roster(site.sealed)
+    site.encrypted = replace(site.encrypted, machines={site.first.name: ""})
+    site.first.folder.save_roster(site.encrypted)
 
     site.start(model=site.model("c"))
 

@@ -25,12 +25,12 @@ from msgspec.structs import replace
 
 from relay.agent.host.default_folders import claimed_folder
 from relay.agent.host.state_folder import Identity, StateFolder
-from relay.agent.roster.witness import sealed_parts
+from relay.agent.roster.witness import encrypted_parts
 from relay.cluster.checked_files import CHECKSUM
 from relay.cluster.joining.token import pin_of
 from relay.errors import UserError
+from relay.migrations.encrypted import decrypt_copy
 from relay.migrations.folder import migrate
-from relay.migrations.sealed import unseal
 from relay.model.checkpoint import TOY
 from relay.system.disk import FORMAT, MARK
 from relay.system.processes import Ports
@@ -127,7 +127,7 @@ def test_it_serves_with_its_keys_revocations_settings_models_and_usage(
 def test_its_workers_copy_has_every_model_setting_key_and_removal() -> None:
     first, secret = StateFolder(OLD / "first"), bytes.fromhex((OLD / "worker" / "seal-secret").read_text())
 
-    roster, keys, _ = unseal(sealed_parts(StateFolder(OLD / "worker")), secret)
+    roster, keys, _ = decrypt_copy(encrypted_parts(StateFolder(OLD / "worker")), secret)
 
     assert sorted(pool.names for pool in roster.catalog.current.values()) == [("main",), ("small",)]
     assert roster.catalog.settings.options.max_queue_s == 10 and roster.removed and roster.revoked

@@ -134,7 +134,7 @@ def test_stages_with_and_without_room_for_a_drafter_take_each_others_pages():
         outputs = source.run(
             Rows(np.full_like(slots, sequence), slots, np.ones_like(slots)), source.embed(slots)
         )
-        source.seal(sequence, 0, keys)
+        source.cache_pages(sequence, 0, keys)
         twin.import_pages(*source.export_pages(keys))
         copy, held = twin.open(PAGE_SLOTS, keys)
 

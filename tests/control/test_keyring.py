@@ -5,8 +5,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from relay.cluster.joining import sealing
-from relay.cluster.joining.messages import ROSTER, Sealed
+from relay.cluster.joining import encryption
+from relay.cluster.joining.messages import ROSTER, Encrypted
 from relay.cluster.keys import key_commands
 from relay.cluster.keys.key_commands import CreateKey, ImportedKey, RevokeKeys
 from relay.cluster.keys.key_lists import KeyList, KeyLists
@@ -22,7 +22,7 @@ from relay.cluster.keys.keyring import (
 )
 from relay.cluster.roster import Roster
 from relay.errors import UserError
-from relay.migrations.sealed import unseal
+from relay.migrations.encrypted import decrypt_copy
 
 SECRET = b"the authority's"
 FIRST, SECOND, THIRD = map(digest_of, ("first", "second", "third"))
@@ -40,13 +40,15 @@ def many(count: int, start: int = 0) -> Keyring:
     return Keyring.of({digest_of(str(number)): Issue(1, "many") for number in range(start, start + count)})
 
 
-def call_gateway(held: dict[str, Sealed], copy: sealing.SealedCopy) -> tuple[dict[str, Sealed], int]:
+def call_gateway(
+    held: dict[str, Encrypted], copy: encryption.EncryptedCopy
+) -> tuple[dict[str, Encrypted], int]:
     """A worker that knows nothing new. Returns what it then holds, and the bytes of content moved."""
-    answer, moved_bytes = dict[str, Sealed](), 0
+    answer, moved_bytes = dict[str, Encrypted](), 0
     for _ in range(MAX_ROUND_TRIPS):
-        shown = sealing.to_show(held, answer)
+        shown = encryption.to_show(held, answer)
         answer = copy.answer(shown, roster_has_keys=False)
-        held = sealing.after_answer(held, shown, answer)
+        held = encryption.after_answer(held, shown, answer)
         moved_bytes += sum(len(part.content) for part in (*shown.values(), *answer.values()))
     assert not answer
     return held, moved_bytes
@@ -76,21 +78,21 @@ def test_two_copies_that_differ_everywhere_agree_within_the_limit_on_round_trips
 def test_one_change_moves_one_shard_in_gossip_and_to_a_worker() -> None:
     before, roster = many(5000), Roster()
     after = before.merge(Keyring.of(revoked=[digest_of("7")]).shards)
-    held, all_bytes = call_gateway({}, last := sealing.SealedCopy(roster, before, SECRET))
+    held, all_bytes = call_gateway({}, last := encryption.EncryptedCopy(roster, before, SECRET))
 
-    held, moved_bytes = call_gateway(held, sealing.SealedCopy(roster, after, SECRET, last))
+    held, moved_bytes = call_gateway(held, encryption.EncryptedCopy(roster, after, SECRET, last))
 
     assert list(after.offer(before.hashes).shards) == [digest_of("7")[:2]]
     assert moved_bytes < all_bytes / 50
-    assert unseal(held, SECRET).keys == after
+    assert decrypt_copy(held, SECRET).keys == after
 
 
 def test_a_worker_can_forge_no_part_and_drops_one_that_cannot_be_opened() -> None:
-    held, _ = call_gateway({}, copy := sealing.SealedCopy(Roster(), BOTH, SECRET))
-    forged, _ = call_gateway({}, sealing.SealedCopy(Roster(), many(1), b"another's"))
+    held, _ = call_gateway({}, copy := encryption.EncryptedCopy(Roster(), BOTH, SECRET))
+    forged, _ = call_gateway({}, encryption.EncryptedCopy(Roster(), many(1), b"another's"))
     swapped = {ROSTER: held[FIRST[:2]], SECOND[:2]: held[FIRST[:2]]}
 
-    assert unseal(forged, SECRET) == unseal(swapped, SECRET) == (Roster(), Keyring(), False)
+    assert decrypt_copy(forged, SECRET) == decrypt_copy(swapped, SECRET) == (Roster(), Keyring(), False)
     assert call_gateway(forged, copy)[0].keys() == held.keys()
 
 

@@ -18,7 +18,7 @@ from relay.front.request.preprocessor import ALL_BODIES_BYTES
 from relay.front.request.stop_criteria import StopCriteria
 from relay.gateway import process_pool
 from relay.gateway.errors import ApiError
-from relay.gateway.fairness import Ledger
+from relay.gateway.fairness import TenantShares
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, Reading, connect, metric, reference, request
 from tests.processes import have_ended
 from tools.attacks.catalogue import MIB, head, post
@@ -93,7 +93,7 @@ def test_a_whole_reply_takes_little_more_memory_than_its_bytes(cluster, http):
 
 
 def test_unread_replies_use_up_only_their_own_tenants_share():
-    ledger = Ledger()
+    ledger = TenantShares()
     hog, neighbour, stranger = (
         SendBuffer(None, ledger, tenant) for tenant in ("mallory", "mallory", "alice")
     )

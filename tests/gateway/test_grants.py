@@ -1,4 +1,4 @@
-"""A coordinator takes another's sealed word that a stream was admitted, and never a front's alone."""
+"""A coordinator takes another's signed word that a stream was admitted, and never a front's alone."""
 
 import asyncio
 import time
@@ -57,7 +57,7 @@ def test_a_grant_admits_no_other_stream(authorizer_with, grant, changes):
         authorizer_with(f"{KEY} acme").grant_for(FRONT, replace(START, keys=(), grant=grant, **changes))
 
 
-@pytest.mark.parametrize("changes", [{"tenant": "victim"}, {"at_s": 1e11}, {"seal": b""}], ids=range(3))
+@pytest.mark.parametrize("changes", [{"tenant": "victim"}, {"at_s": 1e11}, {"signature": b""}], ids=range(3))
 def test_an_altered_grant_admits_nothing(authorizer_with, grant, changes):
     with pytest.raises(ApiError, match="valid API key"):
         authorizer_with(f"{KEY} acme").grant_for(

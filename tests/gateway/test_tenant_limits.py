@@ -122,8 +122,8 @@ def test_a_greedy_tenant_gets_its_tokens_a_minute_through_three_coordinators_and
 def test_prompts_of_any_size_keep_to_the_limit_even_if_they_claim_to_resume(seed, large, least_s, is_resume):
     rate_limiter, rng, by_second = RateLimiter(tokens_per_minute=60_000), Random(seed), Counter()
     for tick in range(12_000):
-        claim, is_resting = rate_limiter.new(rng.choice([1000, large])), tick % 300 > 200
-        if not is_resting and not rate_limiter.refusal(replace(claim, is_resume=is_resume), tick / 2):
+        claim, is_paused = rate_limiter.new(rng.choice([1000, large])), tick % 300 > 200
+        if not is_paused and not rate_limiter.refusal(replace(claim, is_resume=is_resume), tick / 2):
             by_second[tick // 2] += claim.prompt_tokens
 
     minutes = [sum(by_second[start + second] for second in range(60)) for start in range(6000)]

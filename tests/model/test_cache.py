@@ -20,7 +20,7 @@ def with_pages(checkpoint, pages, **options):
 def leave_in_cache(model, keys, tokens=TOKENS):
     sequence, _ = model.open(len(tokens), [])
     feed(model, sequence, 0, tokens[: len(keys) * PAGE_SLOTS])
-    model.seal(sequence, 0, keys)
+    model.cache_pages(sequence, 0, keys)
     model.close(sequence)
 
 
@@ -86,7 +86,7 @@ def test_idle_pages_fill_the_capacity_but_only_while_the_machine_has_memory_to_s
     assert resident[0] == 300 and resident[1] < 320 and resident[2] == 1000
 
 
-def test_sealing_a_cached_key_keeps_the_first_page(tiny):
+def test_caching_a_cached_key_keeps_the_first_page(tiny):
     model = with_pages(tiny, 8)
     leave_in_cache(model, KEYS)
     before = model.export_pages(KEYS)
@@ -137,7 +137,7 @@ def test_a_drafters_memory_moves_and_travels_with_its_slots(tiny):
     slots.drafter_keys[places[0], :, places[1]], slots.drafter_values[places] = keys, values
 
     primary.rewind(sequence, 16, [20])
-    primary.seal(sequence, 0, [b"a"])
+    primary.cache_pages(sequence, 0, [b"a"])
     standby.import_pages(*primary.export_pages([b"a"]))
 
     sequence, _ = standby.open(32, [b"a"])

@@ -53,16 +53,18 @@ def keys_of(tokens):
 
 
 def read(model, tokens, step_rows=200):
-    """As a stage reads a prompt. Returns the rows found, the last row's output, and the keys sealed."""
-    keys, sealed = keys_of(tokens[:-1]), []
+    """As a stage reads a prompt. Returns the rows found, the last row's output, and the keys cached."""
+    keys, cached = keys_of(tokens[:-1]), []
     sequence, found = model.open(len(tokens), keys)
     for start in range(found, len(tokens), step_rows):
         stop = min(start + step_rows, len(tokens))
         model.settle(sequence, stop - 1)
         outputs = feed(model, sequence, start, tokens[start:stop])
-        sealed += model.seal(sequence, start // PAGE_SLOTS, keys[start // PAGE_SLOTS : stop // PAGE_SLOTS])
+        cached += model.cache_pages(
+            sequence, start // PAGE_SLOTS, keys[start // PAGE_SLOTS : stop // PAGE_SLOTS]
+        )
     model.close(sequence)
-    return found, outputs[-1:], sealed
+    return found, outputs[-1:], cached
 
 
 class Drafting:
@@ -71,7 +73,7 @@ class Drafting:
     def __init__(self, model, seed, is_honest):
         self.model, self.rng, self.is_honest = model, np.random.default_rng(seed), is_honest
         self.sequence, _ = model.open(model.context, [])
-        self.paths, self.outputs, self.root, self.sealed = [], [], -1, 0
+        self.paths, self.outputs, self.root, self.cached = [], [], -1, 0
         self.tokens = []
         self.grow([-1])
         self.root = 0
@@ -106,14 +108,14 @@ class Drafting:
     def reject(self, back=0):
         """Going `back` is what a lost window does."""
         path = self.paths[self.root]
-        path = path[: max(len(path) - back, self.sealed * PAGE_SLOTS, 1)]
+        path = path[: max(len(path) - back, self.cached * PAGE_SLOTS, 1)]
         self.model.rewind(self.sequence, len(path), [slot for at, slot in enumerate(path) if slot != at])
         self.tokens, self.outputs = ([each[slot] for slot in path] for each in (self.tokens, self.outputs))
         self.paths, self.root = [list(range(at + 1)) for at in range(len(path))], len(path)
         self.grow([len(path) - 1])
         keys = keys_of(self.tokens[:-1])
-        self.model.seal(self.sequence, self.sealed, keys[self.sealed :])
-        self.sealed = len(keys)
+        self.model.cache_pages(self.sequence, self.cached, keys[self.cached :])
+        self.cached = len(keys)
 
     def is_exact(self):
         path = self.paths[-1]
@@ -227,7 +229,7 @@ def test_windows_keep_within_what_the_planner_counts_which_is_less_than_full_att
     for number in range(model.max_sequences):  # Together they fill the cache.
         text = [number // 64, number % 64, *tokens[2:]]
         feed(model, sequence := model.open(320, [])[0], 0, text)
-        model.seal(sequence, 0, keys_of(text))
+        model.cache_pages(sequence, 0, keys_of(text))
 
     assert model.cache.attachments.resident * PAGE_SLOTS <= window_capacity(config, 60_000) < 30_000
     assert model.used_pages > 0.9 * model.capacity_pages
@@ -241,7 +243,7 @@ def test_states_keep_within_what_the_planner_counts_however_many_are_wanted():
     for number, sequence in enumerate(sequences):
         tokens = some_tokens(200, number)
         assert same_bits(feed(model, sequence, 0, tokens), straight(model, tokens))
-        model.seal(sequence, 0, keys_of(tokens))
+        model.cache_pages(sequence, 0, keys_of(tokens))
 
     counted = 2_048 * slot_bytes(config, range(3)) + sum(
         least_cache_bytes(config, layer) for layer in range(3)
@@ -255,12 +257,12 @@ def test_states_keep_within_what_the_planner_counts_however_many_are_wanted():
 @either_kind
 def test_another_machine_resumes_from_exported_pages_only_once_it_has_every_piece(kind):
     (ours, theirs), tokens = (small(**kind), small(**kind)), some_tokens(1_000)
-    _, expected, sealed = read(ours, tokens)
+    _, expected, cached = read(ours, tokens)
     keys = keys_of(tokens[:-1])
 
     theirs.import_pages(*ours.export_pages(keys))
     pieces = theirs.refresh(keys)
-    assert len(pieces) > 1 and set(pieces) < set(sealed)
+    assert len(pieces) > 1 and set(pieces) < set(cached)
     for piece in reversed(pieces):
         sequence, found = theirs.open(len(tokens), keys)
         theirs.close(sequence)
@@ -275,11 +277,11 @@ def test_another_machine_resumes_from_exported_pages_only_once_it_has_every_piec
 @either_kind
 def test_a_forgotten_page_takes_its_attachment_with_it(kind):
     model, tokens = small(**kind), some_tokens(500)
-    _, _, sealed = read(model, tokens)
+    _, _, cached = read(model, tokens)
 
     model.forget(keys_of(tokens))
 
-    assert model.export_pages(sealed) == ([], b"")
+    assert model.export_pages(cached) == ([], b"")
 
 
 def test_a_row_whose_parent_never_ran_is_not_finite():
@@ -303,7 +305,7 @@ def test_rows_that_run_between_a_chunks_layers_change_no_bit_of_either(kind, cap
         while len(others) < min(model.max_sequences - 1, 60):
             feed(model, (other := model.open(8, [])[0]), 0, theirs[:4])
             others.append(other)
-    model.seal(sequence, 0, keys_of(tokens))
+    model.cache_pages(sequence, 0, keys_of(tokens))
 
     assert same_bits(x, straight(model, tokens))
     assert all(same_bits(feed(model, other, 4, theirs[4:]), straight(model, theirs)[4:]) for other in others)

@@ -27,7 +27,7 @@ CHEAP_ROW_S, DEAR_ROW_S = 40e-6, 2e-3
 
 
 class Text:
-    sealed_keys, sealed_slots = KEYS[:TEXT_PAGES], TEXT_PAGES * PAGE_SLOTS
+    cached_keys, cached_slots = KEYS[:TEXT_PAGES], TEXT_PAGES * PAGE_SLOTS
 
 
 def stage(row_s: float | None, *, is_twin: bool = True, pages: int = PAGES) -> tuple[PageStore, LayerRange]:
@@ -38,7 +38,7 @@ def stage(row_s: float | None, *, is_twin: bool = True, pages: int = PAGES) -> t
         store.price(Prices(row_s, row_s))
         store.serve({0: Text()})
         store.supply(1, 0, is_twin=is_twin)
-        store.on_sealed(KEYS[:pages], pages)
+        store.on_cached(KEYS[:pages], pages)
     return store, layers
 
 

@@ -77,7 +77,7 @@ def test_a_waiting_prompt_keeps_its_hit_when_the_one_ahead_has_slid_far_past_it(
     sim, ahead = sliding(12), text("ahead", REWRITTEN_SLOTS + 100)
     ask(sim, "agent", ahead)
     first = sim.workers[sim.stage(0)].runner._cache
-    sim.run_until(lambda: any(state.sealed_slots for state in first.sequences.values()))
+    sim.run_until(lambda: any(state.cached_slots for state in first.sequences.values()))
     ask(sim, "agent", ahead[:64] + text("behind", 5000))
 
     assert_exact_and_freed(sim)

@@ -33,8 +33,8 @@ PLANTED_BUGS = {
     ),
     "rollback off by one": (
         "ring/stage_cache.py",
-        "max(window.start, state.sealed_slots)",
-        "max(window.start - 1, state.sealed_slots)",
+        "max(window.start, state.cached_slots)",
+        "max(window.start - 1, state.cached_slots)",
     ),
     "resume off by one": ("ring/sequence.py", "*submit.committed]", "*submit.committed[1:]]"),
     "a double commit between racing placements": (

@@ -78,7 +78,7 @@ def exported_page(*, after_another_tenant: bool) -> bytes:
         sequence = run(slots + 100)
         layers.cache.slots.drafter_keys[:] = layers.cache.slots.drafter_values[:] = 1  # As if it had drafted.
         layers.close(sequence)
-    layers.seal(run(slots), 0, [b"key"])
+    layers.cache_pages(run(slots), 0, [b"key"])
     return layers.export_pages([b"key"])[1]
 
 

@@ -10,9 +10,9 @@ import pytest
 
 from relay.system.processes import LOOPBACK
 from relay.transport.connection import listen
+from relay.transport.datagrams.encryption import Cipher
 from relay.transport.datagrams.formats import SHARD, SHARD_HEADER, Block, Offer, encode_record
 from relay.transport.datagrams.lanes import FrameQueue, Priority
-from relay.transport.datagrams.sealing import Sealer
 from relay.transport.frames import header
 from relay.transport.tls import Credentials
 from relay.transport.udp import IS_AVAILABLE
@@ -88,7 +88,7 @@ async def test_datagrams_beyond_the_share_are_dropped(credentials):
         send(offer.encode(), encode_record(Block(0, block)))
         await victim.most_frames_in_a_pass(until=lambda: victim.frames)
         with socket.socket(type=socket.SOCK_DGRAM) as udp:
-            for packet in Sealer(offer.link_id, offer.dialer_secret).seal(shards):
+            for packet in Cipher(offer.link_id, offer.dialer_secret).encrypt(shards):
                 udp.sendto(packet, (LOOPBACK, victim.port))
 
         most = await victim.most_frames_in_a_pass(until=lambda: len(victim.frames) > 1)

@@ -6,9 +6,9 @@ from random import Random
 import pytest
 
 from relay.transport.datagrams import formats, parity
+from relay.transport.datagrams.encryption import WINDOW_PACKETS, Cipher, Opener
 from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import Link
-from relay.transport.datagrams.sealing import WINDOW_PACKETS, Opener, Sealer
 from relay.transport.frames import FrameError
 from tests.transport.path import OFFER, Path
 
@@ -22,7 +22,7 @@ def damaged(packet: bytes, random: Random) -> bytes:
 def run_beside(attacks: bool) -> tuple[list[tuple[float, bytes]], list[bytes], list[bytes]]:
     """All that can be seen of a link: what it delivers, when, and every packet that either end sends."""
     path, random = Path(), Random(1)
-    stranger = Sealer(OFFER.link_id, b"s" * 32)
+    stranger = Cipher(OFFER.link_id, b"s" * 32)
     for number in range(100):
         path.send(b"%d" % number * 3000)
         path.run(0.02)
@@ -30,7 +30,7 @@ def run_beside(attacks: bool) -> tuple[list[tuple[float, bytes]], list[bytes], l
             replayed = random.choices(target.taken_packets or [b""], k=10)
             altered = [damaged(packet, random) for packet in source.sent_packets[-20:]]
             reflected = target.sent_packets[-5:]
-            for packet in (*replayed, *altered, *reflected, *stranger.seal([bytes([formats.PROBE])] * 10)):
+            for packet in (*replayed, *altered, *reflected, *stranger.encrypt([bytes([formats.PROBE])] * 10)):
                 path.take_packet(target, packet)
     return path.far.received, path.near.sent_packets, path.far.sent_packets
 
@@ -43,8 +43,8 @@ def test_forged_damaged_replayed_and_reflected_packets_change_nothing() -> None:
 
 
 def test_each_packet_opens_once_in_any_order_across_changes_of_key() -> None:
-    sealer, opener, random = Sealer(b"link-1", b"k" * 32, 64), Opener(b"k" * 32, 64), Random(2)
-    packets = sealer.seal([b"%d" % number for number in range(WINDOW_PACKETS + 100)])
+    cipher, opener, random = Cipher(b"link-1", b"k" * 32, 64), Opener(b"k" * 32, 64), Random(2)
+    packets = cipher.encrypt([b"%d" % number for number in range(WINDOW_PACKETS + 100)])
     held, *rest = packets
     shuffled = sorted(rest, key=lambda packet: int.from_bytes(packet[6:12]) + random.uniform(0, 30))
 
@@ -75,12 +75,12 @@ def lie(random: Random) -> bytes:
 def test_a_peer_with_the_key_can_cause_no_error_but_a_refusal(seed: int) -> None:
     random = Random(seed)
     for _ in range(30):
-        link, liar = Link(OFFER, 0, is_dialer=False), Sealer(OFFER.link_id, OFFER.dialer_secret)
+        link, liar = Link(OFFER, 0, is_dialer=False), Cipher(OFFER.link_id, OFFER.dialer_secret)
         for step in range(200):
             link.send(bytes(random.choice([0, 5000])), Priority.NORMAL)
             record = formats.encode_record(formats.Block(random.randrange(4), random.randbytes(8)))
             with suppress(FrameError):
-                link.on_packets(liar.seal([lie(random)]), step / 50)
+                link.on_packets(liar.encrypt([lie(random)]), step / 50)
             with suppress(FrameError):
                 link.on_record(damaged(record, random), step / 50)
             link.poll(step / 50, 10_000)

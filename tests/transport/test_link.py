@@ -5,10 +5,10 @@ from statistics import fmean
 
 import pytest
 
+from relay.transport.datagrams.encryption import Cipher
 from relay.transport.datagrams.formats import Ack
 from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import LinkStats
-from relay.transport.datagrams.sealing import Sealer
 from relay.transport.datagrams.sender import Sender
 from tests.transport.path import OFFER, Path
 
@@ -199,7 +199,7 @@ def test_every_frame_comes_once_and_in_its_lanes_order_whatever_the_path_does(se
 
 def test_a_path_is_given_up_if_it_stops_with_the_window_full_of_blocks_that_have_arrived() -> None:
     """As when they came by the stream, or the rest of their packets is parity."""
-    sender, blocks = Sender(Sealer(OFFER.link_id, OFFER.dialer_secret), 0), 12
+    sender, blocks = Sender(Cipher(OFFER.link_id, OFFER.dialer_secret), 0), 12
     for number in range(blocks):
         sender.add_block(number, bytes(100_000), 1400, 0)
     while sender.has_shards_due:

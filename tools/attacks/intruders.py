@@ -17,8 +17,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from relay.system.processes import LOOPBACK
+from relay.transport.datagrams.encryption import Cipher
 from relay.transport.datagrams.formats import SHARD, SHARD_HEADER, Offer
-from relay.transport.datagrams.sealing import Sealer
 from relay.transport.frames import header
 from relay.transport.tls import Credentials
 
@@ -113,10 +113,10 @@ def parity_blocks(target: Target, is_over: threading.Event, done: Counter[str]) 
         offer = Offer.draw()
         tls.sendall(header(offer.encode()) + offer.encode())
         is_over.wait(PAUSE_S)
-        sealer, began_s = Sealer(offer.link_id, offer.dialer_secret), time.monotonic()
+        cipher, began_s = Cipher(offer.link_id, offer.dialer_secret), time.monotonic()
         for block in range(BLOCKS):
             heads = (SHARD_HEADER.pack(SHARD, block, SHARDS * SHARD_BYTES, SHARDS, at) for at in range(256))
-            packets = sealer.seal([head + bytes(SHARD_BYTES) for head in heads][-SHARDS:])
+            packets = cipher.encrypt([head + bytes(SHARD_BYTES) for head in heads][-SHARDS:])
             udp.setsockopt(socket.IPPROTO_UDP, _UDP_SEGMENT, len(packets[0]))
             for at in range(0, SHARDS, SHARDS_A_SEND):
                 udp.sendto(b"".join(packets[at : at + SHARDS_A_SEND]), (LOOPBACK, target.stage_port))

@@ -152,8 +152,8 @@ class OpenAuthorizer:
         return None
 
     def grant_for(self, front: Hello, start: Start) -> Grant:
-        seal = f"{self._rings.membership.member.peer}/{next(self._grants)}".encode()
-        return start.grant or Grant("", 0, b"", start.job.tenant).sealed(seal)
+        signature = f"{self._rings.membership.member.peer}/{next(self._grants)}".encode()
+        return start.grant or Grant("", 0, b"", start.job.tenant).signed(signature)
 
     def admitted(self, front: Hello, start: Start, grant: Grant) -> AbstractContextManager[_Unmetered]:
         return nullcontext(_Unmetered(start.job))

@@ -47,7 +47,7 @@ class Database:
     def __init__(self, folder: Path) -> None:
         folder.mkdir(0o700, exist_ok=True)
         self._sql = sqlite3.connect(folder / FILE, LOCK_TIMEOUT_S, isolation_level=None)
-        self._sql.text_factory = partial(str, encoding="utf-8", errors="replace")  # Then its seal fails.
+        self._sql.text_factory = partial(str, encoding="utf-8", errors="replace")  # Then its checksum fails.
         self._use_a_log()
         for each in ("synchronous=NORMAL", "temp_store=MEMORY", "recursive_triggers=ON"):
             self._sql.execute(f"PRAGMA {each}")
@@ -185,7 +185,7 @@ class Database:
 
     def check(self) -> None:
         """Reads all of the file, and raises at any damage."""
-        schema.check(self._sql, schema.SEALED)
+        schema.check(self._sql, schema.CHECKSUMMED)
 
     def parts(self, request_id: str | None, most: int) -> list[Part]:
         """The latest of each table: of the requests with this id, or of all."""

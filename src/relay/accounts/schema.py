@@ -1,7 +1,7 @@
-"""The tables of a gateway's SQLite file, and the seals that show damage to them.
+"""The tables of a gateway's SQLite file, and the checksums that show damage to them.
 
-SQLite notices only a broken structure. So each row of usage has a checksum, its *seal*, and triggers keep the
-sum of all seals, which shows a row that is missing or stale.
+SQLite notices only a broken structure. So each row of usage has a checksum, its *checksum*, and triggers keep
+the sum of all checksums, which shows a row that is missing or stale.
 """
 
 import sqlite3
@@ -18,7 +18,7 @@ from relay.accounts.totals import Counts, Entry, Heading, Row
 FORMAT = 4
 # The latest are kept. Refusals are apart, so that no stranger's flood can push out the others.
 MAX_RECORDS = {"served": 200_000, "refused": 50_000}
-SEALED = "books", "counts"
+CHECKSUMMED = "books", "counts"
 ROWS_A_STATEMENT = 50  # Each step of one waits for the GIL, and an old SQLite takes only 999 values.
 ROWS_A_CHECK = 1000
 
@@ -35,7 +35,7 @@ _TABLES = [
     *(
         f"""CREATE TRIGGER {table}_{event} AFTER {event} ON {table}
         BEGIN UPDATE seals SET total = total {change}; END"""
-        for table in SEALED
+        for table in CHECKSUMMED
         for event, change in (("insert", "+ new.seal"), ("delete", "- old.seal"))
     ),
     *(
@@ -85,33 +85,33 @@ def name_begins(kind: str) -> str:
 
 
 def put(sql: sqlite3.Connection, table: str, rows: Iterable[Sequence[object]]) -> None:
-    """Seals them. Each replaces any with the same key."""
-    sealed = ((*row, _seal(row)) for row in paced(rows))
-    while some := list(islice(sealed, ROWS_A_STATEMENT)):
+    """Checksums them. Each replaces any with the same key."""
+    checksummed = ((*row, _checksum(row)) for row in paced(rows))
+    while some := list(islice(checksummed, ROWS_A_STATEMENT)):
         values = ",".join([f"({','.join('?' * len(some[0]))})"] * len(some))
         sql.execute(f"REPLACE INTO {table} VALUES {values}", list(chain.from_iterable(some)))
 
 
 def read(sql: sqlite3.Connection, table: str, condition: str, *values: object) -> Iterator[tuple[Any, ...]]:
-    """Checks their seals."""
+    """Checks their checksums."""
     for row in paced(sql.execute(f"SELECT * FROM {table} WHERE {condition}", values)):
-        if _seal(content := row[:-1]) != row[-1]:
+        if _checksum(content := row[:-1]) != row[-1]:
             raise DamageError(f"a row of {table} fails its checksum")
         yield content
 
 
-def check(sql: sqlite3.Connection, sealed: Sequence[str]) -> None:
+def check(sql: sqlite3.Connection, checksummed: Sequence[str]) -> None:
     """Reads all of the file, and raises at any damage. In short steps, as a reader makes the log grow."""
     if (verdict := sql.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
         raise DamageError(" ".join(verdict.split()))
-    for table in sealed:
-        _check_seals(sql, table)
-    seals = " + ".join(f"(SELECT coalesce(sum(seal), 0) FROM {table})" for table in sealed)
-    if sealed and sql.execute(f"SELECT total = {seals} FROM seals").fetchall() != [(1,)]:
+    for table in checksummed:
+        _check_checksums(sql, table)
+    checksums = " + ".join(f"(SELECT coalesce(sum(seal), 0) FROM {table})" for table in checksummed)
+    if checksummed and sql.execute(f"SELECT total = {checksums} FROM seals").fetchall() != [(1,)]:
         raise DamageError("rows of usage are missing, or are of another time")
 
 
-def _check_seals(sql: sqlite3.Connection, table: str) -> None:
+def _check_checksums(sql: sqlite3.Connection, table: str) -> None:
     key = sql.execute("SELECT cid, name FROM pragma_table_info(?) WHERE pk ORDER BY pk", [table]).fetchall()
     names, marks = ", ".join(name for _, name in key), ", ".join("?" * len(key))
     in_order = f"ORDER BY {names} LIMIT {ROWS_A_CHECK}"
@@ -133,5 +133,5 @@ def entry_of(columns: tuple[Any, ...]) -> Entry:
     return columns[1], Row(heading, counts, name, bool(is_open), bool(is_final), imported)
 
 
-def _seal(row: Sequence[object]) -> int:
+def _checksum(row: Sequence[object]) -> int:
     return zlib.crc32(msgspec.msgpack.encode(row))

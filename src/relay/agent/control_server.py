@@ -31,6 +31,7 @@ from relay.agent.roster.gossip import Gossiper
 from relay.agent.roster.long_poll import LongPolls
 from relay.cluster.catalog import POOL_PATTERN
 from relay.cluster.joining.client import REFUSED, SAME_VERSION
+from relay.cluster.joining.encryption import EncryptedCopy
 from relay.cluster.joining.messages import (
     ACCESS_HELD_S,
     Access,
@@ -42,12 +43,11 @@ from relay.cluster.joining.messages import (
     Testimony,
 )
 from relay.cluster.joining.replica import SPEC_HEADER, Replica
-from relay.cluster.joining.sealing import SealedCopy
 from relay.cluster.protocols import EDITION, PROTOCOLS_HEADER, SPOKEN, Protocols
 from relay.cluster.roster import Roster, machine_of
 from relay.control.etcd.bodies import EtcdError
 from relay.errors import UserError
-from relay.migrations.sealed import unseal
+from relay.migrations.encrypted import decrypt_copy
 from relay.transport.certificates import Authority, key_digest_in
 from relay.transport.door import Door
 from relay.transport.tcp import listen_on
@@ -99,8 +99,8 @@ class ControlServer:
         self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.load(folder.control_server_authority)
         self._lease_secret = self._authority.secret
-        self._seal_secret = Authority.load(folder.node_authority).secret
-        self._sealed = SealedCopy(gossiper.roster, gossiper.keys, self._seal_secret)
+        self._encrypt_secret = Authority.load(folder.node_authority).secret
+        self._encrypted = EncryptedCopy(gossiper.roster, gossiper.keys, self._encrypt_secret)
         self._reading_a_large_copy, self._keys_changed = asyncio.Lock(), asyncio.Event()
         gossiper.key_store.on_change = self._keys_changed.set
         self._admin, self._pool_status = admin, pool_status
@@ -210,10 +210,10 @@ class ControlServer:
     def _update_for(self, machine: str) -> ClusterUpdate:
         gossiper, gateways = self._gossiper, self._gossiper.roster.gateways
         wants_witness = machine not in gossiper.roster.machines or gossiper.awaited_workers
-        sealed = b"" if wants_witness or self._host.lost_specs.asked_for else self._seal().digest
+        encrypted = b"" if wants_witness or self._host.lost_specs.asked_for else self._encrypt().digest
         silent = [gateways[name].address for name in gossiper.silent]
         must_pause = self._admin.front_stopper.is_asked(machine)
-        return replace(self._host.update(machine), sealed=sealed, silent=silent, must_pause=must_pause)
+        return replace(self._host.update(machine), encrypted=encrypted, silent=silent, must_pause=must_pause)
 
     async def _access(self, request: web.Request) -> web.Response:
         """Held until it differs from what the caller has."""
@@ -231,18 +231,18 @@ class ControlServer:
                 await asyncio.wait_for(self._keys_changed.wait(), ACCESS_LOOK_S)
 
     async def _witness(self, request: web.Request) -> web.Response:
-        """A worker shows its sealed copy, and takes our part in place of each that we have merged."""
+        """A worker shows its encrypted copy, and takes our part in place of each that we have merged."""
         name, shown = machine_of(self._identify(request).name), await self._testimony(request)
-        known, has_keys, is_all = Roster(), False, shown.whole == self._seal().digest
+        known, has_keys, is_all = Roster(), False, shown.whole == self._encrypt().digest
         if shown.parts is not None:
-            known, keys, has_keys = await asyncio.to_thread(unseal, shown.parts, self._seal_secret)
+            known, keys, has_keys = await asyncio.to_thread(decrypt_copy, shown.parts, self._encrypt_secret)
             await self._gossiper.hear_keys(keys)
-            is_all = self._seal().covers(shown.parts)
+            is_all = self._encrypt().covers(shown.parts)
         if name not in self._gossiper.roster.machines:
             known = known.merge(Roster(machines={name: key_digest_in(_certificate(request))}))
         await self._gossiper.hear_say(known, name, is_all=is_all)
         self._identify(request)  # It may have brought word of its own removal.
-        ours = self._seal()
+        ours = self._encrypt()
         parts = None if shown.parts is None else ours.answer(shown.parts, roster_has_keys=has_keys)
         return _json(Testimony(ours.digest, parts, self._host.lost_specs.asked_for))
 
@@ -256,18 +256,18 @@ class ControlServer:
         return web.Response()
 
     async def _testimony(self, request: web.Request) -> Testimony:
-        """A sealed roster may have all the keys in it, so one worker at a time may send more."""
+        """An encrypted roster may have all the keys in it, so one worker at a time may send more."""
         if (request.content_length or 0) <= MAX_BODY_BYTES:
             return msgspec.json.decode(await request.read(), type=Testimony)
         async with self._reading_a_large_copy, asyncio.timeout(LARGE_COPY_S):
             body = await request.clone(client_max_size=MAX_LARGE_COPY_BYTES).read()
             return msgspec.json.decode(body, type=Testimony)
 
-    def _seal(self) -> SealedCopy:
-        last, roster, keys = self._sealed, self._gossiper.roster, self._gossiper.keys
+    def _encrypt(self) -> EncryptedCopy:
+        last, roster, keys = self._encrypted, self._gossiper.roster, self._gossiper.keys
         if last.roster is not roster or last.keys is not keys:
-            self._sealed = SealedCopy(roster, keys, self._seal_secret, last)
-        return self._sealed
+            self._encrypted = EncryptedCopy(roster, keys, self._encrypt_secret, last)
+        return self._encrypted
 
     async def _spec(self, request: web.Request) -> web.Response:
         holder = self._caller(request, FRONTS_TOO)

@@ -20,7 +20,7 @@ MAX_SEQUENCES = 4096
 COMMON_TOKENS, RECENT_TOKENS = 32768, 4096  # Of a drafter's `shortlist`.
 DRAFTER_STATES = 8192  # The most hidden states that a trained drafter keeps, for all its sequences.
 # An agent's next turn may rewrite this much of the end of its last, and then recomputes no more than 512 rows
-# that it had sent. Snapshots are a little closer than that, since a sequence's last page may go unsealed.
+# that it had sent. Snapshots are a little closer than that, since a sequence's last page may go uncached.
 REWRITTEN_SLOTS, SNAPSHOT_SLOTS = 4096, 480
 STATES_A_SEQUENCE = 3  # Its working state, its anchor, and a snapshot that waits to become the anchor.
 LOG_ENTRIES_A_STATE = 16
@@ -84,7 +84,7 @@ def window_capacity(config: Config, capacity_slots: int) -> int:
 
 
 def _window_slots(config: Config) -> int:
-    """What a sequence holds at most, of the rows that it has sealed."""
+    """What a sequence holds at most, of the rows that it has cached."""
     return config.window.positions + 2 * PAGE_SLOTS if config.window else 0
 
 
@@ -138,7 +138,7 @@ def max_sequences(config: Config, capacity_slots: int) -> int:
     """See `Layers.max_sequences`. One more is left room for, as `nan_guard` opens one of its own."""
     if config.recurrent_layers:
         return min(MAX_SEQUENCES, state_capacity(config, capacity_slots) // STATES_A_SEQUENCE - 1)
-    if config.window and _window_share(config) < 1:  # Some room is left for rows that are not yet sealed.
+    if config.window and _window_share(config) < 1:  # Some room is left for rows that are not yet cached.
         return min(
             MAX_SEQUENCES,
             (window_capacity(config, capacity_slots) - REWRITTEN_SLOTS) // _window_slots(config),

@@ -222,7 +222,7 @@ class Layers(Protocol):
         The last of them are moved from the ascending slots `moved`.
         """
 
-    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
+    def cache_pages(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
         """Add full pages of committed rows to the prefix cache. They must be in place, and never change.
 
         Returns the keys of all that was added. Recurrent states are among it, in pieces the size of a page.

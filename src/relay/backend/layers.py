@@ -193,8 +193,8 @@ class LayerRange:
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
         self.cache.rewind(sequence, length, moved)
 
-    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
-        return self.cache.seal(sequence, first_page, keys)
+    def cache_pages(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
+        return self.cache.cache_pages(sequence, first_page, keys)
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         return self.cache.refresh(keys)

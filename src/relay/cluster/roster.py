@@ -1,4 +1,4 @@
-"""Who belongs to a cluster. Every gateway keeps a copy on disk, and every worker a sealed one.
+"""Who belongs to a cluster. Every gateway keeps a copy on disk, and every worker an encrypted one.
 
 It is not in etcd, because it is what etcd is rebuilt from, and the only record that cannot be recomputed.
 It is a CRDT: merging never loses a removal or a revocation, in whatever order copies meet.

@@ -19,7 +19,7 @@ from relay.accounts.tabs import Accounts, Caller, MeteredStream
 from relay.coordinator.keys.api_keys import ApiKeys
 from relay.coordinator.rings import Rings
 from relay.gateway.errors import ApiError, not_serving
-from relay.gateway.fairness import Ledger, Turns
+from relay.gateway.fairness import TenantShares, Turns
 from relay.gateway.interface import Problem, StreamError
 from relay.gateway.process_pool import ProcessPool, TooCostly
 from relay.gateway.protocol.bills import Line
@@ -47,7 +47,7 @@ TOKEN_BYTES = 32  # Of memory, for one in a decoded job. A bias takes three time
 JOBS_PATH = "/v1/completions"  # A key that opens this opens every route that makes a job.
 # The reason names machines, and there is no telling yet who is an operator.
 CATCHING_UP = Problem("this gateway is catching up with its cluster; its terminal says more")
-_OWN_SECRET = secrets.token_bytes(32)  # Seals the grants of a coordinator that has no agent.
+_OWN_SECRET = secrets.token_bytes(32)  # Signs the grants of a coordinator that has no agent.
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,7 +101,7 @@ class ClusterAuthorizer:
         self._rings, self._keys, self._limits, self._answer = rings, keys, limits, answer
         self._form_checker, self._form_turns = form_checker, Turns(1)
         self._sound_forms: OrderedDict[tuple[str, bytes], None] = OrderedDict()  # By tenant and digest.
-        self._choices, self._tokens, self._carried = Ledger(), Ledger(), Carried()
+        self._choices, self._tokens, self._carried = TenantShares(), TenantShares(), Carried()
 
     def standing(self) -> Standing:
         return replace(
@@ -122,7 +122,7 @@ class ClusterAuthorizer:
 
     def grant_for(self, front: Hello, start: Start) -> Grant:
         asked, shown = (start.label.serial, start.choice, digest_of_job(start.job)), start.grant
-        is_good = shown and shown.admits(*asked, time.time()) and shown.is_sealed(self._secret)
+        is_good = shown and shown.admits(*asked, time.time()) and shown.is_signed(self._secret)
         if shown and is_good and self._carried.may_go_on(shown, start.committed):
             if shown.key and self._keys.is_revoked(shown.key):
                 raise ApiError(401, "invalid_api_key", "The API key of this request has been revoked.")
@@ -130,7 +130,7 @@ class ClusterAuthorizer:
         of_key, key = self.tenant_of(front, start.keys, JOBS_PATH), self._keys.id_among(start.keys)
         tenant = start.job.tenant if of_key is None else of_key
         limit = self._keys.of_cluster.tenant(tenant).tokens_per_minute
-        return Grant(*asked, tenant, key, self._model_name, time.time(), limit).sealed(self._secret)
+        return Grant(*asked, tenant, key, self._model_name, time.time(), limit).signed(self._secret)
 
     @contextmanager
     def admitted(self, front: Hello, start: Start, grant: Grant) -> Iterator[_Admitted]:
@@ -162,7 +162,7 @@ class ClusterAuthorizer:
             await self._tenants_limits.released(report.label.serial)
 
     def _caller_of(self, front: Hello, report: Report) -> Caller:
-        if (grant := report.grant) and grant.serial == report.label.serial and grant.is_sealed(self._secret):
+        if (grant := report.grant) and grant.serial == report.label.serial and grant.is_signed(self._secret):
             return Caller(grant.tenant, grant.key, grant.model, front.url)
         try:
             of_key = self._keys.tenant_of(report.keys, JOBS_PATH, is_demanded=front.demands_keys)

@@ -15,7 +15,7 @@ TURN_S = 0.001
 _Item = TypeVar("_Item")
 
 
-class Ledger:
+class TenantShares:
     """How much of something each owner holds."""
 
     def __init__(self) -> None:

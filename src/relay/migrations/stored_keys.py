@@ -116,7 +116,7 @@ class StoredKeys(Struct, frozen=True):
 
 
 class OldFile(Struct, frozen=True):
-    """A roster of either version, plain or unsealed, or a `keys-taken-*.json` of 0.4."""
+    """A roster of either version, plain or decrypted, or a `keys-taken-*.json` of 0.4."""
 
     api_keys: StoredKeys | None = None
     known: StoredKeys | None = None

@@ -63,7 +63,7 @@ class BatchQueue:
             if window.rollback is not None and (state := self._cache.sequences.get(window.sequence)):
                 state.raise_fence(window)
         for ending in batch.endings:
-            self._cache.seal_last(ending)
+            self._cache.cache_last(ending)
         for sequence in batch.ended:
             self._cache.end(sequence)
         if batch.live_sequences:
@@ -113,7 +113,7 @@ class BatchQueue:
         sampled = {w.sequence for _, w, _ in merged.admitted if w.start + len(w.tokens) >= w.committed_slots}
         # A new sequence finds the pages that it shares with these only once they have been run.
         due = {
-            key for state, _, _ in merged.admitted for key in state.keys[state.sealed_slots // PAGE_SLOTS :]
+            key for state, _, _ in merged.admitted for key in state.keys[state.cached_slots // PAGE_SLOTS :]
         }
         return not any(
             (w.rollback is not None and w.sequence in waiting)

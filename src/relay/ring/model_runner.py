@@ -26,7 +26,7 @@ class StepResult(NamedTuple):
 class ModelRunner:
     def __init__(self, cache: StageCache, drafter: Drafter | None) -> None:
         self._cache, self._drafter = cache, drafter
-        self.drafted_ahead = 0  # Rows, for the ledger and the testbed's modelled cost.
+        self.drafted_ahead = 0  # Rows, for the speculation budget and the testbed's modelled cost.
 
     def execute(self, plan: StepPlan) -> StepResult:
         """Run the layers."""

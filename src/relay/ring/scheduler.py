@@ -242,7 +242,7 @@ class Scheduler:
         self._unbegun.pop(sequence, None)
         self._scored.discard(sequence)
         if ending := sequence.ending():
-            self._cache.seal_last(ending)
+            self._cache.cache_last(ending)
             self._endings.append(ending)
         self._cache.end(sequence.number)
         self._ended.append(sequence.number)

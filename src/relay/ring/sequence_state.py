@@ -30,7 +30,7 @@ class SequenceState:
     handle: int  # The backend's name for the sequence.
     limit_slots: int
     epoch: int
-    sealed_slots: int  # Committed slots that are in the prefix cache. This may exceed `length`.
+    cached_slots: int  # Committed slots that are in the prefix cache. This may exceed `length`.
     found_slots: int  # How many of those were prefix-cache hits.
     length: int = 0
     written: int = 0  # No row from here on has been run. On the last stage it may be short of `length`.
@@ -38,7 +38,7 @@ class SequenceState:
     keys: list[bytes] = field(default_factory=list)  # The prefix-cache hash of each committed page.
     pages: int = 0  # The most pages that its rows have ever reached.
     rerun_from: int | None = (
-        None  # In this epoch, even sealed rows from here on are run, for a recurrent state.
+        None  # In this epoch, even cached rows from here on are run, for a recurrent state.
     )
     is_spoiled: bool = False  # It has met a non-finite value: see `relay.backend.nan_guard`.
     loading: Loading | None = None  # While its pages are read from the disk, it takes no window.
@@ -50,11 +50,11 @@ class SequenceState:
     @property
     def held(self) -> int:
         """How many slots certainly hold committed rows, whatever epochs this stage has missed."""
-        return max(self.sealed_slots, min(self.committed_slots, self.length))
+        return max(self.cached_slots, min(self.committed_slots, self.length))
 
     @property
-    def sealed_keys(self) -> list[bytes]:
-        return self.keys[: self.sealed_slots // PAGE_SLOTS]
+    def cached_keys(self) -> list[bytes]:
+        return self.keys[: self.cached_slots // PAGE_SLOTS]
 
     def raise_fence(self, window: Window) -> None:
         if window.rollback is not None and window.epoch > self.fence_epoch:
@@ -82,8 +82,8 @@ class SequenceState:
         if window.epoch != self.epoch + 1:  # Its slot numbers are those of an epoch that we never saw.
             return not moved and window.start <= self.held
         if not moved:
-            return window.start <= max(self.length, self.sealed_slots)
-        return moved[-1] < self.length and window.start - len(moved) >= self.sealed_slots
+            return window.start <= max(self.length, self.cached_slots)
+        return moved[-1] < self.length and window.start - len(moved) >= self.cached_slots
 
     def append(self, window: Window) -> None:
         self.epoch, self.committed_slots = window.epoch, window.committed_slots
@@ -99,9 +99,9 @@ class SequenceState:
     def has_run(self, ending: Ending) -> bool:
         """Whether all of its rows are here, in the slots that it names."""
         stop = ending.moved[-1] + 1 if ending.moved else ending.length
-        moves_no_sealed_row = ending.length - len(ending.moved) >= self.sealed_slots
-        return ending.epoch == self.epoch and stop <= min(self.length, self.written) and moves_no_sealed_row
+        moves_no_cached_row = ending.length - len(ending.moved) >= self.cached_slots
+        return ending.epoch == self.epoch and stop <= min(self.length, self.written) and moves_no_cached_row
 
     @property
-    def sealable_pages(self) -> int:
+    def cacheable_pages(self) -> int:
         return 0 if self.is_spoiled else min(len(self.keys), min(self.length, self.written) // PAGE_SLOTS)

@@ -1,6 +1,6 @@
 """A stage's KV cache in one generation: admits windows, rolls back, runs rows and frees sequences.
 
-Full pages of committed rows are *sealed*: they enter the prefix cache and are never written again. The cache
+Full pages of committed rows are *cached*: they enter the prefix cache and are never written again. The cache
 also keeps each row's output, so on a prefix hit a stage *recalls* the output for the next stage, which may
 have missed.
 
@@ -48,7 +48,7 @@ class StepRows:
         """Add a window's rows, or only those at `offsets`."""
         self.sequences[window.sequence] = state
         start, stop = window.start, window.start + len(window.tokens)
-        known = state.sealed_slots if state.rerun_from is None else state.rerun_from
+        known = state.cached_slots if state.rerun_from is None else state.rerun_from
         if start < known and start < window.committed_slots:
             recalled = min(known, window.committed_slots, stop)
             self._recalls.append((len(self), state.handle, start, recalled))
@@ -153,7 +153,7 @@ class StageCache:
         state.handle, held = self.layers.open(state.limit_slots, keys)
         if state.loading and held < state.loading.slots:
             self.fell_short[sequence] = held
-        state.loading, state.sealed_slots, state.found_slots = None, held, held
+        state.loading, state.cached_slots, state.found_slots = None, held, held
 
     def fetch(self, fetch: Fetch) -> None:
         sequence, keys = fetch.sequence, fetch.keys
@@ -180,7 +180,7 @@ class StageCache:
         They are then sent from there, so that budgets count them, and stages work on them side by side.
         """
         state = self.sequences[sequence]
-        length = max(start, state.sealed_slots)
+        length = max(start, state.cached_slots)
         return first if (first := self.layers.resumable(state.handle, length)) < length else None
 
     def admit(self, window: Window, gaps: list[Gap], *, may_ask: bool = False) -> SequenceState | None:
@@ -199,7 +199,7 @@ class StageCache:
             self._count_fenced(window)
             return None
         if self._paused and window.sequence in self._paused.sequences:  # It has overtaken its own chunk.
-            gaps.append(Gap(window.sequence, window.epoch, state.sealed_slots))
+            gaps.append(Gap(window.sequence, window.epoch, state.cached_slots))
             return None
         if fit is Fit.GAP or (stop > state.pages * PAGE_SLOTS and not self._reach(state, stop)):
             gaps.append(Gap(window.sequence, window.epoch, state.held))
@@ -211,7 +211,7 @@ class StageCache:
                 return None
             state.rerun_from = first
             self.fell_short.pop(window.sequence, None)
-            self.layers.rewind(state.handle, max(window.start, state.sealed_slots), window.rollback or ())
+            self.layers.rewind(state.handle, max(window.start, state.cached_slots), window.rollback or ())
         state.append(window)
         # A chunk is settled whole. Otherwise the next would replay its last row, and so could not pause.
         self.layers.settle(state.handle, max(window.root, min(stop, window.committed_slots - 1)))
@@ -270,17 +270,17 @@ class StageCache:
     def _record(self, rows: StepRows, inputs: Floats, ran: StepOutput) -> StepOutput:
         self._spoil(rows.sequences.values(), inputs, ran)
         for state in rows.sequences.values():
-            if state.sealed_slots < len(state.keys) * PAGE_SLOTS:
-                self._seal(state)
+            if state.cached_slots < len(state.keys) * PAGE_SLOTS:
+                self._cache_pages(state)
         return ran
 
-    def _seal(self, state: SequenceState) -> None:
-        if (first := state.sealed_slots // PAGE_SLOTS) < (stop := state.sealable_pages):
-            sealed = self.layers.seal(state.handle, first, state.keys[first:stop])
-            self._store.on_sealed(sealed, len(state.keys), is_prefill=stop - first > 1)
-            state.sealed_slots = stop * PAGE_SLOTS
+    def _cache_pages(self, state: SequenceState) -> None:
+        if (first := state.cached_slots // PAGE_SLOTS) < (stop := state.cacheable_pages):
+            cached = self.layers.cache_pages(state.handle, first, state.keys[first:stop])
+            self._store.on_cached(cached, len(state.keys), is_prefill=stop - first > 1)
+            state.cached_slots = stop * PAGE_SLOTS
 
-    def seal_last(self, ending: Ending) -> None:
+    def cache_last(self, ending: Ending) -> None:
         """Put a sequence's last rows in the prefix cache, for its next turn, and end it."""
         state = self.sequences.get(ending.sequence)
         if (
@@ -293,7 +293,7 @@ class StageCache:
             self.layers.conclude(state.handle, ending.length)
             state.length = ending.length
             state.take_keys(ending.keys_from, ending.keys)
-            self._seal(state)
+            self._cache_pages(state)
         self.end(ending.sequence)
 
     def _spoil(self, sequences: Iterable[SequenceState], inputs: Floats, ran: StepOutput) -> None:
@@ -336,7 +336,7 @@ class StageCache:
                 self._store.loads.cancel(state.loading)
                 del self.loading[sequence]
             self.fell_short.pop(sequence, None)
-            self._store.on_ended(state.sealed_keys)
+            self._store.on_ended(state.cached_keys)
             self.layers.close(state.handle)
             self.held_pages -= state.pages
 

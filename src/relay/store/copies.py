@@ -1,6 +1,6 @@
 """Keeps a stage's *partner*, which is the worker that would take its streams over, supplied with its pages.
 
-A page is sent as it is sealed. Each text's keys are also sent, as it opens and then in turn. That keeps its
+A page is sent as it is cached. Each text's keys are also sent, as it opens and then in turn. That keeps its
 pages from being evicted over there, and the partner's *receipt* says which it lacks. So a new partner, a lost
 message and an eviction are all fixed in one way, and what the partner holds is known rather than guessed.
 Texts that ended before the partner came are offered too, or their next turns would be computed from nothing.
@@ -75,10 +75,10 @@ class Backup(Struct, frozen=True, array_like=True):
 
 
 class Text(Protocol):
-    sealed_slots: int
+    cached_slots: int
 
     @property
-    def sealed_keys(self) -> Sequence[bytes]: ...
+    def cached_keys(self) -> Sequence[bytes]: ...
 
 
 @dataclass(slots=True, eq=False)
@@ -121,7 +121,7 @@ class Copies:
         """Of the open streams, by the partner's own word. One that it has said nothing of counts whole."""
         accounts = ((self._open.get(number), text) for number, text in self._texts.items())
         lacking = (
-            account.lacking if account and account.has_receipt else text.sealed_slots // PAGE_SLOTS
+            account.lacking if account and account.has_receipt else text.cached_slots // PAGE_SLOTS
             for account, text in accounts
         )
         return max(sum(lacking), self.outbox.fresh_pages)
@@ -167,7 +167,7 @@ class Copies:
         self._questions.append(question := _Question(self._serial, {}))
         chains = []
         for account in heapq.nsmallest(MAX_CHAINS_A_MESSAGE, due, key=lambda each: each.due_s):
-            keys = self._released(text.sealed_keys if (text := due[account]) else self._ended[account])
+            keys = self._released(text.cached_keys if (text := due[account]) else self._ended[account])
             sent = self.outbox.first_waiting(keys)
             account.due_s, question.unsent[account] = now_s + ROUND_S, len(keys) - sent
             # Ever less often. Otherwise a partner with no room would be sent the same pages for ever.

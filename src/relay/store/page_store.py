@@ -43,7 +43,7 @@ class PageStore:
         self.partner_is_behind = False  # Set from any thread. Pages then wait in the cache.
         self._unwritten = Outbox(layers, -math.inf)
         self._copies: Copies | None = None
-        self._sealed: list[bytes] = []
+        self._cached: list[bytes] = []
         self._needed: set[bytes] = set()  # Unwritten pieces of texts' last attachments: no extras.
         self._used: list[Sequence[bytes]] = []
         self._ended: deque[tuple[float, Keys]] = deque(maxlen=MAX_ENDED_TEXTS)
@@ -69,12 +69,12 @@ class PageStore:
         self._copies = Copies(self._layers, self.blank, self._texts, ended, now_s)
         self._partner, self._takes_pages = partner, is_twin
 
-    def on_sealed(self, keys: Sequence[bytes], text_pages: int, *, is_prefill: bool = False) -> None:
+    def on_cached(self, keys: Sequence[bytes], text_pages: int, *, is_prefill: bool = False) -> None:
         """They are written even if the disk has them, since they were computed for want of a sound copy."""
         if self._copies and is_prefill:
             self._copies.outbox.add(keys)  # Holding a whole prompt back would risk far more than a trip.
         elif self._copies:
-            self._sealed += keys
+            self._cached += keys
         if self._keeps(text_pages):
             self._unwritten.add(keys)
             if self._copies:
@@ -143,10 +143,10 @@ class PageStore:
         effects: list[Pages | Update] = []
         idle_per_s, self.loads.spare = idle_bytes_per_s(self.spare), self.spare
         if self._copies:
-            self._copies.add(self._sealed, serials)
+            self._copies.add(self._cached, serials)
             if not self.partner_is_behind:
                 effects += self._copies.parcels(LINK_BYTES_PER_S, idle_per_s, now_s)
-        self._sealed = []
+        self._cached = []
         if now_s >= self._ticked_s + TICK_S:
             if self._copies and not self.partner_is_behind:
                 effects += self._copies.chains(now_s)
@@ -157,13 +157,13 @@ class PageStore:
         return effects
 
     def _backup(self, now_s: float) -> Backup:
-        slots = [text.sealed_slots for text in self._texts.values()]
+        slots = [text.cached_slots for text in self._texts.values()]
         pages, mean_slot = (
             sum(slots) // PAGE_SLOTS,
             sum([each**2 for each in slots]) // max(2 * sum(slots), 1),
         )
         if now_s >= self._counted_s + COUNT_STORED_S:
-            self._stored_pages = sum(self._count_stored(text.sealed_keys) for text in self._texts.values())
+            self._stored_pages = sum(self._count_stored(text.cached_keys) for text in self._texts.values())
             self._counted_s = now_s
         stored = min(self._stored_pages, pages)
         if not (copies := self._copies):

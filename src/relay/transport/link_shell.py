@@ -10,10 +10,10 @@ from typing import Any, NamedTuple
 
 from relay.transport import udp
 from relay.transport.allowance import BURST_S, Allowance
+from relay.transport.datagrams.encryption import ID_BYTES
 from relay.transport.datagrams.formats import Offer
 from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import Link
-from relay.transport.datagrams.sealing import ID_BYTES
 from relay.transport.frames import FrameError, header
 
 _STREAM_ROOM_BYTES = 64 << 10

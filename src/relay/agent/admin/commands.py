@@ -16,8 +16,8 @@ from relay.agent.etcd.lock import Turn, locked
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.roster import gossip, operator_actions
 from relay.agent.roster.gossip import Gossiper
-from relay.cluster.joining.messages import ROSTER, Sealed
-from relay.cluster.joining.sealing import encrypt
+from relay.cluster.joining.encryption import encrypt
+from relay.cluster.joining.messages import ROSTER, Encrypted
 from relay.cluster.keys.keyring import Keyring
 from relay.cluster.merging import canonical
 from relay.cluster.roster import Roster
@@ -25,7 +25,7 @@ from relay.control.etcd.bodies import EtcdError, put
 from relay.control.keys import ROOT
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
-from relay.migrations.sealed import unseal
+from relay.migrations.encrypted import decrypt_copy
 from relay.transport.certificates import Authority
 
 LOOK_EVERY_S = 0.05
@@ -92,11 +92,11 @@ class Commands:
         """
         roster = self._gossiper.roster.commanded.merge(change or Roster())
         if turn := _turn.get():
-            sealed = encrypt(
+            encrypted = encrypt(
                 ROSTER, canonical(Roster(removed=roster.removed, catalog=roster.catalog)), self._secret
             )
             try:
-                await turn.write(put(UNCONFIRMED, sealed))
+                await turn.write(put(UNCONFIRMED, encrypted))
             except EtcdError as error:
                 raise ApiError(503, "not_confirmed", f"{error}, so nothing is confirmed; try again") from None
         try:
@@ -142,6 +142,8 @@ class Commands:
 
     async def _take_over(self, turn: Turn) -> None:
         for entry in (await turn.etcd.ask("kv/range", key=UNCONFIRMED)).get("kvs", ()):
-            decided, *_ = unseal({ROSTER: Sealed(content=b64decode(entry.get("value", "")))}, self._secret)
+            decided, *_ = decrypt_copy(
+                {ROSTER: Encrypted(content=b64decode(entry.get("value", "")))}, self._secret
+            )
             with suppress(OSError):  # It holds, and `confirm` says if it cannot be saved.
                 self._gossiper.merge(decided)

@@ -42,8 +42,8 @@ class StateFolder:
         self.files = path / FETCHED
         self.kv_cache = path / "kv-cache"
         self.logs = path / "logs"
-        self.sealed_roster = path / "roster.sealed"  # On the machines of workers alone, as is the next.
-        self.sealed_keys = path / "keys.sealed"
+        self.encrypted_roster = path / "roster.sealed"  # On the machines of workers alone, as is the next.
+        self.encrypted_keys = path / "keys.sealed"
         # The rest is on gateways' machines only.
         self.gateway = Credentials(path / "tls" / "gateway")
         self.front = Credentials(path / "tls" / "front")

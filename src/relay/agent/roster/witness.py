@@ -1,4 +1,4 @@
-"""A worker's machine keeps a sealed copy of the roster and the keys, and shows it to the gateways.
+"""A worker's machine keeps an encrypted copy of the roster and the keys, and shows it to the gateways.
 
 So gateways on old disks learn what they have forgotten, even if all of them have. A part of it is only ever
 replaced by that of a gateway which has merged it, so it never goes back.
@@ -24,8 +24,8 @@ from relay.agent.roster import gossip
 from relay.agent.specs.handing_back import to_hand_back
 from relay.cluster.catching_up import PATIENCE_ROUNDS
 from relay.cluster.joining.client import ControlServers, NoAnswerError
-from relay.cluster.joining.messages import POLL_HELD_S, ROSTER, ClusterUpdate, Sealed, Testimony
-from relay.cluster.joining.sealing import after_answer, digest_of_parts, to_show
+from relay.cluster.joining.encryption import after_answer, digest_of_parts, to_show
+from relay.cluster.joining.messages import POLL_HELD_S, ROSTER, ClusterUpdate, Encrypted, Testimony
 from relay.cluster.keys.keyring import MAX_ROUND_TRIPS, SHARD_GLOB
 from relay.system.disk import write_whole
 
@@ -43,7 +43,7 @@ assert (
 class Witness:
     def __init__(self, folder: StateFolder) -> None:
         self._folder, self._credentials = folder, folder.worker
-        self._held = sealed_parts(folder)
+        self._held = encrypted_parts(folder)
         self._whole = self._digest()
         self._saved, self._replacing = dict(self._held), threading.Lock()
         self._source, self._update, self._update_s = "", ClusterUpdate([], [], None), -math.inf
@@ -57,10 +57,10 @@ class Witness:
     def _to_call(self) -> list[str]:
         if time.monotonic() - self._update_s > UPDATE_LASTS_S:
             return self._credentials.gateways()
-        return [*([] if self._update.sealed == self._whole else [self._source]), *self._update.silent]
+        return [*([] if self._update.encrypted == self._whole else [self._source]), *self._update.silent]
 
     def pause_s(self) -> float:
-        share = len(self._held.get(ROSTER, Sealed()).content) / ROSTER_BYTES_PER_S
+        share = len(self._held.get(ROSTER, Encrypted()).content) / ROSTER_BYTES_PER_S
         return max(EVERY_S, share * random.uniform(0.5, 1.5))
 
     async def run(self) -> None:
@@ -117,13 +117,13 @@ class Witness:
                     self._saved[name] = part
 
 
-def sealed_parts(folder: StateFolder) -> dict[str, Sealed]:
+def encrypted_parts(folder: StateFolder) -> dict[str, Encrypted]:
     parts = {}
-    for name in (ROSTER, *(each.name for each in folder.sealed_keys.glob(SHARD_GLOB))):
+    for name in (ROSTER, *(each.name for each in folder.encrypted_keys.glob(SHARD_GLOB))):
         with suppress(FileNotFoundError, msgspec.DecodeError):
-            parts[name] = msgspec.msgpack.decode(_path_of(folder, name).read_bytes(), type=Sealed)
+            parts[name] = msgspec.msgpack.decode(_path_of(folder, name).read_bytes(), type=Encrypted)
     return parts
 
 
 def _path_of(folder: StateFolder, part: str) -> Path:
-    return folder.sealed_roster if part == ROSTER else folder.sealed_keys / part
+    return folder.encrypted_roster if part == ROSTER else folder.encrypted_keys / part

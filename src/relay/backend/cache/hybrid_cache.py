@@ -1,7 +1,7 @@
 """The cache of a range with recurrent layers: pages, and the recurrent states that go with them.
 
 A page holds nothing of a recurrent layer. So at a fixed interval the working state is copied to a *snapshot*,
-which is attached to its page once that is sealed, and a hit reaches only as far as a snapshot. A
+which is attached to its page once that is cached, and a hit reaches only as far as a snapshot. A
 sequence's newest snapshot is its anchor: see `recurrent_plan`. Of the older ones that it made, it leaves in
 the cache those within `footprint.REWRITTEN_SLOTS` of its end, and the one where it parted from a cached text.
 The rest are the first to be evicted: a text that is cut back has them within reach again.
@@ -38,10 +38,10 @@ IDLE_SHARE = 0.45  # Of the room for states. Snapshots are large, and most are n
 @dataclass(slots=True)
 class _Sequence:
     tree: RowTree
-    keys: list[bytes]  # Of its sealed pages.
+    keys: list[bytes]  # Of its cached pages.
     found_pages: int  # How many of those it was opened with...
     shared_pages: int  # ...and how many the cache held, down to a snapshot's place.
-    unsealed: dict[int, bytes] = field(default_factory=dict)  # Snapshots' stand-in keys, by slot.
+    uncached: dict[int, bytes] = field(default_factory=dict)  # Snapshots' stand-in keys, by slot.
 
 
 class HybridCache(PagedCache):
@@ -144,7 +144,7 @@ class HybridCache(PagedCache):
     def resume(self, plan: Recurrence, rows: Rows) -> None:
         """After a pause, write no more of any snapshot that has been evicted meanwhile."""
         records = [self._sequences[sequence] for sequence in set(rows.sequences.tolist())]
-        ours = {self.states.find(key) for record in records for key in record.unsealed.values()}
+        ours = {self.states.find(key) for record in records for key in record.uncached.values()}
         for update in np.flatnonzero(plan.updates[:, COPY] != plan.updates[:, TARGET]):
             if plan.updates[update, COPY] not in ours:
                 plan.updates[update, COPY] = plan.updates[update, TARGET]
@@ -155,15 +155,15 @@ class HybridCache(PagedCache):
 
     def _cut(self, record: _Sequence, length: int, moved: Sequence[int]) -> None:
         places = record.tree.rewind(length, moved)
-        for slot in record.unsealed.keys() - places.keys():
-            self.states.forget(record.unsealed[slot])
-        record.unsealed = {places[slot]: key for slot, key in record.unsealed.items() if slot in places}
+        for slot in record.uncached.keys() - places.keys():
+            self.states.forget(record.uncached[slot])
+        record.uncached = {places[slot]: key for slot, key in record.uncached.items() if slot in places}
 
-    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
-        sealed, record = super().seal(sequence, first_page, keys), self._sequences[sequence]
+    def cache_pages(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
+        cached, record = super().cache_pages(sequence, first_page, keys), self._sequences[sequence]
         record.keys[first_page:] = keys
-        for slot in sorted(slot for slot in record.unsealed if slot < len(record.keys) * PAGE_SLOTS):
-            stand_in, pages = record.unsealed.pop(slot), (slot + 1) // PAGE_SLOTS
+        for slot in sorted(slot for slot in record.uncached if slot < len(record.keys) * PAGE_SLOTS):
+            stand_in, pages = record.uncached.pop(slot), (slot + 1) // PAGE_SLOTS
             if (row := record.tree.rows.get(slot)) is None or row.position != slot:
                 self.states.forget(stand_in)
             elif held := self.states.hold_prefix([stand_in]):
@@ -171,10 +171,10 @@ class HybridCache(PagedCache):
                 self.states.name(held[0], record.keys[pages - 1])
                 self._release(record.tree.anchor)
                 record.tree.move_anchor(held[0], slot)
-                sealed += self.states.piece_keys(record.keys[pages - 1])
+                cached += self.states.piece_keys(record.keys[pages - 1])
                 if record.found_pages < (old := pages - self._kept * self._interval) != record.shared_pages:
                     self.states.demote(record.keys[old - 1])
-        return sealed
+        return cached
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         lacking, due = super().refresh(keys), len(keys) // self._interval * self._interval
@@ -183,9 +183,9 @@ class HybridCache(PagedCache):
         return lacking if found == due else lacking + self.states.piece_keys(keys[due - 1])
 
     def _take_snapshot(self, record: _Sequence, slot: int) -> int:
-        self.states.forget(record.unsealed.get(slot, b""))
-        record.unsealed[slot] = next(self._stand_ins)
-        self.states.name(state := self.states.take(), record.unsealed[slot])
+        self.states.forget(record.uncached.get(slot, b""))
+        record.uncached[slot] = next(self._stand_ins)
+        self.states.name(state := self.states.take(), record.uncached[slot])
         return state
 
     def _last_hit(self, keys: Sequence[bytes], is_attached: Callable[[bytes], bool]) -> int:

@@ -147,7 +147,7 @@ class PagedCache:
         if self.poison:
             self._poison_from(sequence, length)
 
-    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
+    def cache_pages(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
         pages = self._open[sequence].pages[first_page : first_page + len(keys)]
         for page, key in zip(pages, keys, strict=True):
             self.pool.name(page, key)

@@ -1,7 +1,7 @@
 """The cache of a range with sliding windows, whose layers keep only the keys and values that they will read.
 
 Those lie in *window pages*, which are attachments to the ordinary ones. A sequence lets go of each once its
-sealed text has gone a window past it, and a hit reaches only as far as the cache has a whole window. Of the
+cached text has gone a window past it, and a hit reaches only as far as the cache has a whole window. Of the
 window pages that a sequence made, it leaves in the cache those that a hit needs within
 `footprint.REWRITTEN_SLOTS` of its end, or where it parted from a cached text.
 """
@@ -20,7 +20,7 @@ from relay.backend.memory import reserve
 
 @dataclass(slots=True)
 class _Sequence:
-    keys: list[bytes]  # Of its sealed pages.
+    keys: list[bytes]  # Of its cached pages.
     found_pages: int  # How many of those it was opened with...
     shared_pages: int  # ...and how many the cache held, with or without their window pages.
     held: dict[int, int]  # Its window pages, by their place in the text.
@@ -71,19 +71,19 @@ class WindowCache(PagedCache):
             self.attachments.refresh([key])
         super().close(sequence)
 
-    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
-        sealed, record = super().seal(sequence, first_page, keys), self._sequences[sequence]
+    def cache_pages(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
+        cached, record = super().cache_pages(sequence, first_page, keys), self._sequences[sequence]
         record.keys[first_page:] = keys
         for index, key in enumerate(keys, first_page):
             self.attachments.name(record.held[index], key)
-            sealed += self.attachments.piece_keys(key)
+            cached += self.attachments.piece_keys(key)
             if (unread := index - self._span) in record.held:
                 self._release([record.held.pop(unread)])
                 self.slots.window_tables[sequence, unread] = self._nowhere
             old = index - self._kept
             if old >= record.found_pages and not 0 < record.shared_pages - old <= self._span:
                 self.attachments.forget(record.keys[old])
-        return sealed
+        return cached
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         lacking = [

@@ -23,7 +23,7 @@ POLL_HELD_S = 3.0  # Likewise a worker's machine, for `ClusterUpdate`.
 
 DECIDING_TOKENS = ("model", "chat_template", "quantize", "max_model_len", "override_generation_config")
 
-ROSTER = "roster"  # The name of that part of a sealed copy. The others bear the names of shards.
+ROSTER = "roster"  # The name of that part of an encrypted copy. The others bear the names of shards.
 
 PartName = Annotated[str, Meta(pattern=rf"\A({ROSTER}|[0-9a-f]{{{SHARD_DIGITS}}})\Z")]
 FileName = Annotated[str, Meta(pattern=NAME_PATTERN)]
@@ -150,7 +150,8 @@ class ClusterUpdate(Struct, frozen=True):
     removed: list[str]  # Nodes.
     problem: str | None  # Why the cluster is not serving.
     duties: Duties = Duties()
-    sealed: bytes = b""  # The digest of the sealed copy. Empty if this gateway wants to see the caller's.
+    # The digest of the encrypted copy. Empty if this gateway wants to see the caller's.
+    encrypted: bytes = b""
     silent: list[str] = []  # The control servers that this one does not hear.
     edition: int = EDITION
     must_pause: bool = False  # For a machine with only a front, which is about to be removed.
@@ -181,7 +182,7 @@ class Gossip(Struct, frozen=True):
     edition: int = EDITION
 
 
-class Sealed(Struct, frozen=True):
+class Encrypted(Struct, frozen=True):
     """A roster, or a shard of the keys, that only gateways can open."""
 
     digest: bytes = b""
@@ -189,10 +190,10 @@ class Sealed(Struct, frozen=True):
 
 
 class Testimony(Struct, frozen=True):
-    """A worker shows a gateway its sealed copy, and the gateway answers with its own parts that differ."""
+    """A worker shows a gateway its encrypted copy, and the gateway answers with its own parts that differ."""
 
     whole: bytes  # The digest of all the sender's parts.
-    parts: dict[PartName, Sealed] | None = None  # Left out until the wholes are seen to differ.
+    parts: dict[PartName, Encrypted] | None = None  # Left out until the wholes are seen to differ.
     lost: tuple[SpecId, ...] = ()  # The gateway asks for these to be handed back.
 
 

@@ -7,7 +7,7 @@ import asyncio
 from collections import OrderedDict
 
 from relay.gateway.errors import ApiError
-from relay.gateway.fairness import Ledger, Turns
+from relay.gateway.fairness import TenantShares, Turns
 from relay.gateway.protocol.messages import Keys
 from relay.placement.terms import Reason
 
@@ -20,7 +20,11 @@ REMEMBERED_KEYS = 2**15
 class UnprovenCallers:
     def __init__(self) -> None:
         self._proven = OrderedDict[int, None]()  # Hashes of keys, the longest unused first.
-        self._waiting, self._of_host, self._of_all = Ledger(), Turns(BEGIN_AT_ONCE), Turns(BEGIN_AT_ONCE)
+        self._waiting, self._of_host, self._of_all = (
+            TenantShares(),
+            Turns(BEGIN_AT_ONCE),
+            Turns(BEGIN_AT_ONCE),
+        )
 
     async def wait_turn(self, keys: Keys, host: str) -> None:
         """Addresses take turns. Raises ApiError."""

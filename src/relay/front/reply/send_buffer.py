@@ -12,7 +12,7 @@ from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
 from relay.gateway.errors import ApiError
-from relay.gateway.fairness import Ledger
+from relay.gateway.fairness import TenantShares
 
 ALL_REPLIES_BYTES = 192 * 2**20  # For all buffered replies. A tenant alone may have half.
 WRITE_BYTES = 64 * 2**10  # The size of one write. A reply that buffers less than this is never refused.
@@ -20,9 +20,13 @@ WRITE_BYTES = 64 * 2**10  # The size of one write. A reply that buffers less tha
 
 class SendBuffer:
     def __init__(
-        self, send: Send, ledger: Ledger, tenant: str, write_at_once: Callable[[bytes], bool] | None = None
+        self,
+        send: Send,
+        shares: TenantShares,
+        tenant: str,
+        write_at_once: Callable[[bytes], bool] | None = None,
     ) -> None:
-        self._send, self._ledger, self.tenant = send, ledger, tenant
+        self._send, self._shares, self.tenant = send, shares, tenant
         self._write_at_once, self._is_idle = (
             write_at_once,
             False,
@@ -35,14 +39,14 @@ class SendBuffer:
         self._news = asyncio.Event()
 
     def check_share(self) -> None:
-        if self._held_bytes > WRITE_BYTES and self._ledger.is_over_share(self.tenant, ALL_REPLIES_BYTES):
+        if self._held_bytes > WRITE_BYTES and self._shares.is_over_share(self.tenant, ALL_REPLIES_BYTES):
             advice = "Stream them and read as they come, or ask for fewer choices or log-probabilities."
             raise ApiError(413, "reply_too_large", f"Your unsent replies have grown too large. {advice}")
 
     def hold(self, size_bytes: int) -> None:
         """Count bytes that are kept elsewhere for this reply."""
         self._held_bytes += size_bytes
-        self._ledger.add(self.tenant, size_bytes)
+        self._shares.add(self.tenant, size_bytes)
 
     def release(self) -> None:
         self._parts.clear()
@@ -115,12 +119,12 @@ class SendBuffer:
 class DirectResponse(Response):
     """Sends a `DirectReply`. It can be megabytes of JSON, so it too is counted until it is read."""
 
-    def __init__(self, json: bytes, ledger: Ledger, tenant: str) -> None:
+    def __init__(self, json: bytes, shares: TenantShares, tenant: str) -> None:
         super().__init__(json, media_type="application/json")
-        self._ledger, self._tenant = ledger, tenant
+        self._shares, self._tenant = shares, tenant
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        buffer = SendBuffer(send, self._ledger, self._tenant)
+        buffer = SendBuffer(send, self._shares, self._tenant)
         try:
             buffer.put(bytes(self.body))
             self.body = b""

@@ -9,7 +9,7 @@ from relay.front.coordinators import Cells
 from relay.front.request.parsed_request import ParsedRequest
 from relay.front.request.parsing import room_for_output
 from relay.gateway.errors import ApiError, error_for
-from relay.gateway.fairness import Ledger
+from relay.gateway.fairness import TenantShares
 from relay.gateway.request_limits import MAX_OPEN_CHOICES, MAX_OPEN_PROMPT_TOKENS
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.placement.terms import Reason
@@ -22,9 +22,9 @@ FREE_KEPT_BYTES = 16 * 2**10  # A request that keeps no more is bounded by the o
 class AdmissionControl:
     def __init__(self, cluster: Cells, most_context: int) -> None:
         self._most_context = most_context
-        self.unsent_bytes = Ledger()
+        self.unsent_bytes = TenantShares()
         self.cluster = cluster
-        self._choices, self._prompt_tokens, self._kept_bytes = Ledger(), Ledger(), Ledger()
+        self._choices, self._prompt_tokens, self._kept_bytes = TenantShares(), TenantShares(), TenantShares()
 
     @property
     def context(self) -> int:

@@ -20,7 +20,7 @@ from relay.front.body.addressee import Addressee, addressee_of
 from relay.front.prompt.served_model import ModelFacts, ServedModel
 from relay.front.request.parsed_request import DirectReply, ParsedRequest
 from relay.gateway.errors import ApiError
-from relay.gateway.fairness import Ledger, Turns
+from relay.gateway.fairness import TenantShares, Turns
 from relay.gateway.process_pool import ProcessPool, TooCostly, longest_s
 from relay.grammar.lark.grammars import grammars_of
 from relay.system.processes import return_freed_memory
@@ -76,7 +76,7 @@ class Uploads:
     """The bodies that a front holds, for whichever model."""
 
     def __init__(self) -> None:
-        self._bodies = Ledger()
+        self._bodies = TenantShares()
 
     @asynccontextmanager
     async def taken(self, request: Request, limit_bytes: int) -> AsyncIterator[bytearray]:

@@ -1,7 +1,7 @@
 """A *grant* is a coordinator's word that it has admitted one stream, and for whom. No I/O.
 
 The front keeps it, and shows it to any coordinator that it carries the stream to, which then checks only that
-its key has not been revoked, and not the tenant's limits. It is sealed with a secret that only gateways have,
+its key has not been revoked, and not the tenant's limits. It is signed with a secret that only gateways have,
 so a front can make none, nor use one for another job.
 """
 
@@ -34,19 +34,19 @@ class Grant(Struct, frozen=True, array_like=True, gc=False):
     model: Text = ""
     at_s: Seconds = 0.0  # Since 1970.
     tokens_per_minute: Id | None = None  # Its tenant's limit at that time.
-    seal: Digest = b""
+    signature: Digest = b""
 
     @property
     def stream(self) -> tuple[str, str | bytes, int]:
         """What tells its stream from any other."""
-        return self.tenant, self.serial or self.seal, self.choice
+        return self.tenant, self.serial or self.signature, self.choice
 
-    def sealed(self, secret: bytes) -> "Grant":
-        text = b"grant\0" + msgspec.msgpack.encode(replace(self, seal=b""))
-        return replace(self, seal=hmac.digest(secret, text, "sha256"))
+    def signed(self, secret: bytes) -> "Grant":
+        text = b"grant\0" + msgspec.msgpack.encode(replace(self, signature=b""))
+        return replace(self, signature=hmac.digest(secret, text, "sha256"))
 
-    def is_sealed(self, secret: bytes) -> bool:
-        return hmac.compare_digest(self.seal, self.sealed(secret).seal)
+    def is_signed(self, secret: bytes) -> bool:
+        return hmac.compare_digest(self.signature, self.signed(secret).signature)
 
     def admits(self, serial: str, choice: int, job: bytes, now_s: float) -> bool:
         return (self.serial, self.choice, self.job) == (serial, choice, job) and now_s < self.at_s + LIFE_S
@@ -68,18 +68,18 @@ class Carried:
     """
 
     def __init__(self) -> None:
-        self._by_seal = OrderedDict[bytes, tuple[_Place, int]]()
+        self._by_signature = OrderedDict[bytes, tuple[_Place, int]]()
 
     def may_go_on(self, grant: Grant, committed: Tokens) -> bool:
-        place, repeats = self._by_seal.get(grant.seal, (_Place.after(()), 0))
+        place, repeats = self._by_signature.get(grant.signature, (_Place.after(()), 0))
         is_spent = len(committed) == place.length and repeats >= MAX_REPEATS
         return _Place.after(committed[: place.length]) == place and not is_spent
 
     def on_generated(self, grant: Grant, committed: Tokens) -> None:
-        place, (last, repeats) = _Place.after(committed), self._by_seal.pop(grant.seal, (None, 0))
-        self._by_seal[grant.seal] = place, repeats + 1 if place == last else 1
-        if len(self._by_seal) > MAX_CARRIED:
-            self._by_seal.popitem(last=False)
+        place, (last, repeats) = _Place.after(committed), self._by_signature.pop(grant.signature, (None, 0))
+        self._by_signature[grant.signature] = place, repeats + 1 if place == last else 1
+        if len(self._by_signature) > MAX_CARRIED:
+            self._by_signature.popitem(last=False)
 
 
 def digest_of_job(job: Job) -> bytes:

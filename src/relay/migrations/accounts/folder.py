@@ -21,7 +21,7 @@ from relay.errors import UserError
 from relay.migrations.accounts.books import OldEntry, OldPage, pages_of
 from relay.migrations.accounts.rows import Detail, OldRow
 
-_SEALED = "books", "counts", "plain"  # Relay 0.5 had no seals, and no third table.
+_CHECKSUMMED = "books", "counts", "plain"  # Relay 0.5 had no checksums, and no third table.
 _decode_detail = msgspec.msgpack.Decoder(Detail).decode
 
 
@@ -44,7 +44,7 @@ def _migrate(folder: Path) -> None:
     if _is_old(folder / FILE):
         with closing(sqlite3.connect(folder / FILE, LOCK_TIMEOUT_S, isolation_level=None)) as sql, sql:
             sql.text_factory = partial(str, encoding="utf-8", errors="replace")
-            for setting in ("temp_store=MEMORY", "recursive_triggers=ON"):  # The seals need the second.
+            for setting in ("temp_store=MEMORY", "recursive_triggers=ON"):  # The checksums need the second.
                 sql.execute(f"PRAGMA {setting}")
             sql.execute("BEGIN IMMEDIATE")
             _rewrite(sql)
@@ -81,11 +81,11 @@ def _old_spare(folder: Path) -> Iterator[Page]:
 
 
 def _rewrite(sql: sqlite3.Connection) -> None:
-    has_seals = "seal" in schema.columns_in(sql)
-    schema.check(sql, _SEALED if has_seals else ())
+    has_checksums = "seal" in schema.columns_in(sql)
+    schema.check(sql, _CHECKSUMMED if has_checksums else ())
     versions = dict(sql.execute("SELECT book, version FROM books"))
     plain_after = (
-        dict(sql.execute("SELECT book, version FROM plain")) if has_seals else dict.fromkeys(versions, 0)
+        dict(sql.execute("SELECT book, version FROM plain")) if has_checksums else dict.fromkeys(versions, 0)
     )
     for (trigger,) in sql.execute("SELECT name FROM sqlite_master WHERE type = 'trigger'").fetchall():
         sql.execute(f"DROP TRIGGER {trigger}")

@@ -1,11 +1,12 @@
-"""The floor under the slowest streams: none may run much slower than with speculation off, for others' gain.
+"""The slowdown guard under the slowest streams: none may run much slower than with speculation off, for
+others' gain.
 
 Drafts lengthen every stream's trip, and a stream whose own are wrong gets nothing for it. So each stream has
 a *lead*: the time that its tokens would have taken with speculation off, and a little more, less the time
 that they took. As a stream falls behind, a charge is added to the price of drafts. Streams that are behind
 do not pay it while their own drafts are of use, or the charge would keep them from ever *catching up*.
 So the charge alone bounds nothing. The bound is a stream's *reserve*: what is left of its whole answer's
-slack. The ledger spends no more than that.
+slack. The speculation budget spends no more than that.
 
 What must always hold: nothing is charged unless a stream is behind, and with no drafts every lead grows.
 See journal/bugs/f4-hard-stream-pays.md.
@@ -49,7 +50,7 @@ class _Account:
         return self.lead + self.allowed + _TOKEN_SLACK * (final_length - self.length)
 
 
-class Floor:
+class SlowdownGuard:
     def __init__(self, budget: TokenBudget, forest: Forest) -> None:
         self.delay = DraftDelay(budget)
         self.promise = 0.0  # The share of a trip that the drafter should save, at its proven hit rate.

@@ -1,6 +1,8 @@
-"""The ledger: what speculation has really saved the streams, less what it has cost them, in seconds.
+"""The speculation budget: what speculation has really saved the streams, less what it has cost them, in
+seconds.
 
-The price chooses drafts by what they should gain. The ledger stops speculation when that proves wrong.
+The price chooses drafts by what they should gain. The speculation budget stops speculation when that proves
+wrong.
 
 - A right draft *saves* its stream the time by which it left before the verdict that confirmed it.
 - All of speculation's work *costs* every stream the time by which it holds them up: rows that off would not
@@ -54,18 +56,18 @@ class Passes(NamedTuple):
 @dataclass(slots=True)
 class _Account:
     opened_s: float
-    cost_before_s: float  # The ledger's total as it opened.
+    cost_before_s: float  # The speculation budget's total as it opened.
     saved_s: float = 0.0
 
 
-class Ledger:
+class SpeculationBudget:
     """With no accounts it never rests, so a fixed depth opens none."""
 
     def __init__(self, budget: TokenBudget, own_cost: Cost, layers: int, stopwatch: Stopwatch) -> None:
         """The first stage has this many `layers`, and costs `own_cost` until it has been measured."""
         self.timer = Timer(stopwatch)  # For all of speculation's work on this stage.
         self.drafter: Drafter | None = None
-        self.is_resting = False
+        self.is_paused = False
         self.is_asleep = False  # It has rested so long that no draft is left. Counting would only cost time.
         self._budget, self._own_cost, self._layers = budget, own_cost, layers
         self._accounts: dict[Sequence, _Account] = {}
@@ -80,7 +82,7 @@ class Ledger:
 
     def open(self, sequence: Sequence, now_s: float) -> None:
         if not self._accounts:
-            self._review_s, self.is_resting, self.is_asleep = -math.inf, False, False
+            self._review_s, self.is_paused, self.is_asleep = -math.inf, False, False
         self._accounts[sequence] = _Account(now_s, self._cost_s)
 
     def close(self, sequence: Sequence) -> None:
@@ -119,8 +121,8 @@ class Ledger:
             poor_s = median_low(funds_s) if promise else min(funds_s)
             self._short_s = is_any_behind * max(self._funds_s - poor_s, 0)
         spare_s = min(self._funds_s, self._most_cost_s - self._cost_s)
-        self.is_resting = spare_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_resting else 0)
-        self.is_asleep = self.is_resting and now_s - self._worked_s >= _SETTLING_TRIPS * self._budget.trip_s
+        self.is_paused = spare_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_paused else 0)
+        self.is_asleep = self.is_paused and now_s - self._worked_s >= _SETTLING_TRIPS * self._budget.trip_s
 
     def _slowing(self, now_s: float) -> float:
         """The share of the last trip that was due to speculation."""
@@ -132,7 +134,7 @@ class Ledger:
         return min((self._cost_s - cost_then_s) / max(now_s - then_s, _REVIEW_S), 1)
 
     def has_just_stopped(self, now_s: float) -> bool:
-        return self.is_resting and now_s - self._worked_s < _SETTLING_TRIPS * self._budget.trip_s
+        return self.is_paused and now_s - self._worked_s < _SETTLING_TRIPS * self._budget.trip_s
 
     def charge(self, windows: tuple[Window, ...], draft_rows: float, passes: Passes, now_s: float) -> None:
         """For a step that has been run. Work counts as what it took, or should have taken if that is more."""
@@ -152,7 +154,7 @@ class Ledger:
         is_extra = bool(windows) and all(window.start >= window.committed_slots for window in windows)
         cost_s = budget.delay_by_s(draft_rows, own_s, is_extra, now_s)
         self._cost_s, self._funds_s = self._cost_s + cost_s, self._funds_s - cost_s
-        if not self.is_resting:
+        if not self.is_paused:
             self._worked_s = now_s
 
     def taps_s(self, windows: tuple[Window, ...]) -> float:

@@ -1,8 +1,8 @@
 """Speculation switched on: the draft trees, the policy that grows them, and the three things that hold it.
 
 - The *price* (`TokenBudget.price`) is what a draft must be expected to gain, given the ring's load.
-- The `Floor` adds a charge to that while the slowest streams fall behind speculation off.
-- The `Ledger` stops all drafts while they have cost more than they saved.
+- The `SlowdownGuard` adds a charge to that while the slowest streams fall behind speculation off.
+- The `SpeculationBudget` stops all drafts while they have cost more than they saved.
 
 The calls are described in `speculator`. What must always hold: of the scheduler's queues and grants, this
 changes nothing.
@@ -15,8 +15,8 @@ from typing import NamedTuple
 from relay.grammar.constraint import Constraint, Constraints
 from relay.ring.drafting.draft_delay import Carried
 from relay.ring.drafting.draft_limit import largest_part_of_price
-from relay.ring.drafting.slowdown_guard import Floor
-from relay.ring.drafting.speculation_budget import Ledger, Passes
+from relay.ring.drafting.slowdown_guard import SlowdownGuard
+from relay.ring.drafting.speculation_budget import Passes, SpeculationBudget
 from relay.ring.drafting.speculator import NO_DRAFTING, Drafting, RunDrafter, Speculator
 from relay.ring.messages import Cost, DraftLimit, Verdicts
 from relay.ring.meters.timer import Stopwatch
@@ -70,14 +70,16 @@ class TreeSpeculator(Speculator):
         self._slowest_layers = layers * (slowest_s / own_s if own_s else 1)
         self._forest, self._history = Forest(constraints), History()
         self._speculating = self._forest.sequences
-        self._ledger = Ledger(self._budget, costs[0], layers, stopwatch)
-        self._floor = Floor(self._budget, self._forest)
-        self.timer = self._ledger.timer
+        self._speculation_budget = SpeculationBudget(self._budget, costs[0], layers, stopwatch)
+        self._slowdown_guard = SlowdownGuard(self._budget, self._forest)
+        self.timer = self._speculation_budget.timer
         self._policy = self._policy_for(None)
         self._run_ahead: RunDrafter | None = None
-        self._priced = 0.0, 0.0, 0.0  # The wait, the floor's charge and the time of the latest price.
+        # The wait, the slowdown guard's charge and the time of the latest price.
+        self._priced = 0.0, 0.0, 0.0
         self._are_links_behind = False  # Drafts then get no room, at any price.
-        self._has_spent_funds = False  # The latest step had room for more drafts than the ledger paid for.
+        # The latest step had room for more drafts than the speculation budget paid for.
+        self._has_spent_funds = False
         self._answer_tokens = _FIRST_ANSWER_TOKENS  # A moving mean. Most stop well short of `max_tokens`.
 
     def _policy_for(self, drafter: Drafter | None) -> DraftPolicy:
@@ -86,21 +88,21 @@ class TreeSpeculator(Speculator):
         return policy
 
     def use_drafter(self, drafter: Drafter | None, run_ahead: RunDrafter) -> None:
-        self._policy, self._ledger.drafter = self._policy_for(drafter), drafter
+        self._policy, self._speculation_budget.drafter = self._policy_for(drafter), drafter
         self._run_ahead = run_ahead if drafter and drafter.levels_ahead else None
         self._description = self._config.describe(drafter)
 
     def open(self, sequence: Sequence, now_s: float) -> None:
-        self._floor.add(sequence, self._answer_tokens, now_s)
+        self._slowdown_guard.add(sequence, self._answer_tokens, now_s)
         if isinstance(self._policy, DraftBudget):
-            self._ledger.open(sequence, now_s)
+            self._speculation_budget.open(sequence, now_s)
         if sequence.job.speculate:
             self._forest.add(sequence.number, _info(sequence, self._history))
 
     def close(self, sequence: Sequence) -> None:
         self._answer_tokens += _BLEND * (len(sequence.text) - len(sequence.job.prompt) - self._answer_tokens)
-        self._floor.remove(sequence)
-        self._ledger.close(sequence)
+        self._slowdown_guard.remove(sequence)
+        self._speculation_budget.close(sequence)
         if sequence.number in self._forest:
             self._history.add(sequence.job.tenant, sequence.text, len(sequence.job.prompt))
         self._forest.remove(sequence.number)
@@ -114,10 +116,10 @@ class TreeSpeculator(Speculator):
         self.limit(sequence)
 
     def on_free(self, now_s: float) -> None:
-        self._floor.delay.on_free(now_s)
+        self._slowdown_guard.delay.on_free(now_s)
 
     def has_just_stopped(self, now_s: float) -> bool:
-        return self._ledger.has_just_stopped(now_s)
+        return self._speculation_budget.has_just_stopped(now_s)
 
     def plan(self, rows: dict[int, int], room: int, left: int, fetching: int, now_s: float) -> Drafting:
         budget, queue, sequences = self._budget, self._queue, self._sequences
@@ -146,31 +148,36 @@ class TreeSpeculator(Speculator):
             self._tap(rows, chosen, carries_prompts),
             chosen.queries,
             partial(self._paths_of, chosen.queries),
-            self._ledger.reading_budget,
+            self._speculation_budget.reading_budget,
             draft_rows,
         )
 
     def _terms(self, waiting_s: float, room: int, now_s: float) -> Terms | None:
         """None if the trees are to be left alone in this step."""
-        budget, ledger = self._budget, self._ledger
-        charge = 0 if ledger.is_asleep else self._floor.charge
+        budget, speculation_budget = self._budget, self._speculation_budget
+        charge = 0 if speculation_budget.is_asleep else self._slowdown_guard.charge
         price = budget.price(waiting_s, now_s) + charge
         self._price, self._priced = min(price, 1.0), (waiting_s, charge, now_s)
         if not self._forest:
             self._has_spent_funds = False
             return None
-        self._floor.promise = promise = self._policy.proven_hit_rate * budget.savable_share
-        ledger.review(
-            self._forest.take_saved_s, self._answer_tokens, promise, charge > 0, self._floor.reserve_s, now_s
+        self._slowdown_guard.promise = promise = self._policy.proven_hit_rate * budget.savable_share
+        speculation_budget.review(
+            self._forest.take_saved_s,
+            self._answer_tokens,
+            promise,
+            charge > 0,
+            self._slowdown_guard.reserve_s,
+            now_s,
         )
-        if ledger.is_resting:
+        if speculation_budget.is_paused:
             self._forest.rest()
             return None
         return Terms(
             price,
             budget.load_price(now_s) / price,
             budget.far_share,
-            ledger.draft_room(room, now_s),
+            speculation_budget.draft_room(room, now_s),
             budget.last_step_s,
             budget.tokens.per_s(now_s) / len(self._forest),
             float(now_s),
@@ -181,12 +188,12 @@ class TreeSpeculator(Speculator):
 
     def _ahead(self, queries: Queries) -> Candidates:
         assert self._run_ahead
-        return self._run_ahead(queries, self._paths_of(queries), self._ledger.reading_budget)
+        return self._run_ahead(queries, self._paths_of(queries), self._speculation_budget.reading_budget)
 
     def _paths_of(self, queries: Queries | None) -> list[Path]:
         assert queries
         sequences = (self._sequences[number] for number in queries.sequences)
-        share = self._ledger.text_budget / len(self._forest)
+        share = self._speculation_budget.text_budget / len(self._forest)
         return [
             Path(each.text, own, share, tenant)
             for each, own, tenant in zip(
@@ -200,7 +207,7 @@ class TreeSpeculator(Speculator):
     def _tap(self, rows: dict[int, int], chosen: DraftPlan, carries_prompts: bool) -> dict[int, int | None]:
         """Where the taps begin, for each sequence of the step whose feedback the drafter wants."""
         tapped_from: dict[int, int | None] = {}
-        if not chosen.tapped or (lead_in_rows := self._ledger.lead_in_rows) is None:
+        if not chosen.tapped or (lead_in_rows := self._speculation_budget.lead_in_rows) is None:
             return tapped_from
         # A lead-in costs the links and the head as much as a short prompt, so it gives way to real ones.
         room = 0 if self._queue.prompts or self._long or carries_prompts else MAX_LEAD_IN_ROWS
@@ -212,17 +219,20 @@ class TreeSpeculator(Speculator):
         return tapped_from
 
     def plan_chunk(self) -> Drafting:
-        return Drafting(noted=self._noted(self._policy.always_notes and not self._ledger.is_resting))
+        return Drafting(
+            noted=self._noted(self._policy.always_notes and not self._speculation_budget.is_paused)
+        )
 
     def on_step(
         self, windows: tuple[Window, ...], rows: dict[int, int], drafting: Drafting, now_s: float
     ) -> None:
-        if self._ledger.is_asleep:  # Here and below: the floor's accounts would only slow a small model.
+        # Here and below: the slowdown guard's accounts would only slow a small model.
+        if self._speculation_budget.is_asleep:
             return
         needed, sent = sum(rows.values()), sum([len(window.tokens) for window in windows])
-        is_queried, taps_s = drafting.queries is not None, self._ledger.taps_s(windows)
+        is_queried, taps_s = drafting.queries is not None, self._speculation_budget.taps_s(windows)
         carried = Carried(len(rows), needed - len(rows), sent - needed, is_queried, taps_s)
-        self._floor.delay.on_step(carried, now_s)
+        self._slowdown_guard.delay.on_step(carried, now_s)
         self._budget.on_batch(sent, taps_s, now_s)
 
     def take_candidates(self, drafting: Drafting, candidates: Candidates | None) -> None:
@@ -233,12 +243,12 @@ class TreeSpeculator(Speculator):
         self, windows: tuple[Window, ...], drafting: Drafting, noted: int, drafted: int, now_s: float
     ) -> None:
         read = max(drafted - int(drafting.draft_rows) - len(windows), 0)
-        extra_rows = drafting.draft_rows * self._floor.delay.extra_share
-        self._ledger.charge(windows, extra_rows, Passes(noted, drafted, read), now_s)
+        extra_rows = drafting.draft_rows * self._slowdown_guard.delay.extra_share
+        self._speculation_budget.charge(windows, extra_rows, Passes(noted, drafted, read), now_s)
 
     def text_to_feed(self, row: Verified) -> list[int] | None:
         """Taps name a slot, so they are dropped if its epoch is over. A head takes them only in order."""
-        sequence, drafter = self._sequences.get(row.sequence), self._ledger.drafter
+        sequence, drafter = self._sequences.get(row.sequence), self._speculation_budget.drafter
         if not sequence or sequence.epoch != row.epoch or row.slot >= sequence.slots:
             return None
         if drafter and drafter.lead_in_rows and row.position != sequence.next_tapped:
@@ -248,17 +258,17 @@ class TreeSpeculator(Speculator):
 
     def on_trip(self, trip_s: float | None, message: Verdicts, now_s: float) -> None:
         if trip_s:
-            self._floor.delay.on_any_trip(trip_s, message.loads)
-        if trip_s and message.verdicts and not self._ledger.is_asleep:
-            self._floor.delay.on_trip(trip_s, message.loads, now_s)
+            self._slowdown_guard.delay.on_any_trip(trip_s, message.loads)
+        if trip_s and message.verdicts and not self._speculation_budget.is_asleep:
+            self._slowdown_guard.delay.on_trip(trip_s, message.loads, now_s)
 
     def match(self, tokens: list[tuple[int, int]], now_s: float) -> list[Outcome]:
         with self.timer:
             return self._forest.commit(tokens, now_s)
 
     def on_commit(self, sequence: Sequence, tokens: int, now_s: float) -> None:
-        if not self._ledger.is_asleep:
-            self._floor.on_commit(sequence, tokens, now_s)
+        if not self._speculation_budget.is_asleep:
+            self._slowdown_guard.on_commit(sequence, tokens, now_s)
 
     def constraint_of(self, sequence: int) -> Constraint | None:
         return self._forest.constraint_of(sequence)
@@ -268,7 +278,7 @@ class TreeSpeculator(Speculator):
             return "fixed_depth"
         if not self._forest:  # No stream wants drafts.
             return "none"
-        if self._ledger.is_resting:
+        if self._speculation_budget.is_paused:
             return "ledger_rests"
         if self._has_spent_funds:
             return "ledger_funds"

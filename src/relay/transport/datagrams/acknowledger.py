@@ -2,9 +2,9 @@
 
 import math
 
+from relay.transport.datagrams.encryption import Opener
 from relay.transport.datagrams.formats import Ack
 from relay.transport.datagrams.receiver import Receiver
-from relay.transport.datagrams.sealing import Opener
 
 _PAUSE_S = 0.025
 _URGENT_PAUSE_S = 0.003

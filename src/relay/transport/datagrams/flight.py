@@ -3,7 +3,7 @@
 from collections import deque
 from typing import NamedTuple
 
-from relay.transport.datagrams.sealing import WINDOW_PACKETS
+from relay.transport.datagrams.encryption import WINDOW_PACKETS
 
 REORDER_S = 0.012  # A packet is counted lost only once one that was sent this much later has come.
 _MAX_BURSTS = 4096  # Probes that nobody answers must not pile up.

@@ -1,4 +1,4 @@
-"""What the two ends of a link say to each other: in records on its TLS stream, and in sealed packets."""
+"""What the two ends of a link say to each other: in records on its TLS stream, and in encrypted packets."""
 
 import secrets
 import struct
@@ -7,7 +7,7 @@ from typing import Annotated, NamedTuple, Self, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
-from relay.transport.datagrams import sealing
+from relay.transport.datagrams import encryption
 from relay.transport.frames import FrameError
 
 MAX_BLOCK_BYTES = 160 << 10
@@ -28,7 +28,9 @@ class Offer(NamedTuple):
 
     @classmethod
     def draw(cls) -> Self:
-        return cls(*map(secrets.token_bytes, (sealing.ID_BYTES, sealing.SECRET_BYTES, sealing.SECRET_BYTES)))
+        return cls(
+            *map(secrets.token_bytes, (encryption.ID_BYTES, encryption.SECRET_BYTES, encryption.SECRET_BYTES))
+        )
 
     @classmethod
     def decode(cls, frame: bytes) -> Self | None:
@@ -42,7 +44,7 @@ class Offer(NamedTuple):
 
 _OFFER_MARK = b"\xc1relay datagrams 1"  # No MessagePack value begins with that byte.
 _OFFER = struct.Struct(
-    f"{len(_OFFER_MARK)}s{sealing.ID_BYTES}s{sealing.SECRET_BYTES}s{sealing.SECRET_BYTES}s"
+    f"{len(_OFFER_MARK)}s{encryption.ID_BYTES}s{encryption.SECRET_BYTES}s{encryption.SECRET_BYTES}s"
 )
 
 

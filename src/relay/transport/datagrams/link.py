@@ -13,11 +13,11 @@ from typing import NamedTuple
 
 from relay.transport.datagrams import formats
 from relay.transport.datagrams.acknowledger import Acknowledger
+from relay.transport.datagrams.encryption import Cipher, Opener
 from relay.transport.datagrams.formats import MAX_BLOCK_BYTES, MAX_BLOCKS_IN_FLIGHT, Block, Delivered, Offer
 from relay.transport.datagrams.lanes import FrameQueue, Priority
 from relay.transport.datagrams.prober import Prober
 from relay.transport.datagrams.receiver import Receiver
-from relay.transport.datagrams.sealing import Opener, Sealer
 from relay.transport.datagrams.sender import Sender
 from relay.transport.frames import FrameError
 
@@ -51,8 +51,8 @@ class Link:
     def __init__(self, offer: Offer, now_s: float, *, is_dialer: bool, has_socket: bool = True) -> None:
         secrets = offer.dialer_secret, offer.listener_secret
         ours, theirs = secrets if is_dialer else reversed(secrets)
-        self._sealer, self._opener = Sealer(offer.link_id, ours), Opener(theirs)
-        self._outbox, self._sender = FrameQueue(), Sender(self._sealer, now_s)
+        self._cipher, self._opener = Cipher(offer.link_id, ours), Opener(theirs)
+        self._outbox, self._sender = FrameQueue(), Sender(self._cipher, now_s)
         self._prober = Prober(now_s if has_socket else math.inf)
         self._receiver = Receiver()
         self._acknowledger = Acknowledger(self._opener, self._receiver)
@@ -152,7 +152,7 @@ class Link:
         else:
             self._send_records(output, stream_room_bytes, now_s)
         if now_s >= self._acknowledger.wake_s:
-            output.bursts.append(self._sealer.seal([formats.encode_ack(self._acknowledger.make(now_s))]))
+            output.bursts.append(self._cipher.encrypt([formats.encode_ack(self._acknowledger.make(now_s))]))
         tail_probe = [0] if now_s >= self._sender.tail_probe_s else []
         output.bursts += [
             self._sender.send_probe(size, now_s) for size in self._prober.due(now_s) + tail_probe

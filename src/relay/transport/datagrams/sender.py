@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 from relay.transport.datagrams import parity
 from relay.transport.datagrams.congestion import Congestion
+from relay.transport.datagrams.encryption import OVERHEAD_BYTES, Cipher
 from relay.transport.datagrams.flight import Burst, Flight
 from relay.transport.datagrams.formats import PROBE, SHARD, SHARD_HEADER, UNSEEN, Ack
 from relay.transport.datagrams.loss import LossMeter
-from relay.transport.datagrams.sealing import OVERHEAD_BYTES, Sealer
 
 _MAX_PARITY_SHARDS = parity.MAX_SHARDS - parity.MAX_DATA_SHARDS
 _MIN_STALL_S = 0.4  # Half the silence after which a stage is suspected.
@@ -41,9 +41,9 @@ class Totals:
 
 
 class Sender:
-    def __init__(self, sealer: Sealer, now_s: float) -> None:
+    def __init__(self, cipher: Cipher, now_s: float) -> None:
         self.congestion, self.loss, self.totals = Congestion(now_s), LossMeter(), Totals()
-        self._sealer, self._flight = sealer, Flight()
+        self._cipher, self._flight = cipher, Flight()
         self._blocks: dict[int, _Block] = {}  # In order. They are kept until the receiver has them.
         self._due: dict[int, list[int]] = {}  # By block, the shards that are yet to be sent.
         self._progress = 0, b""  # The receiver's next block, and what that lacks.
@@ -94,14 +94,14 @@ class Sender:
             self._due[number] = rest
         shards = zip(indices, parity.shards_of(block.data, count, indices), strict=True)
         plaintexts = [SHARD_HEADER.pack(SHARD, number, size, count, index) + shard for index, shard in shards]
-        block.stop_packet = self._sealer.next_number + len(plaintexts)
+        block.stop_packet = self._cipher.next_number + len(plaintexts)
         return self._send(plaintexts, now_s, is_probe=False)
 
     def send_probe(self, packet_bytes: int, now_s: float) -> list[bytes]:
         return self._send([bytes([PROBE]).ljust(packet_bytes - OVERHEAD_BYTES, b"\0")], now_s, is_probe=True)
 
     def _send(self, plaintexts: list[bytes], now_s: float, *, is_probe: bool) -> list[bytes]:
-        first, packets = self._sealer.next_number, self._sealer.seal(plaintexts)
+        first, packets = self._cipher.next_number, self._cipher.encrypt(plaintexts)
         sent_bytes = 0 if is_probe else len(packets) * len(packets[0])
         self._flight.add(Burst(first, first + len(packets), now_s, sent_bytes, is_probe))
         self.congestion.on_send(sent_bytes, self.flying_bytes, now_s)

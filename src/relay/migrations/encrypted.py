@@ -1,4 +1,4 @@
-"""Opens a worker's sealed copy of the roster and the keys, whichever release sealed it. No I/O."""
+"""Opens a worker's encrypted copy of the roster and the keys, whichever release encrypted it. No I/O."""
 
 from collections.abc import Mapping
 
@@ -7,21 +7,21 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from relay.cluster.catalog import Catalog
-from relay.cluster.joining.messages import ROSTER, Sealed
-from relay.cluster.joining.sealing import Opened, decrypt
+from relay.cluster.joining.encryption import Opened, decrypt
+from relay.cluster.joining.messages import ROSTER, Encrypted
 from relay.cluster.keys.keyring import Keyring
 from relay.cluster.roster import Roster
 from relay.migrations.stored_keys import StoredKeys, StoredShard
 
 
 class _FormerFields(Struct, frozen=True):
-    """Of a sealed roster."""
+    """Of an encrypted roster."""
 
     api_keys: StoredKeys | None = None  # Relay 0.4 had no shards.
     whole_catalog: Catalog | None = None  # Relay 0.6 left only a part of it under `catalog`.
 
 
-def unseal(parts: Mapping[str, Sealed], secret: bytes) -> Opened:
+def decrypt_copy(parts: Mapping[str, Encrypted], secret: bytes) -> Opened:
     """A part that is damaged or forged tells nothing."""
     plain = {name: text for name, part in parts.items() if (text := decrypt(name, part.content, secret))}
     of_roster = plain.pop(ROSTER, b"{}")

@@ -29,12 +29,12 @@ def _cipher(secret: bytes, key_number: int) -> AESGCM:
     return AESGCM(HKDFExpand(SHA256(), SECRET_BYTES, info).derive(secret))
 
 
-class Sealer:
+class Cipher:
     def __init__(self, link_id: bytes, secret: bytes, key_packets: int = KEY_PACKETS) -> None:
         self.next_number = 0
         self._link_id, self._secret, self._key_packets = link_id, secret, key_packets
 
-    def seal(self, plaintexts: Sequence[bytes]) -> list[bytes]:
+    def encrypt(self, plaintexts: Sequence[bytes]) -> list[bytes]:
         packets = []
         for number, plaintext in enumerate(plaintexts, self.next_number):
             if number % self._key_packets == 0:

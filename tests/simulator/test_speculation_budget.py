@@ -11,7 +11,7 @@ from relay.backend.interface import Sampling
 from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ServingOptions
-from relay.ring.drafting.slowdown_guard import Floor
+from relay.ring.drafting.slowdown_guard import SlowdownGuard
 from relay.ring.interface import Respond
 from relay.ring.messages import Commits, Cost, Job, Submit
 from relay.speculation.config import SpeculationConfig
@@ -108,8 +108,8 @@ def test_one_stage_stops_tending_trees_for_a_text_that_nothing_predicts(monkeypa
     monkeypatch.setattr(
         simulation, "StageRunner", partial(StageRunner, stopwatch=lambda: len(commits) * 0.003)
     )
-    counted, count = [], Floor.on_commit
-    monkeypatch.setattr(Floor, "on_commit", lambda *given: counted.append(1) or count(*given))
+    counted, count = [], SlowdownGuard.on_commit
+    monkeypatch.setattr(SlowdownGuard, "on_commit", lambda *given: counted.append(1) or count(*given))
     sim = Simulation(stages=1, checkpoint=toy_checkpoint())
     stream = sim.submit_job(job)
     sim.finish()
