@@ -69,7 +69,7 @@ A front keeps each report until a core says that a disk has it. A core keeps its
 A reply waits for a commit in WAL mode, about 0.1 ms, and not for a sync. Another thread syncs the log every 0.2 s, so a slow sync delays no reply. Fronts report every 0.5 s, and writes gather for 0.1 s.
 In one trial, a gateway that was killed was short by 0.65 s of tokens. No real power cut was tried. Rows go to SQLite fifty to a statement, since `executemany` would wait for the GIL once for each row.
 
-| `python -m experiments.tenants.books`, three gateways, 30 days | adding up | a check | a copy to an empty disk | SQLite's files | the spare |
+| `python -m experiments.tenants.usage_logs`, three gateways, 30 days | adding up | a check | a copy to an empty disk | SQLite's files | the spare |
 |---|---|---|---|---|---|
 | 0.5: 30 tenants, 1,000 broken streams | 0.02 s | | 0.06 s | 5 MB | |
 | `0620825e`: the same, with 200,000 finished choices, the most that keep a line | 0.27 s | 2.5 s | 16 s | 114 MB | 26 MB |

@@ -16,7 +16,7 @@ Whenever it tells its agent, it also copies to the others. The same six calls al
 
 ## Test
 
-`test_what_a_core_calls_unwritten_is_copied_at_once` in `tests/agent/test_copying_books.py`.
+`test_what_a_core_calls_unwritten_is_copied_at_once` in `tests/agent/test_copying_usage_logs.py`.
 
 ## Cost
 

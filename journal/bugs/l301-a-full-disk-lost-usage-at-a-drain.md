@@ -16,7 +16,7 @@ The core sends its book to other gateways from memory, and confirms a report onl
 
 ## Test
 
-`tests/gateway/test_outbox.py`, `test_a_hand_over_that_fails_says_so` in `tests/agent/test_copying_books.py`, and the two tests of full disks in `tests/agent/test_keeping_usage.py`.
+`tests/gateway/test_outbox.py`, `test_a_hand_over_that_fails_says_so` in `tests/agent/test_copying_usage_logs.py`, and the two tests of full disks in `tests/agent/test_keeping_usage.py`.
 
 ## Cost
 

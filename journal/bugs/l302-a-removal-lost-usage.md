@@ -16,7 +16,7 @@ The removal has that machine stop its front and core as Ctrl-C does, fetches its
 
 ## Test
 
-`test_a_gateway_that_is_removed_while_it_serves_first_gives_up_its_usage` in `tests/agent/test_keeping_usage.py`, and `test_what_a_gateway_serves_until_it_has_stopped_is_taken_over` in `tests/agent/test_copying_books.py`.
+`test_a_gateway_that_is_removed_while_it_serves_first_gives_up_its_usage` in `tests/agent/test_keeping_usage.py`, and `test_what_a_gateway_serves_until_it_has_stopped_is_taken_over` in `tests/agent/test_copying_usage_logs.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Days are closed only just after a fetch from every gateway. A report that comes 
 
 ## Test
 
-`test_a_day_stays_open_for_a_gateway_that_is_away` in `tests/agent/test_copying_books.py`.
+`test_a_day_stays_open_for_a_gateway_that_is_away` in `tests/agent/test_copying_usage_logs.py`.
 
 ## Cost
 

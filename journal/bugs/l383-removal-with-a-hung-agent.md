@@ -19,7 +19,7 @@ Draining the core through etcd was weighed, but without its agent nothing could 
 ## Test
 
 `test_a_gateway_that_serves_while_its_agent_hangs_is_removed_only_once_it_has_stopped` in `tests/agent/test_keeping_usage.py`, with three gateways and with two, and
-`test_usage_is_not_called_taken_over_from_a_gateway_that_cannot_be_asked_to_stop` in `tests/agent/test_copying_books.py`.
+`test_usage_is_not_called_taken_over_from_a_gateway_that_cannot_be_asked_to_stop` in `tests/agent/test_copying_usage_logs.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Rows are bound as values, and every name is kept as it is.
 
 ## Test
 
-`test_a_tenants_name_stays_text` in `tests/gateway/test_usage_books.py`.
+`test_a_tenants_name_stays_text` in `tests/gateway/test_usage_logs.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Such usage is now saved on the others. A core that cannot write tells its agent 
 
 ## Test
 
-`test_a_total_names_the_gateways_that_it_lacks` in `tests/agent/test_copying_books.py`, and the two tests of full disks in `tests/agent/test_keeping_usage.py`.
+`test_a_total_names_the_gateways_that_it_lacks` in `tests/agent/test_copying_usage_logs.py`, and the two tests of full disks in `tests/agent/test_keeping_usage.py`.
 
 ## Cost
 

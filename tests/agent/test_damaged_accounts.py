@@ -135,7 +135,7 @@ def test_a_coordinator_gives_its_last_rows_to_the_file_that_replaces_a_damaged_o
             async with asyncio.timeout(120):
                 while await folder.use(total) != Counts(1, 10, 0, 100):  # noqa: ASYNC110
                     await asyncio.sleep(0.1)
-                while "Damaged accounts" not in str(cluster.coordinators[0].book.notices):  # noqa: ASYNC110
+                while "Damaged accounts" not in str(cluster.coordinators[0].usage_log.notices):  # noqa: ASYNC110
                     await asyncio.sleep(0.1)
 
     asyncio.run(story())

@@ -39,7 +39,7 @@ def billed(gateway: Machine) -> int | None:
     return None if done.returncode else sum(row["output_tokens"] for row in json.loads(done.stdout))
 
 
-def books_on(gateway: Machine) -> list[str]:
+def usage_logs_on(gateway: Machine) -> list[str]:
     with closing(Database(gateway.folder.accounts)) as database:
         return list(database.versions())
 
@@ -188,7 +188,7 @@ def test_usage_outlives_its_holders_if_they_are_lost_one_after_another(machines)
     told = tokens_from(joined[0], 5) + tokens_from(joined[2], 7)
 
     def holders() -> set[str]:
-        return {name for name, each in left.items() if owner in map(owner_of, books_on(each))}
+        return {name for name, each in left.items() if owner in map(owner_of, usage_logs_on(each))}
 
     def is_on_three_in_all_sites() -> bool:
         return len(holders()) >= 3 and set(map(site_of, holders())) == set(map(site_of, left))

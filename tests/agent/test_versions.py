@@ -108,7 +108,9 @@ def test_a_gateway_refuses_the_agents_of_another_version(machines: Machines) -> 
     with httpx.Client(base_url=url, verify=context, trust_env=False, timeout=60) as http:
         for headers in OTHER_VERSIONS:
             replies = [http.get(path, headers=headers) for path in ("update", "spec")]
-            replies += [http.post(x, content=gossip, headers=headers) for x in ("gossip", "witness", "books")]
+            replies += [
+                http.post(x, content=gossip, headers=headers) for x in ("gossip", "witness", "usage_logs")
+            ]
             assert all(each.status_code == 403 and "another version" in each.text for each in replies)
         assert not first.folder.roster.removed and first.has_said("runs another version of Relay")
 

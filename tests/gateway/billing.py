@@ -1,4 +1,4 @@
-"""A front's receipts and some coordinators' books, in this process.
+"""A front's receipts and some coordinators' usage logs, in this process.
 
 A test plays the clients and the links.
 """
@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from starlette.datastructures import Headers
 
 from relay.accounts.database import Database
+from relay.accounts.open_requests import Accounts, Caller
 from relay.accounts.pages import Page
-from relay.accounts.tabs import Accounts, Caller
 from relay.accounts.totals import Counts, Row, Scope, Usage, is_imported
 from relay.accounts.totals import total as total_of
 from relay.front.outbox import Outbox
@@ -43,8 +43,13 @@ def model() -> ServedModel:
 
 
 def usage(database: Database, **scope) -> list[Usage]:
-    books, wanted = [book for book in database.versions() if not is_imported(book)], Scope(**scope)
-    return total_of([database.subtotal(books, wanted), ImportedUsage().subtotal(database, wanted)], wanted)
+    usage_logs, wanted = (
+        [usage_log for usage_log in database.versions() if not is_imported(usage_log)],
+        Scope(**scope),
+    )
+    return total_of(
+        [database.subtotal(usage_logs, wanted), ImportedUsage().subtotal(database, wanted)], wanted
+    )
 
 
 def total(database: Database, **scope) -> Counts:
@@ -54,7 +59,7 @@ def total(database: Database, **scope) -> Counts:
 
 
 def pages_for(source: Database, versions: dict[str, int]) -> list[Page]:
-    """Some of what a copy with these versions lacks, of any book."""
+    """Some of what a copy with these versions lacks, of any usage log."""
     return source.pages_after(dict.fromkeys(source.versions(), 0) | versions)
 
 
@@ -63,10 +68,10 @@ def copy_some(source: Database, target: Database) -> bool:
     return bool(pages)
 
 
-def write(database: Database, book: str, *rows: Row) -> None:
-    """As that book's next version."""
-    version = database.versions().get(book, 0) + 1
-    database.write(book, 0, version, [(version, row) for row in rows], {})
+def write(database: Database, usage_log: str, *rows: Row) -> None:
+    """As that usage log's next version."""
+    version = database.versions().get(usage_log, 0) + 1
+    database.write(usage_log, 0, version, [(version, row) for row in rows], {})
 
 
 def report_of(serial: str) -> Report:
@@ -82,7 +87,7 @@ async def save(coordinator: Accounts, report: Report) -> None:
     """However slow this machine's disk is."""
     with suppress(ApiError):
         await coordinator.on_report(report, ACME)
-    while report.line and not await coordinator.book.saved():  # noqa: ASYNC110
+    while report.line and not await coordinator.usage_log.saved():  # noqa: ASYNC110
         await asyncio.sleep(0.1)
 
 
@@ -105,7 +110,7 @@ class Gateways:
         return request
 
     async def bill(self) -> Counts:
-        """As every gateway gives it, once they have each other's books."""
+        """As every gateway gives it, once they have each other's usage logs."""
         await asyncio.gather(*(each.finish(deadline_s=float("inf")) for each in self.coordinators))
         copies = list(map(Database, self.folders))
         for source, target in itertools.permutations(copies, 2):

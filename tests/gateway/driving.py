@@ -20,7 +20,7 @@ def decoded(model: ServedModel, grammar: Grammar, score: Scorer, max_tokens: int
         try:
             token = states[-1].review(int(scores.argmax()), scores.copy, is_refused=is_refused)
         except TrialDropped:
-            fork = len(tokens) - states[-1].on_trial
+            fork = len(tokens) - states[-1].tentative
             states, tokens, is_refused = states[: fork + 1], tokens[:fork], True
             continue
         except DeadEnd as error:

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from relay.accounts.limits import Limits
-from relay.accounts.tabs import Accounts
+from relay.accounts.open_requests import Accounts
 from relay.backend.interface import Sampling
 from relay.cluster.keys.tenants import Tenant
 from relay.coordinator.authorizer import ClusterAuthorizer, ModelLimits

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from structlog.testing import capture_logs
 
 from relay.accounts.database import Database
-from relay.accounts.pages import Books
+from relay.accounts.pages import UsageLogs
 from relay.accounts.replicator import Replicator
 from relay.accounts.totals import Counts
 from relay.front.outbox import Outbox
@@ -94,22 +94,24 @@ def test_a_coordinator_that_cannot_write_confirms_nothing_and_says_what_it_loses
 
 @pytest.mark.long
 @pytest.mark.parametrize("folder", ["accounts", "no such disk/accounts"])
-def test_a_coordinator_gets_its_book_to_another_gateway_with_neither_its_agent_nor_its_disk(tmp_path, folder):
+def test_a_coordinator_gets_its_usage_log_to_another_gateway_with_neither_its_agent_nor_its_disk(
+    tmp_path, folder
+):
     async def story(other: Database) -> None:
-        async def tell(address: str, books: Books) -> Books:
+        async def tell(address: str, usage_logs: UsageLogs) -> UsageLogs:
             if address != "sound":
                 raise OSError
-            other.merge(books.pages)
-            return Books(other.versions())
+            other.merge(usage_logs.pages)
+            return UsageLogs(other.versions())
 
         coordinator = accounts_in(tmp_path / folder)
-        replicator = Replicator(coordinator.book, lambda: ["own", "dead", "dead", "dead", "sound"], tell)
+        replicator = Replicator(coordinator.usage_log, lambda: ["own", "dead", "dead", "dead", "sound"], tell)
         running = asyncio.gather(coordinator.run(), replicator.run())
         await asyncio.gather(coordinator.on_report(report_of("kept"), ACME), return_exceptions=True)
         async with asyncio.timeout(120):
             while not other.versions():  # noqa: ASYNC110
                 await asyncio.sleep(0.1)
-        assert await coordinator.book.saved()
+        assert await coordinator.usage_log.saved()
         running.cancel()
 
     with closing(Database(tmp_path / "other")) as other:

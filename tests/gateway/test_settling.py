@@ -20,7 +20,7 @@ pytestmark = pytest.mark.untimed
 BODY = json.dumps({"prompt": "x", "stream": True}).encode()
 
 
-class SlowBooks(ScriptedGateway):
+class SlowUsageLogs(ScriptedGateway):
     def __init__(self) -> None:
         super().__init__(model())
         self.says("a few words")
@@ -35,7 +35,7 @@ class SlowBooks(ScriptedGateway):
 
 
 def test_a_client_that_leaves_at_its_finish_reason_has_had_a_complete_answer():
-    gateway = SlowBooks()
+    gateway = SlowUsageLogs()
 
     async def send(message) -> None:
         if b'"finish_reason":"stop"' in message.get("body", b""):
@@ -50,7 +50,7 @@ def test_a_client_that_leaves_at_its_finish_reason_has_had_a_complete_answer():
 
 @pytest.mark.long
 def test_a_stream_is_kept_alive_while_its_usage_is_saved():
-    gateway = SlowBooks()
+    gateway = SlowUsageLogs()
 
     async def send(message) -> None:
         if b": keep-alive" in message.get("body", b""):

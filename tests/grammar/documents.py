@@ -148,7 +148,7 @@ def keys_in(value) -> list[str]:
 
 
 def driven(state: State, rng: Random, max_bytes: int = 1500) -> tuple[str, bytes]:
-    """How a walk of random usual bytes ended, and its text. It leans towards closing."""
+    """How a walk of random canonical bytes ended, and its text. It leans towards closing."""
     text, others = b"", [*range(32, 256)]
     while len(text) < max_bytes:
         if state.may_end and rng.random() < 0.5:
@@ -156,7 +156,7 @@ def driven(state: State, rng: Random, max_bytes: int = 1500) -> tuple[str, bytes
         closing = rng.sample(b'"]}, :', 6) if rng.random() < 0.6 else []
         at = rng.randrange(len(others))
         for byte in (*closing, *others[at:], *others[:at]):
-            if (after := read(state, bytes([byte]), usual=True)) is not None:
+            if (after := read(state, bytes([byte]), canonical=True)) is not None:
                 state, text = after, text + bytes([byte])
                 break
         else:

@@ -62,7 +62,7 @@ def decode(state: State, meant: bytes, resumed: Sequence[int] = ()) -> list[int]
             length, state, scores, refused = fork
             del output[length:]
             try:
-                after = TOKENS.after(state, token := TOKENS.best_usual(state, scores, refused))
+                after = TOKENS.after(state, token := TOKENS.best_canonical(state, scores, refused))
             except DeadEnd:
                 return output[:final]
         output.append(token)

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from relay.grammar.states import read, usual_ahead
+from relay.grammar.states import canonical_ahead, read
 from tests.grammar.documents import (
     declaring,
     driven,
@@ -68,13 +68,13 @@ def test_a_driven_model_meets_no_dead_end_and_writes_a_valid_document(seed, keep
             assert ending == "too long" or (ending == "ended" and is_valid(schema, text)), (schema, text)
 
 
-def test_usual_text_always_goes_on_with_the_text_ahead(seed):
+def test_canonical_text_always_goes_on_with_the_text_ahead(seed):
     rng = Random(seed)
     for _ in range(SCHEMAS_PER_SEED):
         if state := start(schema := random_schema(rng)):
             _, text = driven(state, rng, max_bytes=150)
             for at in range(len(text)):
-                ahead, rest = usual_ahead(state)[0], text[at:]
+                ahead, rest = canonical_ahead(state)[0], text[at:]
                 assert ahead[: len(rest)] == rest[: len(ahead)], (schema, text, at)
                 state = read(state, rest[:1])
 

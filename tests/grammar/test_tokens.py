@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from relay.grammar.guards import InAnswer
-from relay.grammar.states import SPOILED, DeadEnd, State, read, usual_ahead
+from relay.grammar.states import DEAD_END, DeadEnd, State, canonical_ahead, read
 from relay.grammar.tokens import Tokens
 from tests.grammar.documents import driven, random_schema, start
 from tests.grammar.scripted import END, MARK, TEXTS, TOKENS, decode, text_of
@@ -51,7 +51,7 @@ def test_a_refusal_never_lengthens_a_finished_value(schema, meant, expected):
 def test_a_comma_after_a_finished_array_never_moves_into_it(before, required):
     state = read(start(closed(required[:1], **{name: {} for name in required})), before)
 
-    assert TEXTS[TOKENS.best_usual(state, favouring(b"],", b",", b"5,"), TEXTS.index(b"],"))] == b"]"
+    assert TEXTS[TOKENS.best_canonical(state, favouring(b"],", b",", b"5,"), TEXTS.index(b"],"))] == b"]"
 
 
 @pytest.mark.parametrize("order", [["path", "force", "recursive"], ["force", "recursive", "path"]])
@@ -75,42 +75,44 @@ def test_a_number_that_is_out_of_bounds_is_not_rescued_by_an_exponent():
     assert text.startswith(('{"share": 0', '{"share": 1'))
 
 
-def test_the_replacement_is_the_best_of_all_usual_tokens():
+def test_the_replacement_is_the_best_of_all_canonical_tokens():
     rng, noise = Random(0), np.random.default_rng(0)
     for _ in range(150):
         if state := start(random_schema(rng)):
             text = driven(state, rng, max_bytes=60)[1]
             state = read(state, text[: rng.randrange(len(text))]).stopped()
-            if state is SPOILED:
+            if state is DEAD_END:
                 continue
             scores = noise.standard_normal(len(TEXTS), np.float32)
-            usual = [
-                token for token, each in enumerate(TEXTS) if token > MARK and read(state, each, usual=True)
+            canonical = [
+                token
+                for token, each in enumerate(TEXTS)
+                if token > MARK and read(state, each, canonical=True)
             ]
-            forced = usual_ahead(state)[0]
-            pieces = sorted((n for n in usual if forced.startswith(TEXTS[n])), key=TEXTS.__getitem__)
-            candidates = [each for each in usual if each not in pieces[:-1]] + [END] * state.may_end
+            forced = canonical_ahead(state)[0]
+            pieces = sorted((n for n in canonical if forced.startswith(TEXTS[n])), key=TEXTS.__getitem__)
+            candidates = [each for each in canonical if each not in pieces[:-1]] + [END] * state.may_end
             if forced.endswith(tuple(bytes([each]) for each in b'",:[]{}/\\.-')):
                 candidates = pieces[-1:]
 
-            assert TOKENS.best_usual(state, scores, MARK) == max(candidates, key=scores.__getitem__)
+            assert TOKENS.best_canonical(state, scores, MARK) == max(candidates, key=scores.__getitem__)
 
 
 def test_of_equal_scores_the_first_text_wins():
-    assert TEXTS[TOKENS.best_usual(start({}), favouring(), MARK)] == b'"'
+    assert TEXTS[TOKENS.best_canonical(start({}), favouring(), MARK)] == b'"'
 
 
 def test_forced_text_is_drafted_and_written_in_its_longest_tokens():
     state = start(closed(cats=TEXT))
 
     assert [TEXTS[each] for each in TOKENS.ahead(state)] == [b'{"', b"cats", b'": "']
-    assert TEXTS[TOKENS.best_usual(state, favouring(b"{"), MARK)] == b'{"'
+    assert TEXTS[TOKENS.best_canonical(state, favouring(b"{"), MARK)] == b'{"'
 
 
 def test_the_model_chooses_where_forced_text_ends_inside_a_word():
     state = read(start({"enum": ["cats", "cars"]}), b'"')
 
-    assert TEXTS[TOKENS.best_usual(state, favouring(b"cats"), MARK)] == b"cats"
+    assert TEXTS[TOKENS.best_canonical(state, favouring(b"cats"), MARK)] == b"cats"
 
 
 @pytest.mark.parametrize(("before", "refused", "part"), [(b'["a', b'!",', b"!"), (b"[1", b"2,", b"2")])
@@ -118,24 +120,24 @@ def test_a_value_is_not_left_open_for_lack_of_a_token_with_its_end(before, refus
     state, tokens = read(InAnswer(start({"maxItems": 1})), before), Tokens([refused, part], [], [])
 
     with pytest.raises(DeadEnd):
-        tokens.best_usual(state, np.zeros(2, np.float32), refused=0)
+        tokens.best_canonical(state, np.zeros(2, np.float32), refused=0)
 
 
 def test_a_barred_token_is_not_chosen():
     state, scores = start(closed(cats=TEXT)), favouring()
 
     scores[TEXTS.index(b'{"')] = -np.inf
-    assert TEXTS[TOKENS.best_usual(state, scores, MARK)] == b"{"
+    assert TEXTS[TOKENS.best_canonical(state, scores, MARK)] == b"{"
     scores[TEXTS.index(b"{")] = -np.inf
     with pytest.raises(DeadEnd):
-        TOKENS.best_usual(state, scores, MARK)
+        TOKENS.best_canonical(state, scores, MARK)
 
 
 def test_a_finished_document_ends_even_if_its_end_is_barred():
     scores = favouring(b" ")
     scores[END] = -np.inf
 
-    assert TOKENS.best_usual(read(start({}), b"[]"), scores, MARK) == END
+    assert TOKENS.best_canonical(read(start({}), b"[]"), scores, MARK) == END
 
 
 def test_a_special_token_passes_only_where_any_text_does():
@@ -153,4 +155,4 @@ def test_a_search_ends_with_a_single_byte_when_too_many_tokens_are_refused():
     texts = [b"7", *(b"%03dx" % number for number in range(100, 1000))]
     scores = np.arange(len(texts), dtype=np.float32)
 
-    assert Tokens(texts, [], []).best_usual(start(WHOLE), scores, refused=len(texts)) == 0
+    assert Tokens(texts, [], []).best_canonical(start(WHOLE), scores, refused=len(texts)) == 0

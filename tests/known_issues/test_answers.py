@@ -28,7 +28,7 @@ RESPONSES = "/v1/responses"
 
 
 @known_issue("T303")
-def test_a_stream_is_not_silent_while_a_number_is_on_trial():
+def test_a_stream_is_not_silent_while_a_number_is_tentative():
     sim = Simulation()
     lure = (sim.checkpoint.tokenizer().token_to_id("1"), 100.0)
     grammar = Grammar(

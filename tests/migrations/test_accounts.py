@@ -87,7 +87,7 @@ def test_any_copies_of_any_ages_add_up_as_they_did_on_0_6(tmp_path, totals, open
         assert usage(merged, by_day=True) == expected, names
 
 
-def test_a_book_of_many_pages_is_converted_whole(tmp_path, shown, opened, monkeypatch):
+def test_a_usage_log_of_many_pages_is_converted_whole(tmp_path, shown, opened, monkeypatch):
     monkeypatch.setattr("relay.migrations.accounts.folder.PAGE_ROWS", 3)
     (tmp_path / LATEST / SPARE_FILE).unlink()
     (database := opened(LATEST)).check()

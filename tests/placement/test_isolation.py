@@ -14,7 +14,7 @@ PLAN = Plan(0, 1, 1, (StageSpec(Peer("a", 0, "here", "nowhere:1"), 0, 8, Cost(0.
 
 
 @pytest.mark.parametrize("is_harmful", [False, True])
-def test_a_stream_whose_tokens_stay_on_trial_is_guilty_only_if_the_ring_works_without_it(is_harmful):
+def test_a_stream_whose_tokens_stay_tentative_is_guilty_only_if_the_ring_works_without_it(is_harmful):
     """The ring fails every nine seconds, or else nine seconds after each time that it is given the stream."""
     isolation, placements, ring = Isolation(), Placements(), Ring(PLAN, Timing(), 0)
     record, guilty = Record(Job("tenant", (1, 2), 500, Sampling(1)), [], 0, 0), []

@@ -42,7 +42,7 @@ PLANTED_BUGS = {
         "slice(len(self.tokens) - commit.offset,",
         "slice(0 if len(self.placements) > 1 else len(self.tokens) - commit.offset,",
     ),
-    "a token on trial is committed": ("ring/trial.py", "len(self.tokens) - on_trial", "len(self.tokens)"),
+    "a token on trial is committed": ("ring/trial.py", "len(self.tokens) - tentative", "len(self.tokens)"),
     "a dropped ending": ("ring/stage_cache.py", "            self._live_sequences = live_sequences\n", ""),
 }
 

@@ -23,8 +23,8 @@ def job_on(checkpoint, seed: int, max_tokens: int = 40, with_dead_ends: bool = F
     return Job("a", (1, 2, 3 + seed), max_tokens, with_trials(Sampling(seed), checkpoint, with_dead_ends))
 
 
-def on_trial(checkpoint, job: Job, tokens: list[int]) -> int:
-    return engines_of(checkpoint).start(job.sampling.grammar).after(tokens).on_trial
+def tentative(checkpoint, job: Job, tokens: list[int]) -> int:
+    return engines_of(checkpoint).start(job.sampling.grammar).after(tokens).tentative
 
 
 def with_a_trial_that_passes() -> tuple[Job, list[int], int]:
@@ -32,7 +32,7 @@ def with_a_trial_that_passes() -> tuple[Job, list[int], int]:
     checkpoint = tiny_checkpoint(kinds="hybrid")
     for job in (job_on(checkpoint, seed) for seed in range(40)):
         tokens = unsplit(checkpoint, job)
-        if cut := next((at for at in range(len(tokens)) if on_trial(checkpoint, job, tokens[:at]) > 1), 0):
+        if cut := next((at for at in range(len(tokens)) if tentative(checkpoint, job, tokens[:at]) > 1), 0):
             return job, tokens, cut
     raise AssertionError("no trial passes")
 
@@ -106,7 +106,7 @@ def test_a_stream_may_be_resumed_or_limited_at_any_token_even_within_a_trial():
 def test_an_answer_whose_context_ends_within_a_trial_ends_before_it():
     job, tokens, cut = with_a_trial_that_passes()
     checkpoint = tiny_checkpoint(context=len(job.prompt) + cut, kinds="hybrid")
-    final = tokens[: cut - on_trial(checkpoint, job, tokens[:cut])]
+    final = tokens[: cut - tentative(checkpoint, job, tokens[:cut])]
     gateway_job, sim = replace(job, max_tokens=cut), Simulation(checkpoint=checkpoint)
     stream = sim.submit_job(gateway_job)
 
@@ -119,7 +119,7 @@ def test_an_answer_whose_context_ends_within_a_trial_ends_before_it():
 def test_such_an_answer_gets_the_same_ending_when_it_is_resumed_after_its_last_token():
     job, tokens, cut = with_a_trial_that_passes()
     checkpoint = tiny_checkpoint(context=len(job.prompt) + cut, kinds="hybrid")
-    final, sim = tokens[: cut - on_trial(checkpoint, job, tokens[:cut])], Simulation(checkpoint=checkpoint)
+    final, sim = tokens[: cut - tentative(checkpoint, job, tokens[:cut])], Simulation(checkpoint=checkpoint)
     (stream := sim.submit_job(replace(job, max_tokens=cut))).tokens += final
 
     sim.finish()
@@ -127,7 +127,7 @@ def test_such_an_answer_gets_the_same_ending_when_it_is_resumed_after_its_last_t
     assert (stream.tokens, stream.failures, stream.is_out_of_room) == (final, [], True)
 
 
-def test_an_answer_whose_first_token_is_on_trial_as_the_context_ends_is_empty():
+def test_an_answer_whose_first_token_is_tentative_as_the_context_ends_is_empty():
     grammar = Grammar(json_form({"type": "number", "maximum": 1}))
     sampling = Sampling(0, logit_bias=((TOKENIZER.token_to_id("5"), 100.0),), grammar=grammar)
     sim = Simulation(checkpoint=TOY, capacity_pages=12)

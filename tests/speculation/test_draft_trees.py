@@ -73,7 +73,7 @@ def test_a_long_context_makes_drafts_dearer_but_not_the_drafter():
         """With a 1B sibling's costs, where a row of its 8B weighs five."""
         terms = TERMS._replace(price=price, far_share=4e-4, fixed_rows=6.0)
         budget = DraftBudget(0.6)
-        _on_trial, plan = (budget.plan(planted(stream(range(12_000))), terms, None) for _ in range(2))
+        _tentative, plan = (budget.plan(planted(stream(range(12_000))), terms, None) for _ in range(2))
         return plan.queries is not None
 
     assert is_run(price=0.1) and not is_run(price=0.2)

@@ -1,7 +1,7 @@
 """Gateways with little processor time have many requests to copy and to add up. Does etcd go on answering?
 
 Each agent is held to a share of a processor, so that a few gateways are as busy as many would be. Then each
-is given a book that the others lack, and all are asked for the cluster's usage at once.
+is given a usage log that the others lack, and all are asked for the cluster's usage at once.
 """
 
 import os
@@ -21,7 +21,7 @@ import psutil
 
 from relay.accounts import write_log
 from relay.accounts.database import FILE, Database
-from relay.accounts.holders import COPIES, new_book
+from relay.accounts.holders import COPIES, new_usage_log
 from relay.accounts.totals import LINE, Counts, Heading, Row, Usage, day_of
 from relay.agent.host.state_folder import StateFolder
 from relay.cluster.joining.client import ControlServers, NoAnswerError
@@ -43,13 +43,13 @@ class ChurnFigures(NamedTuple):
     failed_reads: int = 0
     lapsed: int = 0
     wrong_totals: int = 0  # Or refused. Each gateway is asked at the start, and again at the end.
-    misplaced_books: int = 0  # At the end, those that are not whole on exactly three gateways.
+    misplaced_usage_logs: int = 0  # At the end, those that are not whole on exactly three gateways.
     most_log_mb: int = 0
     most_agent_mb: int = 0
 
     @property
     def has_passed(self) -> bool:
-        faults = self.failed_reads + self.lapsed + self.wrong_totals + self.misplaced_books
+        faults = self.failed_reads + self.lapsed + self.wrong_totals + self.misplaced_usage_logs
         return not faults and self.most_log_mb <= MOST_LOG_MB
 
 
@@ -58,7 +58,7 @@ class Churn:
         self._cluster, self._tell = cluster, tell
         self._reads: list[bool] = []
         self._log_bytes = self._agent_bytes = 0
-        self._books: dict[str, int] = {}  # With their versions.
+        self._usage_logs: dict[str, int] = {}  # With their versions.
         self._requests = Counter[str]()  # By tenant.
 
     def run(self, first_port: int, share: float, requests: int, seconds: int) -> ChurnFigures:
@@ -71,23 +71,23 @@ class Churn:
             with _held_to(share, [each.process.pid for each in gateways]):
                 self._watch(f"Each agent is held to {share} of a processor", HELD_BEFORE_S)
                 for gateway in gateways:
-                    self._write_book(gateway, requests // len(gateways))
+                    self._write_usage_log(gateway, requests // len(gateways))
                 first_totals = threads.map(self._is_exact, gateways)
-                self._watch(f"The books have {self._requests.total():,} requests", seconds)
+                self._watch(f"The usage logs have {self._requests.total():,} requests", seconds)
             totals = [*first_totals, *threads.map(self._is_exact, gateways)]
         return ChurnFigures(
             len(self._reads),
             self._reads.count(False),
             cluster.lapses() - lapsed_before,
             totals.count(False),
-            self._misplaced_books(),
+            self._misplaced_usage_logs(),
             self._log_bytes >> 20,
             self._agent_bytes >> 20,
         )
 
-    def _write_book(self, gateway: Machine, requests: int) -> None:
+    def _write_usage_log(self, gateway: Machine, requests: int) -> None:
         """Each request keeps a line, as if it had moved between cores. No other kind costs as much."""
-        rng, day, book = Random(gateway.name), day_of(time.time()), new_book(gateway.name)
+        rng, day, usage_log = Random(gateway.name), day_of(time.time()), new_usage_log(gateway.name)
         entries = []
         for number in range(requests):
             heading = Heading(day, f"t{rng.randrange(TENANTS)}", "toy")
@@ -95,7 +95,7 @@ class Churn:
             entries.append((1 + number // ROWS_A_VERSION, row))
             self._requests[heading.tenant] += 1
         with closing(Database(gateway.folder.accounts)) as database:
-            self._books[book] = database.write(book, 0, entries[-1][0], entries, {})
+            self._usage_logs[usage_log] = database.write(usage_log, 0, entries[-1][0], entries, {})
 
     def _is_exact(self, gateway: Machine) -> bool:
         began_s, done = time.monotonic(), gateway.operate("usage", "--json", "--strict")
@@ -103,12 +103,12 @@ class Churn:
         due = [Usage(tenant, "toy", n, 500 * n, 0, 500 * n) for tenant, n in sorted(self._requests.items())]
         return not done.returncode and msgspec.json.decode(done.stdout, type=list[Usage]) == due
 
-    def _misplaced_books(self) -> int:
+    def _misplaced_usage_logs(self) -> int:
         copies = Counter[tuple[str, int]]()
         for gateway in self._cluster.gateways:
             with closing(Database(gateway.folder.accounts)) as database:
                 copies.update(database.versions().items())
-        return sum(copies[each] != COPIES for each in self._books.items())
+        return sum(copies[each] != COPIES for each in self._usage_logs.items())
 
     def _watch(self, what: str, seconds: int) -> None:
         self._tell(what)

@@ -98,7 +98,7 @@ def squeeze(
 def churn(
     gateways: Annotated[int, Option(min=3, max=100)] = 7,
     share: Annotated[float, Option(min=0.05, max=1, help="Of a processor, for each agent.")] = 0.3,
-    requests: Annotated[int, Option(min=100, help="In all the books together.")] = 143_000,
+    requests: Annotated[int, Option(min=100, help="In all the usage logs together.")] = 143_000,
     seconds: Annotated[int, Option(min=10, help="For which the agents are held back and watched.")] = 120,
     state_dir: StateDir = None,
     node_port: FirstPort = FIRST_PORT,

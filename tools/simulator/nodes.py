@@ -159,7 +159,7 @@ class OpenAuthorizer:
         return nullcontext(_Unmetered(start.job))
 
     async def on_report(self, front: Hello, report: Report) -> None:
-        """It keeps no book."""
+        """It keeps no usage log."""
 
     async def check_grammar(self, job: Job) -> None:
         """No helper process runs in virtual time."""

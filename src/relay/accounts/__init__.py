@@ -2,8 +2,8 @@
 
 - At a front, `api.receipts` follows each request, and `outbox` keeps its report until a coordinator has saved
   it.
-- At a coordinator, `tabs` has the open requests. `limits` asks whether each may start, `book` writes them
-  down, and `replicator` takes that to other gateways.
-- The gateway's agent shares the same `database`, and keeps a `spare` of it. It keeps each book on its three
-  `holders`, and adds up the `totals`.
+- At a coordinator, `open_requests` has the open requests. `limits` asks whether each may start, `usage_log`
+  writes them down, and `replicator` takes that to other gateways.
+- The gateway's agent shares the same `database`, and keeps a `spare` of it. It keeps each usage log on its
+  three `holders`, and adds up the `totals`.
 """

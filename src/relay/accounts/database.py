@@ -1,10 +1,10 @@
-"""A gateway's SQLite file: the books that it holds, and the records of its own coordinator's requests.
+"""A gateway's SQLite file: the usage logs that it holds, and the records of its own coordinator's requests.
 
-The coordinator writes its own book, and the agent copies in the others'. Every method blocks, and raises
+The coordinator writes its own usage log, and the agent copies in the others'. Every method blocks, and raises
 `sqlite3.Error` or OSError.
 
-What must always hold: a book's copy has every closed row that was last written at or before its version, and
-no open row that had left by then. No damaged row is ever returned.
+What must always hold: a usage log's copy has every closed row that was last written at or before its version,
+and no open row that had left by then. No damaged row is ever returned.
 """
 
 import os
@@ -85,14 +85,14 @@ class Database:
             self._sql.execute(f"BEGIN {kind}")
             yield
 
-    def write(self, book: str, after: int, version: int, changed: list[Entry], records: Records) -> int:
-        """For a coordinator's own book.
+    def write(self, usage_log: str, after: int, version: int, changed: list[Entry], records: Records) -> int:
+        """For a coordinator's own usage log.
 
         Returns the version that this copy has now, which may still be earlier.
         """
         with self._transaction():
-            if after <= (held := self._version_of(book)) < version:
-                self._put(book, held := version, changed)
+            if after <= (held := self._version_of(usage_log)) < version:
+                self._put(usage_log, held := version, changed)
             for table, parts in records.items():
                 fields = ", ".join(f"json_extract(value, '$[{n}]')" for n in range(3))
                 self._sql.execute(
@@ -103,48 +103,48 @@ class Database:
                 self._sql.execute(f"DELETE FROM {table} WHERE number <= {last} - {MAX_RECORDS[table]}")
         return held
 
-    def _put(self, book: str, version: int, entries: list[Entry]) -> None:
+    def _put(self, usage_log: str, version: int, entries: list[Entry]) -> None:
         if gone := [row.name for _, row in entries if row.is_gone]:
             self._sql.execute(
-                f"DELETE FROM counts WHERE name IN {_LISTED} AND +book = ?", (_json(gone), book)
+                f"DELETE FROM counts WHERE name IN {_LISTED} AND +book = ?", (_json(gone), usage_log)
             )
-        kept = (schema.columns_of(book, entry) for entry in entries if not entry[1].is_gone)
+        kept = (schema.columns_of(usage_log, entry) for entry in entries if not entry[1].is_gone)
         schema.put(self._sql, "counts", kept)
-        schema.put(self._sql, "books", [(book, version)])
+        schema.put(self._sql, "books", [(usage_log, version)])
 
-    def _version_of(self, book: str) -> int:
-        return sum(version for _, version in schema.read(self._sql, "books", "book = ?", book))
+    def _version_of(self, usage_log: str) -> int:
+        return sum(version for _, version in schema.read(self._sql, "books", "book = ?", usage_log))
 
     def versions(self) -> dict[str, int]:
         return {row[0]: row[1] for row in schema.read(self._sql, "books", "true")}
 
     def pages_after(self, versions: Mapping[str, int]) -> list[Page]:
-        """Some of what a copy with these versions lacks of these books."""
+        """Some of what a copy with these versions lacks of these usage logs."""
         pages, room = list[Page](), PAGE_ROWS
         with self._transaction("DEFERRED"):
-            for book, ours in self.versions().items():
-                if room > 0 and versions.get(book, ours) < ours:
-                    pages.append(self._page(book, versions[book], ours, room))
+            for usage_log, ours in self.versions().items():
+                if room > 0 and versions.get(usage_log, ours) < ours:
+                    pages.append(self._page(usage_log, versions[usage_log], ours, room))
                     room -= len(pages[-1].entries)
         return pages
 
-    def _page(self, book: str, after: int, ours: int, room: int) -> Page:
+    def _page(self, usage_log: str, after: int, ours: int, room: int) -> Page:
         closed = "book = ? AND is_open = 0 AND version > ?"
         query = f"SELECT version FROM counts WHERE {closed} ORDER BY version LIMIT 1 OFFSET ?"
-        (version,) = self._sql.execute(query, (book, after, room)).fetchone() or (ours,)
-        rows = [*self._rows(f"{closed} AND version <= ?", book, after, version)]
-        rows += self._rows("book = ? AND is_open = 1", book)
-        return Page(book, after, version, rows)
+        (version,) = self._sql.execute(query, (usage_log, after, room)).fetchone() or (ours,)
+        rows = [*self._rows(f"{closed} AND version <= ?", usage_log, after, version)]
+        rows += self._rows("book = ? AND is_open = 1", usage_log)
+        return Page(usage_log, after, version, rows)
 
     def merge(self, pages: Iterable[Page]) -> None:
         for page in pages:
             with self._transaction():
-                if page.after <= (held := self._version_of(page.book)) < page.version:
-                    self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [page.book])
+                if page.after <= (held := self._version_of(page.usage_log)) < page.version:
+                    self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [page.usage_log])
                     news = [(version, row) for version, row in page.entries if row.is_open or version > held]
-                    self._put(page.book, page.version, news)
+                    self._put(page.usage_log, page.version, news)
 
-    def drop(self, book: str, version: int) -> None:
+    def drop(self, usage_log: str, version: int) -> None:
         """Deletes a copy, unless it is at another version.
 
         It goes back a page at a time, so that no writer waits long, and what is left is always a sound copy.
@@ -152,25 +152,27 @@ class Database:
         closed = "FROM counts WHERE book = ? AND is_open = 0"
         while version:
             with self._transaction():
-                if self._version_of(book) != version:
+                if self._version_of(usage_log) != version:
                     return
                 query = f"SELECT version - 1 {closed} ORDER BY version DESC LIMIT 1 OFFSET {PAGE_ROWS}"
-                (version,) = self._sql.execute(query, [book]).fetchone() or (0,)
-                self._sql.execute(f"DELETE {closed} AND version > ?", (book, version))
-                self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [book])
-                self._sql.execute("DELETE FROM books WHERE book = ?", [book])
+                (version,) = self._sql.execute(query, [usage_log]).fetchone() or (0,)
+                self._sql.execute(f"DELETE {closed} AND version > ?", (usage_log, version))
+                self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [usage_log])
+                self._sql.execute("DELETE FROM books WHERE book = ?", [usage_log])
                 if version:
-                    schema.put(self._sql, "books", [(book, version)])
+                    schema.put(self._sql, "books", [(usage_log, version)])
 
     def _rows(self, condition: str, *values: object) -> Iterator[Entry]:
         return map(schema.entry_of, schema.read(self._sql, "counts", condition, *values))
 
-    def subtotal(self, books: Iterable[str], scope: Scope) -> Subtotal:
-        """Of those of these books that this file has."""
-        wanted = set(books)
+    def subtotal(self, usage_logs: Iterable[str], scope: Scope) -> Subtotal:
+        """Of those of these usage logs that this file has."""
+        wanted = set(usage_logs)
         of_those, names = f"+book IN {_LISTED}", _json(wanted)
         with self._transaction("DEFERRED"):
-            versions = {book: version for book, version in self.versions().items() if book in wanted}
+            versions = {
+                usage_log: version for usage_log, version in self.versions().items() if usage_log in wanted
+            }
             in_scope = f"{name_begins(SUM)} AND {of_those} AND day BETWEEN ? AND ?"
             rows = schema.read(self._sql, "counts", in_scope, names, scope.since, scope.until)
             sums = scope.add_up((Heading(*row[2:5]), Counts(*row[5:9])) for row in rows)
@@ -179,7 +181,7 @@ class Database:
         return Subtotal(versions, list(sums.items()), lines)
 
     def imported_rows(self) -> Iterator[tuple[str, Entry]]:
-        """Each with its book."""
+        """Each with its usage log."""
         rows = schema.read(self._sql, "counts", name_begins(IMPORTED_ROW))
         return ((columns[0], schema.entry_of(columns)) for columns in rows)
 

@@ -1,4 +1,4 @@
-"""The messages by which books are copied. No I/O."""
+"""The messages by which usage logs are copied. No I/O."""
 
 from msgspec import Struct
 
@@ -9,25 +9,25 @@ COPY_EVERY_S = 2.0
 
 
 class Page(Struct, frozen=True):
-    """What brings a book's copy from one version to a later one.
+    """What brings a usage log's copy from one version to a later one.
 
     It has the closed rows between those versions, and all the open ones.
     """
 
-    book: str
+    usage_log: str
     after: int
     version: int
     entries: list[Entry]
 
 
-class Books(Struct, frozen=True):
+class UsageLogs(Struct, frozen=True):
     """What a gateway's agent is told, and answers."""
 
-    versions: dict[str, int]  # Of every book that the sender has.
+    versions: dict[str, int]  # Of every usage log that the sender has.
     pages: list[Page] = []  # Some of what the receiver was last known to lack.
-    # How far that gateway's own coordinator has got, if it cannot write its book.
+    # How far that gateway's own coordinator has got, if it cannot write its usage log.
     unwritten: dict[str, int] = {}
 
     def note(self, page: Page) -> None:
-        if page.after <= self.versions.get(page.book, 0) < page.version:
-            self.versions[page.book] = page.version
+        if page.after <= self.versions.get(page.usage_log, 0) < page.version:
+            self.versions[page.usage_log] = page.version

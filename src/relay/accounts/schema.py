@@ -121,10 +121,10 @@ def _check_checksums(sql: sqlite3.Connection, table: str) -> None:
         rows = list(read(sql, table, f"({names}) > ({marks}) {in_order}", *last))
 
 
-def columns_of(book: str, entry: Entry) -> tuple[object, ...]:
+def columns_of(usage_log: str, entry: Entry) -> tuple[object, ...]:
     version, row = entry
     flags = int(row.is_open), int(row.is_final)
-    return book, version, *row.heading, *row.counts, row.name, *flags, row.imported
+    return usage_log, version, *row.heading, *row.counts, row.name, *flags, row.imported
 
 
 def entry_of(columns: tuple[Any, ...]) -> Entry:

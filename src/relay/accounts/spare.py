@@ -1,4 +1,5 @@
-"""A second copy of every book, beside the SQLite file: compressed pages, each with its length and checksum.
+"""A second copy of every usage log, beside the SQLite file: compressed pages, each with its length and
+checksum.
 
 It is only appended to, or replaced whole. So unlike SQLite's files, it can be backed up at any time. Every
 method blocks, and raises OSError or `sqlite3.Error`.
@@ -18,7 +19,7 @@ import msgspec
 
 from relay.accounts.database import FILE, Database, sync
 from relay.accounts.holders import covers
-from relay.accounts.pages import Books, Page
+from relay.accounts.pages import Page, UsageLogs
 from relay.system.durable import replacing
 
 SPARE_FILE = "usage.spare"
@@ -37,52 +38,58 @@ def packed_pages(path: Path) -> Iterator[tuple[bytes, int]]:
 class Spare:
     def __init__(self, folder: Path) -> None:
         self._folder, self._path = folder, folder / SPARE_FILE
-        self._books, self._sound_bytes = Books({}), 0
+        self._usage_logs, self._sound_bytes = UsageLogs({}), 0
 
     def pages(self) -> Iterator[Page]:
         """Up to any damage. Read them all before any other use."""
-        self._books, self._sound_bytes = Books({}), 0
+        self._usage_logs, self._sound_bytes = UsageLogs({}), 0
         with suppress(msgspec.DecodeError):
             for packed, end_bytes in packed_pages(self._path):
                 page = msgspec.msgpack.decode(packed, type=Page)
-                self._books.note(page)
+                self._usage_logs.note(page)
                 self._sound_bytes = end_bytes
                 yield page
 
     def is_ahead_of(self, database: Database) -> bool:
-        return not covers(database.versions(), self._books.versions)
+        return not covers(database.versions(), self._usage_logs.versions)
 
     def follow(self, database: Database) -> None:
         size_bytes = self._path.stat().st_size if self._path.exists() else None
         most_bytes = (self._folder / FILE).stat().st_size + SLACK_BYTES
         if size_bytes != self._sound_bytes or self._sound_bytes > most_bytes:
             self.rewrite(database)
-        elif not covers(self._books.versions, database.versions()):
+        elif not covers(self._usage_logs.versions, database.versions()):
             with self._path.open("ab") as file:
-                books = self._append(file, database, self._books)
+                usage_logs = self._append(file, database, self._usage_logs)
                 file.flush()
                 os.fsync(file.fileno())
-                self._books, self._sound_bytes = books, file.tell()
+                self._usage_logs, self._sound_bytes = usage_logs, file.tell()
 
     def rewrite(self, database: Database, without: Collection[str] = ()) -> None:
         database.check()  # Or the one sound copy might be replaced.
         for left in self._folder.glob("*.partial"):
             left.unlink()
         with replacing(self._path) as file:
-            books, size_bytes = self._append(file, database, Books({}), without), file.tell()
-        self._books, self._sound_bytes = books, size_bytes
+            usage_logs, size_bytes = self._append(file, database, UsageLogs({}), without), file.tell()
+        self._usage_logs, self._sound_bytes = usage_logs, size_bytes
 
     def _append(
-        self, file: IO[bytes], database: Database, books: Books, without: Collection[str] = ()
-    ) -> Books:
+        self, file: IO[bytes], database: Database, usage_logs: UsageLogs, without: Collection[str] = ()
+    ) -> UsageLogs:
         """Returns what the file then has."""
-        wanted = {book: version for book, version in database.versions().items() if book not in without}
-        books = deepcopy(books)
-        while not covers(books.versions, wanted):
-            pages = database.pages_after({book: books.versions.get(book, 0) for book in wanted})
+        wanted = {
+            usage_log: version
+            for usage_log, version in database.versions().items()
+            if usage_log not in without
+        }
+        usage_logs = deepcopy(usage_logs)
+        while not covers(usage_logs.versions, wanted):
+            pages = database.pages_after(
+                {usage_log: usage_logs.versions.get(usage_log, 0) for usage_log in wanted}
+            )
             sync(self._folder)
             for page in pages:
                 packed = zlib.compress(msgspec.msgpack.encode(page), level=1)
                 file.write(len(packed).to_bytes(LENGTH_BYTES) + packed)
-                books.note(page)
-        return books
+                usage_logs.note(page)
+        return usage_logs

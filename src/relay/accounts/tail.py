@@ -1,4 +1,5 @@
-"""The end of a coordinator's own book, in memory, from which any copy that is not far behind is brought up.
+"""The end of a coordinator's own usage log, in memory, from which any copy that is not far behind is brought
+up.
 
 No I/O.
 
@@ -16,8 +17,8 @@ _Key = tuple[str, Heading]
 
 
 class Tail:
-    def __init__(self, book: str) -> None:
-        self.book, self.floor = book, 0
+    def __init__(self, usage_log: str) -> None:
+        self.usage_log, self.floor = usage_log, 0
         self.version, self._is_published = 0, True  # A version takes changes until it is given out.
         self._recent: dict[_Key, Entry] = {}  # In the order of their versions.
         self._open: dict[_Key, Entry] = {}
@@ -60,7 +61,7 @@ class Tail:
         closed = [entry for entry in self.changed(after) if not (entry[1].is_open or entry[1].is_gone)]
         version = closed[PAGE_ROWS][0] if len(closed) > PAGE_ROWS else self.version
         entries = [*(each for each in closed if each[0] <= version), *self._open.values()]
-        return Page(self.book, after, version, entries)
+        return Page(self.usage_log, after, version, entries)
 
     def forget(self, version: int) -> None:
         """The closed rows up to that version."""

@@ -1,11 +1,11 @@
-"""What the books hold, and how it adds up to each tenant's usage. No I/O.
+"""What the usage logs hold, and how it adds up to each tenant's usage. No I/O.
 
-Each life of a coordinator writes its own *book*, and no other. An open request has a *line* there, with its
-whole counts so far. When it ends, it joins the book's sums, unless another coordinator may have a line of it
-too. Then the lines stay, and the latest of them counts. No clock decides whether anything counts, but only
-under which day.
+Each life of a coordinator writes its own *usage log*, and no other. An open request has a *line* there, with
+its whole counts so far. When it ends, it joins the usage log's sums, unless another coordinator may have a
+line of it too. Then the lines stay, and the latest of them counts. No clock decides whether anything counts,
+but only under which day.
 
-What must always hold: any set of books, each of any age, adds up to no more than clients were sent.
+What must always hold: any set of usage logs, each of any age, adds up to no more than clients were sent.
 """
 
 import heapq
@@ -22,7 +22,8 @@ from relay.accounts.pacing import paced
 from relay.gateway.protocol.bills import Line
 
 SUM, IMPORTED_ROW, LINE = "#", "*", "/"  # How the name of each kind of row begins.
-IMPORTED_BOOK = "imported/"  # Likewise, for a book that a migration made. Only that can add such books up.
+# Likewise, for a usage log that a migration made. Only that can add such usage logs up.
+IMPORTED_USAGE_LOG = "imported/"
 LINES_A_BATCH = 200
 
 
@@ -50,7 +51,7 @@ class Row(NamedTuple):
     heading: Heading
     counts: Counts
     name: str = SUM
-    is_open: bool = False  # It may yet leave, for the book's sum.
+    is_open: bool = False  # It may yet leave, for the usage log's sum.
     is_final: bool = False  # As in `Line`.
     imported: bytes = b""
 
@@ -65,7 +66,7 @@ class Row(NamedTuple):
         return self.is_final, self.counts.output_tokens, self.counts
 
 
-Entry = tuple[int, Row]  # With the version of its book in which it was last written.
+Entry = tuple[int, Row]  # With the version of its usage log in which it was last written.
 
 
 class Usage(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -111,7 +112,7 @@ class Scope(Struct, frozen=True):
 
 
 class Subtotal(Struct, frozen=True):
-    """What some books have, within a scope."""
+    """What some usage logs have, within a scope."""
 
     versions: dict[str, int]
     sums: list[tuple[Heading, Counts]]
@@ -134,7 +135,7 @@ def _unpacked(batches: list[bytes]) -> Iterator[Row]:
 
 
 def total(subtotals: Sequence[Subtotal], scope: Scope) -> list[Usage]:
-    """No book may be in two of them."""
+    """No usage log may be in two of them."""
     lines = heapq.merge(*(_unpacked(each.lines) for each in subtotals), key=attrgetter("name"))
     of_lines = scope.add_up(_once_each(paced(lines)))
     in_order = sorted(add_up(chain(of_lines.items(), *(each.sums for each in subtotals))).items())
@@ -168,8 +169,8 @@ def counts_in(line: Line | None) -> Counts:
     return Counts(1, line.prompt_tokens, line.cached_tokens, line.output_tokens)
 
 
-def is_imported(book: str) -> bool:
-    return book.startswith(IMPORTED_BOOK)
+def is_imported(usage_log: str) -> bool:
+    return usage_log.startswith(IMPORTED_USAGE_LOG)
 
 
 def day_of(at_s: float, days_later: int = 0) -> str:

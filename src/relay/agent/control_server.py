@@ -63,7 +63,16 @@ IDLE_CONNECTION_S = 75.0
 ACCESS_LOOK_S = 0.05
 NO_MEMBER = "this gateway runs no member of etcd"
 # By these a machine learns its duties, or adds to what this gateway stores. It must speak our protocol.
-BETWEEN_AGENTS = {"/update", "/spec", "/gossip", "/witness", "/hand-back", "/readmit", "/books", "/pause"}
+BETWEEN_AGENTS = {
+    "/update",
+    "/spec",
+    "/gossip",
+    "/witness",
+    "/hand-back",
+    "/readmit",
+    "/usage_logs",
+    "/pause",
+}
 BETWEEN_AGENTS |= {"/subtotals", "/hand-over"}
 GATEWAYS: Sequence[Role] = ("gateway",)
 NODES: Sequence[Role] = ("worker", "gateway")

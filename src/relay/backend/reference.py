@@ -57,7 +57,7 @@ def decode(
     grammar, unread, refused = start, prompt, None
     sequence, _ = model.open(len(prompt) + most_tokens, [])
     try:
-        while len(output) - _on_trial(grammar) < max_tokens and len(output) < most_tokens:
+        while len(output) - _tentative(grammar) < max_tokens and len(output) < most_tokens:
             draw = Draw(sampling, len(prompt) + len(output), prompt, output)
             if grammar:
                 review = functools.partial(grammar.review, is_refused=refused == len(output))
@@ -66,7 +66,7 @@ def decode(
                 unread = _next_token(model, sequence, unread, draw)
             except TrialDropped:
                 assert start
-                if refused == (fork := len(output) - _on_trial(grammar)):
+                if refused == (fork := len(output) - _tentative(grammar)):
                     raise DeadEnd("the token that replaced a trial leads nowhere too") from None
                 del output[fork:]
                 grammar, unread, refused = start.after(output), [*prompt, *output], len(output)
@@ -80,11 +80,11 @@ def decode(
             raise
     finally:
         model.close(sequence)
-    return output[: min(len(output) - _on_trial(grammar), max_tokens)]
+    return output[: min(len(output) - _tentative(grammar), max_tokens)]
 
 
-def _on_trial(grammar: GrammarState | None) -> int:
-    return grammar.on_trial if grammar else 0
+def _tentative(grammar: GrammarState | None) -> int:
+    return grammar.tentative if grammar else 0
 
 
 def _next_token(model: LayerRange, sequence: int, unread: Sequence[int], draw: Draw) -> list[int]:

@@ -29,7 +29,7 @@ def gateway(
     """Talk to the rings, for this machine's front and for any other."""
     import uvloop
 
-    from relay.accounts.tabs import Accounts
+    from relay.accounts.open_requests import Accounts
     from relay.control.host import RealHost
     from relay.control.node_config import NodeConfigFile
     from relay.coordinator.keys.access import AgentsWord

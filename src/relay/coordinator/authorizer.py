@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from relay.accounts.limits import Hold, Limits
-from relay.accounts.tabs import Accounts, Caller, MeteredStream
+from relay.accounts.open_requests import Accounts, Caller, MeteredStream
 from relay.coordinator.keys.api_keys import ApiKeys
 from relay.coordinator.rings import Rings
 from relay.gateway.errors import ApiError, not_serving

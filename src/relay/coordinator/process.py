@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 
 from relay.accounts.limits import Limits
+from relay.accounts.open_requests import Accounts
 from relay.accounts.replicator import Replicator
-from relay.accounts.tabs import Accounts
 from relay.control.host import RealHost
 from relay.coordinator.authorizer import ClusterAuthorizer, ModelLimits, open_form_checker
 from relay.coordinator.keys.access import AgentsWord
@@ -50,15 +50,15 @@ async def run_coordinator(
     tenants_limits = Limits(
         word.ask_rate_limiter, lambda name: keys.of_cluster.tenant(name), lambda: word.access.rate_limiter
     )
-    replicator = Replicator(accounts.book, host.credentials.gateways, word.tell_books)
+    replicator = Replicator(accounts.usage_log, host.credentials.gateways, word.tell_usage_logs)
     key_notices = KeyNotices(keys, registry)
-    registry.register(accounts.book.gauge)
+    registry.register(accounts.usage_log.gauge)
     meaning = "How late a timer ran in the coordinator."
     lag = Histogram("relay:core_loop_lag_seconds", meaning, registry=registry, buckets=LAG_SECONDS)
 
     def status(pool: str) -> Status | None:
         found = describe_all(pools.open, pool)
-        return replace(found, notices=key_notices.lines() + accounts.book.notices) if found else None
+        return replace(found, notices=key_notices.lines() + accounts.usage_log.notices) if found else None
 
     def authorizer_for(pool: OpenPool) -> ClusterAuthorizer:
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)

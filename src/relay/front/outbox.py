@@ -1,4 +1,4 @@
-"""A front's reports of usage, on their way to a coordinator's book.
+"""A front's reports of usage, on their way to a coordinator's usage log.
 
 What must always hold: a report is kept, through any outage, until a coordinator has said that a disk has it.
 And no counts of a request are sent after its summary, on which a coordinator may add them to its sums.

@@ -11,7 +11,7 @@ A guard wraps a state, and takes every valid text that the state does.
 from relay.grammar.lookahead import END_OF_TURN, Lookahead, Phase, Within
 from relay.grammar.schema.scalars import InNumber
 from relay.grammar.schema.structure import CLOSE_ARRAY, COLON, BeforeValue, array_at, begins_odd_number
-from relay.grammar.states import SPOILED, State
+from relay.grammar.states import DEAD_END, State
 
 # So much of the key that is due shows that the value before it has ended. A model that is being driven
 # through a key which it does not know may never reach the colon.
@@ -52,8 +52,8 @@ class BeforeFirstValue(_Guard):
         super().__init__(state)
         self._then = then
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        after = self._state.step(byte, usual)
+    def step(self, byte: int, canonical: bool) -> State | None:
+        after = self._state.step(byte, canonical)
         if after is None or after is self._then:
             return after
         if byte == COLON and isinstance(after, BeforeValue):
@@ -65,9 +65,12 @@ class BeforeFirstValue(_Guard):
 
 
 class InCall(_Guard):
-    """From a call's first value to where the output could end. Nothing is taken back, so nothing is on trial.
+    """From a call's first value to where the output could end.
 
-    No usual text leads past the first place, so no replacement reaches in. From later ones it gives drafts.
+    Nothing is taken back, so nothing is tentative.
+
+    No canonical text leads past the first place, so no replacement reaches in. From later ones it gives
+    drafts.
     """
 
     __slots__ = ("_is_first",)
@@ -76,10 +79,10 @@ class InCall(_Guard):
         super().__init__(state)
         self.is_settled, self._is_first = True, is_first
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        if usual and self._is_first:
+    def step(self, byte: int, canonical: bool) -> State | None:
+        if canonical and self._is_first:
             return None
-        after = self._state.step(byte, usual)
+        after = self._state.step(byte, canonical)
         if after is None or after.must_be_decided:
             return None
         if after.may_end:
@@ -89,10 +92,10 @@ class InCall(_Guard):
         return InCall(after._state if isinstance(after, InCall) else after)
 
     def finished(self, byte: int) -> State:
-        return SPOILED
+        return DEAD_END
 
     def stopped(self) -> State:
-        return SPOILED
+        return DEAD_END
 
 
 class InAnswer(_Guard):
@@ -104,13 +107,13 @@ class InAnswer(_Guard):
         super().__init__(state)
         self.must_be_decided = state.is_in_value
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         state = self._state
-        if usual and _is_left_to_model(state, byte):
+        if canonical and _is_left_to_model(state, byte):
             return None
         if isinstance(state, InNumber) and (closed := state.ended_by(byte)):
-            return _after_value(closed, Phase.AFTER_NUMBER).step(byte, usual)
-        if (after := state.step(byte, usual)) is None:
+            return _after_value(closed, Phase.AFTER_NUMBER).step(byte, canonical)
+        if (after := state.step(byte, canonical)) is None:
             return None
         if after is state:
             return self
@@ -123,10 +126,10 @@ class InAnswer(_Guard):
             return _after_value(closed, Phase.AFTER_NUMBER).finished(byte) or InAnswer(closed)
         if rest := state.finished(byte):
             return InAnswer(rest)
-        return SPOILED if state.is_in_value or begins_odd_number(state, byte) else None
+        return DEAD_END if state.is_in_value or begins_odd_number(state, byte) else None
 
     def stopped(self) -> State:
-        return SPOILED if self._state.is_in_value else self
+        return DEAD_END if self._state.is_in_value else self
 
 
 def _is_left_to_model(state: State, byte: int) -> bool:
@@ -154,25 +157,28 @@ class _AfterValue(_Guard):
         super().__init__(state)
         self._lookahead, self._key_bytes = lookahead, key_bytes
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        after, lookahead = self._state.step(byte, usual), self._lookahead.after(byte)
+    def step(self, byte: int, canonical: bool) -> State | None:
+        after, lookahead = self._state.step(byte, canonical), self._lookahead.after(byte)
         if lookahead.is_decided or byte in END_OF_TURN or isinstance(after, _AfterValue):
             return after
         if after is not None:
             key_bytes = self._key_bytes + 1 if lookahead.is_in_key and after.is_settled else 0
             return after if key_bytes == TELLING_KEY_BYTES else _AfterValue(after, lookahead, key_bytes)
-        if usual or self._state.finished(byte) is SPOILED:
+        if canonical or self._state.finished(byte) is DEAD_END:
             return None
         return _Refused(lookahead)
 
     def finished(self, byte: int) -> State | None:
         """If the turn ends after text that is valid so far, none of a value can have been left out."""
         is_in_doubt = byte not in END_OF_TURN and self._lookahead.after(byte).phase is Phase.IN_DOUBT
-        return SPOILED if is_in_doubt and not self._state.step(byte, False) else self._state.finished(byte)
+        return DEAD_END if is_in_doubt and not self._state.step(byte, False) else self._state.finished(byte)
 
 
 class _Refused(State):
-    """Text after a value that can never be valid. It is on trial only to show whether the value has ended."""
+    """Text after a value that can never be valid.
+
+    It is tentative only to show whether the value has ended.
+    """
 
     __slots__ = ("_lookahead", "must_be_decided")
 
@@ -181,9 +187,9 @@ class _Refused(State):
     def __init__(self, lookahead: Lookahead) -> None:
         self._lookahead, self.must_be_decided = lookahead, not lookahead.is_in_item
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         lookahead = self._lookahead.after(byte)
-        return None if usual or lookahead.is_decided else _Refused(lookahead)
+        return None if canonical or lookahead.is_decided else _Refused(lookahead)
 
     def finished(self, byte: int) -> State | None:
-        return SPOILED if self._lookahead.after(byte).phase is Phase.IN_DOUBT else None
+        return DEAD_END if self._lookahead.after(byte).phase is Phase.IN_DOUBT else None

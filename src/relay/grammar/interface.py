@@ -15,14 +15,14 @@ GetScores = Callable[[], NDArray[np.float32]]
 
 
 class TrialDropped(Exception):
-    """The tokens on trial lead nowhere. Go back to the first of them, which now counts as refused."""
+    """The tentative tokens lead nowhere. Go back to the first of them, which now counts as refused."""
 
 
 class GrammarState(ABC):
     """A grammar after some output. It never changes, so each node of a draft tree can hold one."""
 
     end_tokens: frozenset[int]
-    on_trial: int = 0  # How many of the output's last tokens may still be dropped.
+    tentative: int = 0  # How many of the output's last tokens may still be dropped.
     following_s: float = 0  # What a helper took to copy the state before, and to take the tokens since.
     helper: int = 0  # Which one holds it.
     fullness: float = 0  # The share of that helper's memory that was then in use.

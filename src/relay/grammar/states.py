@@ -1,8 +1,8 @@
 """States that read constrained output, a byte at a time. None ever changes, so each draft can hold one.
 
 A state knows two languages. The *valid* one has every spelling of every valid output, and a model may write
-any of it by itself. The *usual* one is a small part of that, and a model is driven only there. A state is
-*settled* if usual text can go on from it. One that is not may be a dead end, so its tokens are on trial.
+any of it by itself. The *canonical* one is a small part of that, and a model is driven only there. A state is
+*settled* if canonical text can go on from it. One that is not may be a dead end, so its tokens are tentative.
 """
 
 RECOGNIZER_VERSION = 3  # Part of the fingerprint. Raise it with any change that can give other tokens.
@@ -19,7 +19,7 @@ class TooCostly(GrammarError):
 
 
 class DeadEnd(GrammarError):
-    """No usual text can follow."""
+    """No canonical text can follow."""
 
 
 class State:
@@ -34,24 +34,32 @@ class State:
     def may_end(self) -> bool:
         return False
 
-    def step(self, byte: int, usual: bool) -> "State | None":
-        """None if the byte is refused. With `usual`, it is also refused if no model should be driven to it.
+    def step(self, byte: int, canonical: bool) -> "State | None":
+        """None if the byte is refused.
 
-        `usual` only refuses more: a byte that passes leads to the same state either way.
+        With `canonical`, it is also refused if no model should be driven to it.
+
+        `canonical` only refuses more: a byte that passes leads to the same state either way.
         """
         raise NotImplementedError
 
     def ahead(self) -> bytes:
-        """Bytes with which all usual text goes on. They need not be all such bytes: see `usual_ahead`."""
+        """Bytes with which all canonical text goes on.
+
+        They need not be all such bytes: see `canonical_ahead`.
+        """
         return b""
 
     def choices(self) -> bytes:
-        """Sorted bytes, among which are all that usual text may go on with. Fewer make a refusal quicker."""
+        """Sorted bytes, among which are all that canonical text may go on with.
+
+        Fewer make a refusal quicker.
+        """
         return EVERY_BYTE
 
     def finished(self, byte: int) -> "State | None":
         """If the byte shows that a valid value ends here: a state that reads on from here without adding to
-        that value. What replaces a refused token is read from it. `SPOILED` if nothing may replace the
+        that value. What replaces a refused token is read from it. `DEAD_END` if nothing may replace the
         byte, should it be refused."""
         return None
 
@@ -67,7 +75,7 @@ class _End(State):
     def may_end(self) -> bool:
         return True
 
-    def step(self, byte: int, usual: bool) -> None:
+    def step(self, byte: int, canonical: bool) -> None:
         return None
 
     def choices(self) -> bytes:
@@ -77,15 +85,15 @@ class _End(State):
 END: State = _End()
 
 
-class _Spoiled(State):
+class _DeadEnd(State):
     is_settled = False
 
-    def step(self, byte: int, usual: bool) -> None:
+    def step(self, byte: int, canonical: bool) -> None:
         return None
 
 
 # Any replacement would alter a value of the model's own, so the output is at a dead end.
-SPOILED: State = _Spoiled()
+DEAD_END: State = _DeadEnd()
 
 
 class Literal(State):
@@ -97,7 +105,7 @@ class Literal(State):
         assert text
         self._text, self._then = text, then
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         return literal(self._text[1:], self._then) if byte == self._text[0] else None
 
     def ahead(self) -> bytes:
@@ -111,22 +119,22 @@ def literal(text: bytes, then: State) -> State:
     return Literal(text, then) if text else then
 
 
-def read(state: State, text: bytes, usual: bool = False) -> State | None:
-    """The state after the text. Usual text passes only through settled states."""
+def read(state: State, text: bytes, canonical: bool = False) -> State | None:
+    """The state after the text. Canonical text passes only through settled states."""
     for byte in text:
-        after = state.step(byte, usual)
-        if after is None or (usual and not after.is_settled):
+        after = state.step(byte, canonical)
+        if after is None or (canonical and not after.is_settled):
             return None
         state = after
     return state
 
 
-def usual_ahead(state: State) -> tuple[bytes, State]:
-    """The text with which all usual text goes on, up to the next choice, and the state after it."""
+def canonical_ahead(state: State) -> tuple[bytes, State]:
+    """The text with which all canonical text goes on, up to the next choice, and the state after it."""
     text = b""
     while len(text) < MAX_AHEAD_BYTES and not state.may_end:
         piece = state.ahead()[:MAX_AHEAD_BYTES]
-        if not piece or (after := read(state, piece, usual=True)) is None:
+        if not piece or (after := read(state, piece, canonical=True)) is None:
             break
         text, state = text + piece, after
     return text, state

@@ -1,9 +1,9 @@
 """Reads a vocabulary's tokens with states, and finds the token that replaces a refused one. It needs no mask.
 
 1. The model's own draw stands if the text can still become valid.
-2. If it leaves the text unsettled, it is on trial. Should the model be refused before the text settles, the
+2. If it leaves the text unsettled, it is tentative. Should the model be refused before the text settles, the
    trial is dropped, and its first token counts as refused. That is the caller's part.
-3. A refused token gives way to the best usual one, which never lengthens a value that the model finished.
+3. A refused token gives way to the best canonical one, which never lengthens a value that the model finished.
    Where the state lets nothing replace it, the output is at a dead end.
 
 What must always hold: each answer depends on the arguments alone. Of equal scores, the first text wins.
@@ -21,7 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.grammar.lookahead import END_OF_TURN
-from relay.grammar.states import SPOILED, DeadEnd, State, literal, read, usual_ahead
+from relay.grammar.states import DEAD_END, DeadEnd, State, canonical_ahead, literal, read
 from relay.grammar.work import UNITS_PER_TOKEN, bounded
 
 MAX_TRIES = 200  # After so many refusals at one place, only the shortest tokens are tried.
@@ -78,16 +78,16 @@ class Tokens:
         """Whether the text before the token is final: the state is settled, or the token finishes a value."""
         return state.is_settled or bounded(UNITS_PER_TOKEN, self._finish, state, token) is not None
 
-    def best_usual(self, state: State, scores: Scores, refused: int) -> int:
+    def best_canonical(self, state: State, scores: Scores, refused: int) -> int:
         """The token that replaces `refused`. A score of -inf bars a token. Raises DeadEnd.
 
         Where nothing can follow a finished output, it ends even if that is barred.
         """
-        return bounded(UNITS_PER_SEARCH, self._best_usual, state, scores, refused)
+        return bounded(UNITS_PER_SEARCH, self._best_canonical, state, scores, refused)
 
     def ahead(self, state: State) -> list[int]:
-        """The tokens that usual text likely goes on with, to be drafted."""
-        text, tokens = bounded(UNITS_PER_TOKEN, usual_ahead, state)[0], []
+        """The tokens that canonical text likely goes on with, to be drafted."""
+        text, tokens = bounded(UNITS_PER_TOKEN, canonical_ahead, state)[0], []
         last = text[-1:]
         while text and (place := next(self._beginnings_of(text), None)) is not None:
             tokens.append(int(self._order[place]))
@@ -95,15 +95,15 @@ class Tokens:
         return tokens[:-1] if _ENDS_INSIDE_A_WORD.match(last) else tokens
 
     def options(self, state: State) -> list[int]:
-        """If usual text has only a few ways to go on, the token that each likely begins with."""
+        """If canonical text has only a few ways to go on, the token that each likely begins with."""
         return bounded(UNITS_PER_TOKEN, self._options, state)
 
     def _options(self, state: State) -> list[int]:
-        forced, chooser = usual_ahead(state)
+        forced, chooser = canonical_ahead(state)
         if len(choices := chooser.choices()) > MAX_OPTIONS:
             return []
-        steps = ((bytes([byte]), read(chooser, bytes([byte]), usual=True)) for byte in choices)
-        texts = (forced + byte + usual_ahead(after)[0] for byte, after in steps if after)
+        steps = ((bytes([byte]), read(chooser, bytes([byte]), canonical=True)) for byte in choices)
+        texts = (forced + byte + canonical_ahead(after)[0] for byte, after in steps if after)
         places = (next(self._beginnings_of(text), None) for text in texts)
         return [int(self._order[place]) for place in dict.fromkeys(places) if place is not None]
 
@@ -111,35 +111,35 @@ class Tokens:
         return self._texts[token] if token < len(self._texts) else b""
 
     def _finish(self, state: State, token: int) -> _Finish | None:
-        """The last value that the token finishes, or `SPOILED` if it is refused and may not be replaced."""
+        """The last value that the token finishes, or `DEAD_END` if it is refused and may not be replaced."""
         text, last = self._text(token) or END_OF_TURN, None
         for at, byte in enumerate(text):
             rest, after = state.finished(byte), state.step(byte, False)
-            if rest is not None and (rest is not SPOILED or after is None):
+            if rest is not None and (rest is not DEAD_END or after is None):
                 last = _Finish(text[:at], rest)
             if after is None:
                 break
             state = after
         return last
 
-    def _best_usual(self, state: State, scores: Scores, refused: int) -> int:
+    def _best_canonical(self, state: State, scores: Scores, refused: int) -> int:
         finish = self._finish(state, refused)
         kept, rest = finish or _Finish(b"", state.stopped())
-        if rest is SPOILED:
+        if rest is DEAD_END:
             raise DeadEnd('the model left its schema where only "steer": true lets Relay choose a token')
-        usual = literal(kept, rest)
-        place = self._search(usual, scores)
-        if place is not None and len(self._sorted[place]) <= len(kept) and state.stopped() is SPOILED:
+        canonical = literal(kept, rest)
+        place = self._search(canonical, scores)
+        if place is not None and len(self._sorted[place]) <= len(kept) and state.stopped() is DEAD_END:
             raise DeadEnd("no token ends the value where the model did")
         candidates = [] if place is None else [int(self._order[place])]
-        if usual.may_end:
+        if canonical.may_end:
             candidates[:0] = self.ends
         if not candidates:
             raise DeadEnd("no text that the schema allows can follow")
         return max(candidates, key=scores.__getitem__)
 
     def _search(self, state: State, scores: Scores) -> int | None:
-        forced, chooser = usual_ahead(state)
+        forced, chooser = canonical_ahead(state)
         # A model that was refused has no view on how forced text is split, and short pieces mislead it.
         unbarred = (place for place in self._beginnings_of(forced) if scores[self._order[place]] > -np.inf)
         longest = [_Span(place, place + 1) for place in islice(unbarred, 1)]
@@ -158,7 +158,7 @@ class Tokens:
         return _Best(self._order, scores, [*longest, *shortest]).peek()
 
     def _branches(self, text: bytes, state: State) -> Iterator[_Span]:
-        """The tokens that go on beyond the text with a byte that is usual in the state after it."""
+        """The tokens that go on beyond the text with a byte that is canonical in the state after it."""
         spans = self._by_next_byte(text)
         for byte in state.choices() if spans else ():
             if byte in spans and (after := state.step(byte, True)) is not None and after.is_settled:

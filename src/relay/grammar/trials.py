@@ -1,12 +1,12 @@
 """Which token comes next under the recognizer.
 
 1. The model's own draw stands while its text can still become valid.
-2. A token that leaves the usual spelling is *on trial*, with those after it, until its number or key is
+2. A token that leaves the canonical spelling is *tentative*, with those after it, until its number or key is
    finished. If the model is refused before that, the trial is dropped, and its first token counts as refused.
-3. A refused token gives way to the best usual one: see `tokens`, and `guards` for where it may not.
+3. A refused token gives way to the best canonical one: see `tokens`, and `guards` for where it may not.
 
 What must always hold: the tokens that follow a committed prefix depend on that prefix alone. So how many are
-on trial is counted from the text, and a resumed stream repeats any trial that it had not finished.
+tentative is counted from the text, and a resumed stream repeats any trial that it had not finished.
 """
 
 from collections.abc import Sequence
@@ -33,8 +33,8 @@ class Form:
 
 
 class FormState(GrammarState):
-    def __init__(self, form: Form, state: State, on_trial: int) -> None:
-        self._form, self._state, self.on_trial, self.end_tokens = form, state, on_trial, form.end_tokens
+    def __init__(self, form: Form, state: State, tentative: int) -> None:
+        self._form, self._state, self.tentative, self.end_tokens = form, state, tentative, form.end_tokens
         self._tried: dict[int, State | None] = {}  # A token is mostly asked about, and then taken.
 
     @property
@@ -61,11 +61,11 @@ class FormState(GrammarState):
             return None
         if token in self.end_tokens:
             return Ended(self.end_tokens)
-        on_trial = 0 if state.is_settled else 1 if self._is_final_before(token) else self.on_trial + 1
-        return FormState(self._form, state, on_trial) if on_trial <= MAX_TRIAL_TOKENS else None
+        tentative = 0 if state.is_settled else 1 if self._is_final_before(token) else self.tentative + 1
+        return FormState(self._form, state, tentative) if tentative <= MAX_TRIAL_TOKENS else None
 
     def _is_final_before(self, token: int) -> bool:
-        return not self.on_trial or self._form.tokens.settles(self._state, token)
+        return not self.tentative or self._form.tokens.settles(self._state, token)
 
     def after(self, tokens: Sequence[int]) -> GrammarState:
         state = self
@@ -81,10 +81,10 @@ class FormState(GrammarState):
         if not is_refused and self.allows(drawn):
             return drawn
         if not self._is_final_before(drawn):
-            if self._state.must_be_decided and self.on_trial == MAX_TRIAL_TOKENS:
+            if self._state.must_be_decided and self.tentative == MAX_TRIAL_TOKENS:
                 raise DeadEnd("the end of a value has been in doubt for too long")
             raise TrialDropped
-        return self._form.tokens.best_usual(self._state, get_scores(), drawn)
+        return self._form.tokens.best_canonical(self._state, get_scores(), drawn)
 
     def off_trial(self) -> "FormState":
         return FormState(self._form, self._state, 0)

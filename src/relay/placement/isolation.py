@@ -81,7 +81,7 @@ class Isolation:
         self._answered: dict[Record, _Case] = {}  # The oldest first.
         self._unproven: set[Record] = set()
         # By the ring on which they met their latest failure.
-        self._on_trial: dict[int, list[Record]] = {}
+        self._tentative: dict[int, list[Record]] = {}
         self._accused: dict[int, Record] = {}
 
     def is_suspect(self, record: Record) -> bool:
@@ -133,11 +133,11 @@ class Isolation:
         if accused := self._accused_on(case.ring):
             case.back_s = case.back_s or now_s + AWAY * case.exposure_s
             return record is accused and now_s >= case.back_s
-        placed = (each for each in self._on_trial.get(case.ring, ()) if each.placements)
+        placed = (each for each in self._tentative.get(case.ring, ()) if each.placements)
         group = [each for each in placed if self.is_suspect(each) and not self._is_passing(each)]
         if len(group) >= min(self._cases[each].group_size for each in (record, *group)):
             return False
-        self._on_trial[case.ring] = [*group, record]
+        self._tentative[case.ring] = [*group, record]
         return True
 
     def on_false_start(self, present: Sequence[Record]) -> None:
@@ -258,7 +258,7 @@ class Isolation:
 
 def _exposed_since_s(record: Record) -> float:
     """Tokens on trial are made again after each failure, so like a long prompt they are all one exposure."""
-    since_s = record.deadline.from_s if record.has_tokens_on_trial else record.advanced_s
+    since_s = record.deadline.from_s if record.has_tentative_tokens else record.advanced_s
     return max([since_s, *(placement.placed_s for placement in record.placements)])
 
 

@@ -96,7 +96,7 @@ class Placements:
             placement.has_answered, record.last = True, ring
             record.rings.append(ring.number)
             ring.owed_s[placement.lane].pop(placement, None)
-        record.has_tokens_on_trial = not commit.tokens
+        record.has_tentative_tokens = not commit.tokens
         if not commit.tokens:  # They are on trial. It is not stalled, but its reader has nothing new.
             record.advanced_s = now_s
             return []

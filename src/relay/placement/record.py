@@ -71,7 +71,7 @@ class Record:
     # The longest context that it has been offered. Only on filling that is an answer finished, so no failover
     # shortens one.
     room_slots: float = math.inf
-    outgrown_slots: int = 0  # Those of the largest ring on which its tokens on trial have run out of room.
+    outgrown_slots: int = 0  # Those of the largest ring on which its tentative tokens have run out of room.
     # These four are kept until the reader takes them.
     steered: list[int] = field(default_factory=list)  # As in `Commit`.
     logprobs: list[Logprobs] = field(default_factory=list)
@@ -88,7 +88,7 @@ class Record:
     crowded_s: float = math.inf  # When a KV cache first had no room for it, since its last token.
     route: Route = field(init=False)
     deadline: Deadline = field(init=False)
-    has_tokens_on_trial: bool = False  # A failover loses them.
+    has_tentative_tokens: bool = False  # A failover loses them.
     was_paused: bool = False  # Since a ring last admitted it. Its return is no recovery.
     released_s: float = -math.inf  # When its client last had a token that a limit had held back.
     blamed_s: float = -math.inf  # When it last met a ring's failure.

@@ -49,7 +49,7 @@ def check_batch(batch: Batch, layers: Layers) -> None:
 def check_verdicts(verdicts: Verdicts, layers: Layers) -> None:
     for verdict in verdicts.verdicts:
         _check_tokens(verdict.tokens, layers)
-        _require(len(verdict.on_trial) in (0, len(verdict.tokens)), "trials do not match the tokens")
+        _require(len(verdict.tentative) in (0, len(verdict.tokens)), "trials do not match the tokens")
         _require(len(verdict.logprobs) in (0, len(verdict.tokens)), "logprobs do not match the tokens")
         _require(len(verdict.steered) <= len(verdict.tokens), "more tokens are steered than sampled")
         _check_logprobs(verdict.logprobs + verdict.prompt_logprobs, layers.vocabulary)

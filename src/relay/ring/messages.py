@@ -216,7 +216,7 @@ Abort = Literal[
     "spoiled",  # It met a NaN or an infinity.
     "too_costly",  # Its grammar passed a limit.
     "dead_end",  # Its grammar allows no token.
-    "out_of_room",  # The context or the KV cache ended while tokens were on trial.
+    "out_of_room",  # The context or the KV cache ended while tokens were tentative.
 ]
 
 
@@ -245,7 +245,7 @@ class TraceEvent(Struct, frozen=True):
 
 
 class Commit(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
-    """Newly committed tokens of one request, on their way to its gateway. None, while they are on trial."""
+    """Newly committed tokens of one request, on their way to its gateway. None, while they are tentative."""
 
     ticket: Id
     offset: Count  # Of tokens[0] in the output.

@@ -5,7 +5,7 @@ new epoch; the next window then tells every stage to roll back. The drafts thems
 `relay.speculation.tree`.
 
 What must always hold: either the newest committed token is in flight, as the root of the draft tree, or
-committed rows are waiting to be sent. Tokens on trial count as committed here: see `trial`.
+committed rows are waiting to be sent. Tokens tentative count as committed here: see `trial`.
 """
 
 from array import array
@@ -288,7 +288,7 @@ class Sequence:
         if self.trial:
             offsets = [position - len(self.job.prompt) for position in verdict.steered]
             self.trial.steered += offsets_within(offsets, offset, len(tokens))
-            commit = self.trial.release(commit, verdict.on_trial[fresh.stop - 1] if verdict.on_trial else 0)
+            commit = self.trial.release(commit, verdict.tentative[fresh.stop - 1] if verdict.tentative else 0)
         self._tally.committed += len(commit.tokens)
         return commit
 

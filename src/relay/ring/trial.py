@@ -1,9 +1,9 @@
-"""Holds back a sequence's tokens while they are on trial under its grammar: see `relay.grammar.trials`.
+"""Holds back a sequence's tokens while they are tentative under its grammar: see `relay.grammar.trials`.
 
-The stages run a token on trial like any verified one, and drafts follow it. Only the first stage knows that
+The stages run a tentative token like any verified one, and drafts follow it. Only the first stage knows that
 it is not yet committed. If the trial is dropped, the sequence starts again from what is.
 
-What must always hold: a gateway is sent no token on trial, so a placement may begin where its record ends.
+What must always hold: a gateway is sent no tentative token, so a placement may begin where its record ends.
 """
 
 from dataclasses import dataclass, field
@@ -17,20 +17,20 @@ from relay.ring.messages import Commit
 class Trial:
     committed: int  # How many tokens of the output its gateway has.
     max_tokens: int
-    tokens: list[int] = field(default_factory=list)  # Those after them, which are on trial.
+    tokens: list[int] = field(default_factory=list)  # Those after them, which are tentative.
     logprobs: list[Logprobs] = field(default_factory=list)
     steered: list[int] = field(default_factory=list)  # The offsets of those that Relay chose.
     first: Commit | None = None  # That of the output's first token, which also reports on the prompt.
     refused: int | None = None  # The offset in the output at which a dropped trial began.
 
-    def release(self, verified: Commit, on_trial: int) -> Commit:
-        """What is final, now that the last `on_trial` tokens are not. With none, it still shows progress."""
+    def release(self, verified: Commit, tentative: int) -> Commit:
+        """What is final, now that the last `tentative` tokens are not. With none, it still shows progress."""
         self.tokens += verified.tokens
         self.logprobs += verified.logprobs
         if verified.offset == 0:
             self.first = self.first or verified
-        # A stream that was resumed within a trial which passed has fewer tokens here than are on trial.
-        count = min(max(len(self.tokens) - on_trial, 0), self.max_tokens - self.committed)
+        # A stream that was resumed within a trial which passed has fewer tokens here than are tentative.
+        count = min(max(len(self.tokens) - tentative, 0), self.max_tokens - self.committed)
         first = self.first if self.first and not self.committed else verified
         commit = Commit(
             verified.ticket,

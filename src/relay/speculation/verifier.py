@@ -297,7 +297,7 @@ class Verifier:
             tuple([tokens[number] for number in group]),
             tuple([found for number in group if (found := logprobs[number])]),
             tuple(first.progress.prompt_logprobs) if position == first.progress.header.prompt_length else (),
-            tuple([self._on_trial(number) for number in group]) if first.review else (),
+            tuple([self._tentative(number) for number in group]) if first.review else (),
             tuple([self._draws[number].position for number in group if self._is_steered(number)]),
         )
 
@@ -305,9 +305,9 @@ class Verifier:
         review = self._rows[number].review
         return review is not None and review.has_replaced
 
-    def _on_trial(self, number: int) -> int:
+    def _tentative(self, number: int) -> int:
         review = self._rows[number].review
-        return review.after.state.on_trial if review and review.after else 0
+        return review.after.state.tentative if review and review.after else 0
 
     def _tap(self, row: _Row, position: int) -> None:
         """A committed row brings the wanted rows before it too, which are in place."""

@@ -71,7 +71,7 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fie
     tokens: Tokens
     logprobs: tuple[Logprobs, ...] = ()
     prompt_logprobs: tuple[Logprobs, ...] = ()  # With the output's first token, if they were asked for.
-    on_trial: tuple[Count, ...] = ()  # Under a grammar, how many tokens are on trial after each of these.
+    tentative: tuple[Count, ...] = ()  # Under a grammar, how many tokens are tentative after each of these.
     steered: tuple[Count, ...] = ()  # The positions of those that replace a draw which the grammar refused.
 
 

@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import web
 
 from relay.accounts.limiter import Call
-from relay.accounts.pages import Books
+from relay.accounts.pages import UsageLogs
 from relay.accounts.totals import UsageReport
 from relay.agent.admin import removal
 from relay.agent.admin.commands import Commands
@@ -103,7 +103,7 @@ class AdminApi:
                 for verb, path, route in table
             ),
             web.post("/remove", _handler(partial(self._remove, check_caller), check_caller)),
-            web.post("/books", _handler(self._books, check_caller)),
+            web.post("/usage_logs", _handler(self._usage_logs, check_caller)),
             web.post("/subtotals", _handler(self._subtotals, check_caller)),
             web.post("/hand-over", _handler(self._hand_over, check_caller)),
             web.post("/pause", _handler(self._pause, check_caller)),
@@ -221,9 +221,9 @@ class AdminApi:
     async def _requests(self, request: web.Request) -> object:
         return await self._accountant.records(_query(request, RecordsQuery))
 
-    async def _books(self, request: web.Request) -> object:
+    async def _usage_logs(self, request: web.Request) -> object:
         """This and the rest are for gateways' own use."""
-        return await self._accountant.copies.hear(await _body(request, Books))
+        return await self._accountant.copies.hear(await _body(request, UsageLogs))
 
     async def _subtotals(self, request: web.Request) -> object:
         return await self._accountant.totals.subtotals(await _body(request, SubtotalQuery))

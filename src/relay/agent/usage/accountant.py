@@ -1,4 +1,6 @@
-"""An agent's part in the accounts: it keeps books, hands them over, answers operators, and arbitrates."""
+"""An agent's part in the accounts: it keeps usage logs, hands them over, answers operators,
+and arbitrates.
+"""
 
 import asyncio
 import time
@@ -15,9 +17,9 @@ from relay.accounts.records import UNFINISHED, Part, RequestRecord, combined
 from relay.accounts.totals import Scope, UsageReport
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.accounts_folder import AccountsFolder
-from relay.agent.usage.book_copies import BookCopies
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.agent.usage.totals import UNWRITTEN, UsageTotals, short_of_disk
+from relay.agent.usage.usage_log_copies import UsageLogCopies
 from relay.cluster.joining.client import NoAnswerError
 from relay.gateway.errors import ApiError
 
@@ -44,7 +46,7 @@ class Accountant:
     def __init__(self, folder: Path, gossiper: Gossiper, others: OtherGateways) -> None:
         self._gossiper, self._others = gossiper, others
         self.folder = AccountsFolder(folder, gossiper.name)
-        self.copies = BookCopies(self.folder, gossiper, others)
+        self.copies = UsageLogCopies(self.folder, gossiper, others)
         self.totals = UsageTotals(self.folder, gossiper, others, self.copies)
         self.limiter = Limiter(lambda name: gossiper.keys.tenant(name))
         self.pause: Callable[[], bool] = lambda: True  # Stops this gateway for a while. Says whether it has.
@@ -88,9 +90,9 @@ class Accountant:
         try:
             # First, since a coordinator that can write again has this on its own disk before it stops saying
             # so.
-            if (await self.copies.books_at(machine)).unwritten:
-                books = await self.totals.survey()
-                if machine not in books or machine in short_of_disk(books):
+            if (await self.copies.usage_logs_at(machine)).unwritten:
+                usage_logs = await self.totals.survey()
+                if machine not in usage_logs or machine in short_of_disk(usage_logs):
                     return UNWRITTEN
             return await self.copies.hand_over(machine) if self._gossiper.others else None
         except NoAnswerError as error:

@@ -75,7 +75,7 @@ class AccountsFolder:
         write_log.make_room(self.path / FILE)
 
     async def drop(self, versions: Mapping[str, int]) -> None:
-        """The copies of these books, unless they have gone further. Raises ApiError."""
+        """The copies of these usage logs, unless they have gone further. Raises ApiError."""
         self._to_drop = versions
         try:
             while self._to_drop:
@@ -126,8 +126,8 @@ class AccountsFolder:
         if versions:
             with suppress(OSError):
                 self._spare.rewrite(database, without=versions)  # First, or it would be ahead of the file.
-                for book, version in versions.items():
-                    database.drop(book, version)
+                for usage_log, version in versions.items():
+                    database.drop(usage_log, version)
 
     def _restore(self) -> None:
         self._is_sound, self._repairs = False, self._repairs + 1

@@ -1,4 +1,4 @@
-"""Adds up the cluster's usage. Each book is added up where its newest copy is, and no copy comes here.
+"""Adds up the cluster's usage. Each usage log is added up where its newest copy is, and no copy comes here.
 
 What must always hold: a total is whole, or names what it lacks.
 """
@@ -14,12 +14,12 @@ from msgspec.structs import replace
 from relay.accounts.database import Database, damage_notice, those_set_aside
 from relay.accounts.holders import covers, holders_of, newest, owner_of
 from relay.accounts.pacing import in_background
-from relay.accounts.pages import Books
-from relay.accounts.totals import IMPORTED_BOOK, Gap, Scope, Subtotal, UsageReport, is_imported, total
+from relay.accounts.pages import UsageLogs
+from relay.accounts.totals import IMPORTED_USAGE_LOG, Gap, Scope, Subtotal, UsageReport, is_imported, total
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.accounts_folder import AccountsFolder
-from relay.agent.usage.book_copies import BookCopies, Versions
 from relay.agent.usage.other_gateways import OtherGateways, call_each
+from relay.agent.usage.usage_log_copies import UsageLogCopies, Versions
 from relay.gateway.errors import ApiError
 from relay.migrations.accounts.totals import ImportedUsage
 
@@ -33,7 +33,7 @@ APART = "it has usage from before an upgrade, and could not give that to the gat
 
 
 class SubtotalQuery(Struct, frozen=True):
-    books: list[str]
+    usage_logs: list[str]
     scope: Scope
 
 
@@ -41,7 +41,7 @@ class UsageTotals:
     """Methods raise ApiError."""
 
     def __init__(
-        self, folder: AccountsFolder, gossiper: Gossiper, others: OtherGateways, copies: BookCopies
+        self, folder: AccountsFolder, gossiper: Gossiper, others: OtherGateways, copies: UsageLogCopies
     ) -> None:
         self._folder, self._gossiper, self._others, self._copies = folder, gossiper, others, copies
         self._imported = ImportedUsage()
@@ -64,21 +64,25 @@ class UsageTotals:
         return found
 
     def _read(self, database: Database, query: SubtotalQuery) -> list[Subtotal]:
-        found = [database.subtotal([book for book in query.books if not is_imported(book)], query.scope)]
-        if any(map(is_imported, query.books)):
+        found = [
+            database.subtotal(
+                [usage_log for usage_log in query.usage_logs if not is_imported(usage_log)], query.scope
+            )
+        ]
+        if any(map(is_imported, query.usage_logs)):
             found.append(self._imported.subtotal(database, query.scope))
         return found
 
-    async def survey(self) -> dict[str, Books]:
+    async def survey(self) -> dict[str, UsageLogs]:
         """What each gateway that answers has, with our own first.
 
-        All are asked twice. A book that moves during the first round of calls is found in the second.
+        All are asked twice. A usage log that moves during the first round of calls is found in the second.
         """
         names = [self._gossiper.name, *self._others.answering]
-        first, _ = await call_each(names, self._copies.books_at)
+        first, _ = await call_each(names, self._copies.usage_logs_at)
         if short_of_disk(first):
             await asyncio.sleep(ON_ITS_WAY_S)
-        second, _ = await call_each(first, self._copies.books_at)
+        second, _ = await call_each(first, self._copies.usage_logs_at)
         return {
             name: replace(second[name], versions=newest([first[name].versions, second[name].versions]))
             for name in names
@@ -88,8 +92,8 @@ class UsageTotals:
     async def _collect(self, scope: Scope) -> tuple[list[Subtotal], list[Gap]]:
         failed: set[str] = set()
         for turn in range(TRIES):
-            books = {name: each for name, each in (await self.survey()).items() if name not in failed}
-            held = {name: each.versions for name, each in books.items()}
+            usage_logs = {name: each for name, each in (await self.survey()).items() if name not in failed}
+            held = {name: each.versions for name, each in usage_logs.items()}
             shares, apart = self._share_out(held)
             if apart and turn == 0:
                 await call_each(apart, self._copies.hand_over)  # Each gives to the first holder.
@@ -97,28 +101,29 @@ class UsageTotals:
             replies, failures = await call_each(shares, partial(self._subtotals_at, shares, scope))
             subtotals = [each for reply in replies.values() for each in reply]
             if covers(newest([each.versions for each in subtotals]), newest(shares.values())):
-                silent = sorted(self._gossiper.roster.current_gateways.keys() - books.keys())
+                silent = sorted(self._gossiper.roster.current_gateways.keys() - usage_logs.keys())
                 gaps = [Gap(name, SILENT) for name in silent]
-                gaps += [Gap(name, UNWRITTEN, is_certain=True) for name in short_of_disk(books)]
+                gaps += [Gap(name, UNWRITTEN, is_certain=True) for name in short_of_disk(usage_logs)]
                 return subtotals, gaps + [Gap(name, APART, is_certain=True) for name in apart]
             failed.update(failures)
         raise ApiError(503, "not_confirmed", "gateways were lost while usage was being added up; try again")
 
     def _share_out(self, held: Mapping[str, Versions]) -> tuple[dict[str, dict[str, int]], list[str]]:
-        """The books that each gateway is to add up, and the gateways whose imported books are left out.
+        """The usage logs that each gateway is to add up, and the gateways whose imported usage logs are left
+        out.
 
-        Imported books can only be added up together, so one gateway has them all as its share.
+        Imported usage logs can only be added up together, so one gateway has them all as its share.
         """
         latest = newest(held.values())
-        imported = {book: version for book, version in latest.items() if is_imported(book)}
+        imported = {usage_log: version for usage_log, version in latest.items() if is_imported(usage_log)}
         shares: dict[str, dict[str, int]] = {}
         for name, versions in held.items():
-            for book, version in versions.items():
-                if not is_imported(book) and latest.get(book) == version:
-                    shares.setdefault(name, {})[book] = latest.pop(book)
+            for usage_log, version in versions.items():
+                if not is_imported(usage_log) and latest.get(usage_log) == version:
+                    shares.setdefault(name, {})[usage_log] = latest.pop(usage_log)
         if not imported:
             return shares, []
-        holders = holders_of(owner_of(IMPORTED_BOOK), self._gossiper.roster)
+        holders = holders_of(owner_of(IMPORTED_USAGE_LOG), self._gossiper.roster)
         candidates = [name for name in (*holders, *held) if name in held]
         fullest = max(candidates, key=lambda name: sum(_imported_in(held[name]).values()))
         shares.setdefault(fullest, {}).update(its_own := _imported_in(held[fullest]))
@@ -132,10 +137,10 @@ class UsageTotals:
 
 
 def _imported_in(versions: Versions) -> dict[str, int]:
-    return {book: version for book, version in versions.items() if is_imported(book)}
+    return {usage_log: version for usage_log, version in versions.items() if is_imported(usage_log)}
 
 
-def short_of_disk(books: Mapping[str, Books]) -> list[str]:
+def short_of_disk(usage_logs: Mapping[str, UsageLogs]) -> list[str]:
     """The gateways whose coordinators have got further than any disk."""
-    saved = newest([each.versions for each in books.values()])
-    return [name for name, each in books.items() if not covers(saved, each.unwritten)]
+    saved = newest([each.versions for each in usage_logs.values()])
+    return [name for name, each in usage_logs.items() if not covers(saved, each.unwritten)]

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from relay.accounts.limiter import Call, Ruling
-from relay.accounts.pages import Books
+from relay.accounts.pages import UsageLogs
 from relay.cluster.joining.client import OTHER_VERSION, is_other_version
 from relay.cluster.joining.messages import ACCESS_HELD_S, Access
 from relay.cluster.keys.keyring import Keyring, Offer
@@ -25,7 +25,7 @@ RETRY_S = 0.1
 TIMEOUT_S = 10.0
 SILENT_S = 1.5 * ACCESS_HELD_S  # An agent that works has answered by then.
 ASK_ANOTHER_S = 0.2  # While it is silent.
-BOOKS_TIMEOUT_S = 4.0
+USAGE_LOGS_TIMEOUT_S = 4.0
 
 
 class AgentsWord:
@@ -109,14 +109,16 @@ class AgentsWord:
         except httpx.HTTPError as error:
             raise OSError(error) from None
 
-    async def tell_books(self, address: str, books: Books) -> Books:
+    async def tell_usage_logs(self, address: str, usage_logs: UsageLogs) -> UsageLogs:
         """To any gateway's agent. Raises OSError."""
         try:
             reply = await self.http.post(
-                f"https://{address}/books", content=msgspec.json.encode(books), timeout=BOOKS_TIMEOUT_S
+                f"https://{address}/usage_logs",
+                content=msgspec.json.encode(usage_logs),
+                timeout=USAGE_LOGS_TIMEOUT_S,
             )
             if is_other_version(reply):
                 raise OSError(OTHER_VERSION.format(address))
-            return msgspec.json.decode(reply.raise_for_status().content, type=Books)
+            return msgspec.json.decode(reply.raise_for_status().content, type=UsageLogs)
         except (httpx.HTTPError, msgspec.DecodeError) as error:
             raise OSError(error) from None

@@ -76,8 +76,8 @@ class AdmissionControl:
 
     def _needed_slots(self, request: ParsedRequest) -> int:
         grammar = request.prompts[0].job.sampling.grammar
-        on_trial = MAX_TRIAL_TOKENS if grammar and grammar.form else 0
-        return min(_longest(request) + on_trial, self._most_context)
+        tentative = MAX_TRIAL_TOKENS if grammar and grammar.form else 0
+        return min(_longest(request) + tentative, self._most_context)
 
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse one whose choices could never all fit, each with its whole prompt."""

@@ -35,7 +35,7 @@ class CallFormat(StrEnum):
 class Marks(NamedTuple):
     """Calls are `begin`, then each `call` NAME `named` ARGUMENTS `end_call` with `between` them, then `end`.
 
-    That is the usual spelling. A model may write any white space, or none, for a newline.
+    That is the canonical spelling. A model may write any white space, or none, for a newline.
     """
 
     signs: tuple[str, ...]  # A chat template that has all of these writes this format.

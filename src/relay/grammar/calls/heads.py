@@ -98,10 +98,10 @@ class Heads:
             tags = decide(Later(lambda: self._tags(name, then)), b"<{")
             return marked(marks.named.rstrip("\n"), Gap(tags, b"\n" * marks.named.endswith("\n")))
         arguments = decide(self._json(name, then), b"{")
-        usual = marks.named.replace("#", "0").encode()
+        canonical = marks.named.replace("#", "0").encode()
         if self._form is CallFormat.HARMONY:
-            return Filler(_REST_OF_HEADER, usual, MESSAGE.encode(), Gap(arguments))
-        return Filler(_NUMBERED_FILLER if marks.is_numbered else _PLAIN_FILLER, usual, b"", arguments)
+            return Filler(_REST_OF_HEADER, canonical, MESSAGE.encode(), Gap(arguments))
+        return Filler(_NUMBERED_FILLER if marks.is_numbered else _PLAIN_FILLER, canonical, b"", arguments)
 
     def _rest_of_object(self, name: str, decide: _Decide, then: State) -> State:
         """Without a tag, only its arguments show a call: an answer may have a name too."""

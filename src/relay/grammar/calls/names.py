@@ -20,7 +20,7 @@ class Name(State):
     def __init__(self, names: Sequence[bytes], then: Callable[[bytes], State], written: bytes = b"") -> None:
         self._names, self._then, self._written = names, then, written
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         spend(2 + len(self._names) // 64)
         written = self._written + bytes([byte])
         start, stop = (bisect_left(self._names, each) for each in (written, written + b"\xff"))
@@ -50,29 +50,37 @@ class _Named(Alias):
 class Filler(State):
     """What the parser passes over after a name, such as the model's own id for the call.
 
-    It is over at its `end`, or else at the brace that opens the arguments. Only the `usual` is settled.
+    It is over at its `end`, or else at the brace that opens the arguments. Only the `canonical` is settled.
     """
 
-    __slots__ = ("_end", "_pattern", "_then", "_usual", "_written", "is_settled")
+    __slots__ = ("_canonical", "_end", "_pattern", "_then", "_written", "is_settled")
 
     def __init__(
-        self, pattern: re.Pattern[bytes], usual: bytes, end: bytes, then: State, written: bytes = b""
+        self, pattern: re.Pattern[bytes], canonical: bytes, end: bytes, then: State, written: bytes = b""
     ) -> None:
-        self._pattern, self._usual, self._end, self._then, self._written = pattern, usual, end, then, written
-        self.is_settled = usual.startswith(written)
+        self._pattern, self._canonical, self._end, self._then, self._written = (
+            pattern,
+            canonical,
+            end,
+            then,
+            written,
+        )
+        self.is_settled = canonical.startswith(written)
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if not self._end and byte == ord("{"):
-            return None if usual and self._written != self._usual else self._then.step(byte, usual)
+            return (
+                None if canonical and self._written != self._canonical else self._then.step(byte, canonical)
+            )
         written = self._written + bytes([byte])
         if len(written) > MAX_FILLER_BYTES or not self._pattern.fullmatch(written):
             return None
         if self._end and written.endswith(self._end):
             return self._then
-        return Filler(self._pattern, self._usual, self._end, self._then, written)
+        return Filler(self._pattern, self._canonical, self._end, self._then, written)
 
     def ahead(self) -> bytes:
-        return self._usual[len(self._written) :] or b"{"
+        return self._canonical[len(self._written) :] or b"{"
 
 
 class Deciding(State):
@@ -83,11 +91,11 @@ class Deciding(State):
     def __init__(self, state: State, firsts: bytes) -> None:
         self._state, self._firsts = state, firsts
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if self._firsts and byte not in self._firsts:
             return None
-        after = self._state.step(byte, usual)
-        return None if usual and after is None else Decided(after or NOTHING)
+        after = self._state.step(byte, canonical)
+        return None if canonical and after is None else Decided(after or NOTHING)
 
     def ahead(self) -> bytes:
         return self._state.ahead()

@@ -1,4 +1,4 @@
-"""The rarer spellings of a call that is one JSON object. They are on trial, and are judged when they end."""
+"""The rarer spellings of a call that is one JSON object. They are tentative, and are judged when they end."""
 
 from collections.abc import Callable, Mapping
 
@@ -25,8 +25,8 @@ class _Rest(State):
     def __init__(self, json: State, written: bytes, judge: Judge) -> None:
         self._json, self._written, self._judge = json, written, judge
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        if usual or (after := self._json.step(byte, False)) is None:
+    def step(self, byte: int, canonical: bool) -> State | None:
+        if canonical or (after := self._json.step(byte, False)) is None:
             return None
         written = self._written + bytes([byte])
         if after is not END:
@@ -46,8 +46,8 @@ class RestOfObject(State):
     def __init__(self, beginning: bytes, judge: Judge, firsts: bytes = b"") -> None:
         self._beginning, self._judge, self._firsts = beginning, judge, firsts
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        if usual or (self._firsts and byte not in self._firsts):
+    def step(self, byte: int, canonical: bool) -> State | None:
+        if canonical or (self._firsts and byte not in self._firsts):
             return None
         json = read(_ANY_OBJECT, self._beginning)
         return json and _Rest(json, self._beginning, self._judge).step(byte, False)

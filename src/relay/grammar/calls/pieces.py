@@ -1,4 +1,6 @@
-"""The states that formats are put together from: white space, choices, and spellings that are not usual."""
+"""The states that formats are put together from: white space, choices, and spellings that are
+not canonical.
+"""
 
 import math
 import re
@@ -16,7 +18,7 @@ SPACES = frozenset(b" \t\r\n")
 class _Nothing(State):
     is_settled = False
 
-    def step(self, byte: int, usual: bool) -> None:
+    def step(self, byte: int, canonical: bool) -> None:
         return None
 
 
@@ -32,8 +34,8 @@ class Alias(State):
     def may_end(self) -> bool:
         return self.state.may_end
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        return self.state.step(byte, usual)
+    def step(self, byte: int, canonical: bool) -> State | None:
+        return self.state.step(byte, canonical)
 
     def ahead(self) -> bytes:
         return self.state.ahead()
@@ -64,34 +66,34 @@ class Decided(Alias):
 
 
 class Gap(State):
-    """Any white space, or none. The `usual` is what remains of the usual."""
+    """Any white space, or none. The `canonical` is what remains of the canonical."""
 
-    __slots__ = ("_count", "_then", "_usual", "is_settled")
+    __slots__ = ("_canonical", "_count", "_then", "is_settled")
 
-    def __init__(self, then: State, usual: bytes = b"", count: int = 0) -> None:
-        self._then, self._usual, self._count, self.is_settled = then, usual, count, then.is_settled
+    def __init__(self, then: State, canonical: bytes = b"", count: int = 0) -> None:
+        self._then, self._canonical, self._count, self.is_settled = then, canonical, count, then.is_settled
 
     @property
     def may_end(self) -> bool:
         return self._then.may_end
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if byte not in SPACES:
-            return None if usual and self._usual else self._then.step(byte, usual)
-        is_usual = self._usual[:1] == bytes([byte])
-        if self._count == MAX_SPACES or (usual and not is_usual):
+            return None if canonical and self._canonical else self._then.step(byte, canonical)
+        is_canonical = self._canonical[:1] == bytes([byte])
+        if self._count == MAX_SPACES or (canonical and not is_canonical):
             return None
-        return Gap(self._then, self._usual[1:] if is_usual else b"", self._count + 1)
+        return Gap(self._then, self._canonical[1:] if is_canonical else b"", self._count + 1)
 
     def ahead(self) -> bytes:
-        return self._usual or self._then.ahead()
+        return self._canonical or self._then.ahead()
 
 
 BLANK_END: State = Gap(END)
 
 
 class Rare(State):
-    """A spelling that a model may choose, and is never driven to. It is on trial for so many bytes that are
+    """A spelling that a model may choose, and is never driven to. It is tentative for so many bytes that are
     no white space, or until it is `Decided`."""
 
     __slots__ = ("_bytes", "_state")
@@ -105,8 +107,8 @@ class Rare(State):
     def may_end(self) -> bool:
         return self._state.may_end
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        if usual or (after := self._state.step(byte, False)) is None:
+    def step(self, byte: int, canonical: bool) -> State | None:
+        if canonical or (after := self._state.step(byte, False)) is None:
             return None
         left = self._bytes - (byte not in SPACES)
         return after if not left else decision_in([after]) or Rare(after, left)
@@ -129,9 +131,9 @@ class Either(State):
     def may_end(self) -> bool:
         return any(each.may_end for each in self.options)
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         spend(len(self.options))
-        if usual and not any(_takes_as_usual(each, byte) for each in self.options):
+        if canonical and not any(_takes_as_canonical(each, byte) for each in self.options):
             return None
         return _one_of(each.step(byte, False) for each in self.options)
 
@@ -168,7 +170,7 @@ def _one_of(states: Iterable[State | None]) -> State | None:
     return Either(options) if len(options) > 1 else options[0] if options else None
 
 
-def _takes_as_usual(state: State, byte: int) -> bool:
+def _takes_as_canonical(state: State, byte: int) -> bool:
     return state.is_settled and (after := state.step(byte, True)) is not None and after.is_settled
 
 

@@ -10,7 +10,7 @@ from relay.grammar.work import spend
 class Prose(State):
     """Refuses nothing. An `opening` is tried at each byte, and takes over once it is `Decided`.
 
-    While one has a rare spelling, the text is on trial.
+    While one has a rare spelling, the text is tentative.
     """
 
     __slots__ = ("_begun", "_opening", "is_settled")
@@ -25,7 +25,7 @@ class Prose(State):
     def may_end(self) -> bool:
         return True
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         new = self._opening.step(byte, False)
         if new is None and not self._begun:
             return self
@@ -68,7 +68,7 @@ class Thought(State):
     def may_end(self) -> bool:
         return self._calls is None or (self._since_opening is not None and self._since_opening.may_end)
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         matched = self._matched + 1 if byte == self._end[self._matched] else int(byte == self._end[0])
         if matched == len(self._end):
             return self._then

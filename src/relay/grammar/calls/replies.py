@@ -66,7 +66,7 @@ class _Calls(ABC):
         return either(closing if marks[0] == "\n" else Gap(closing), Rare(self._without_closing_mark(), 2))
 
     def _neighbour(self, then: State) -> State | None:
-        """Another call inside the same marks. It is on trial until it has named a tool."""
+        """Another call inside the same marks. It is tentative until it has named a tool."""
         marks = self._marks
         if (
             self._is_single
@@ -126,7 +126,7 @@ class ForcedCalls(_Calls):
 class CallsForAnswer(ForcedCalls):
     """Calls and nothing else, which the model may make in place of an answer.
 
-    Each is on trial until it has named a tool.
+    Each is tentative until it has named a tool.
     """
 
     def start(self) -> State:
@@ -185,7 +185,7 @@ class _NewLine(State):
     def __init__(self, then: State, has_newline: bool = False) -> None:
         self._then, self._has_newline = then, has_newline
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if byte in SPACES:
             return _NewLine(self._then, self._has_newline or byte == ord("\n"))
-        return self._then if self._has_newline and chr(byte) not in NOT_PROSE and not usual else None
+        return self._then if self._has_newline and chr(byte) not in NOT_PROSE and not canonical else None

@@ -34,7 +34,7 @@ class TagList:
         self._opening, between, after, self._between_tags = marks.parameter
         self._between, self._has_own_line = between.rstrip("\n"), between.endswith("\n")
         self.name_ends = b"\n<" + between[:1].encode()
-        self.ends = tuple(dict.fromkeys([after.encode(), after.strip().encode()]))  # The usual is first.
+        self.ends = tuple(dict.fromkeys([after.encode(), after.strip().encode()]))  # The canonical is first.
 
     def at(self, members: Members) -> State:
         """Before a parameter, or the end of the list."""
@@ -68,13 +68,13 @@ class _Key(State):
     __slots__ = ("_list", "_text", "is_settled")
 
     def __init__(self, within: TagList, text: Bare[Member]) -> None:
-        self._list, self._text, self.is_settled = within, text, text.is_usual
+        self._list, self._text, self.is_settled = within, text, text.is_canonical
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if byte not in self._list.name_ends:
             return _Key(self._list, text) if (text := self._text.add(byte)) else None
-        member = self._text.close(usual)
-        return Gap(self._list.after_name(member)).step(byte, usual) if member else None
+        member = self._text.close(canonical)
+        return Gap(self._list.after_name(member)).step(byte, canonical) if member else None
 
     def ahead(self) -> bytes:
         rest, is_whole = self._text.ahead()
@@ -87,8 +87,8 @@ class _OwnLine(Alias):
     def __init__(self, value: State) -> None:
         self.state = value
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        return self.state if byte == NEWLINE else None if usual else self.state.step(byte, False)
+    def step(self, byte: int, canonical: bool) -> State | None:
+        return self.state if byte == NEWLINE else None if canonical else self.state.step(byte, False)
 
     def ahead(self) -> bytes:
         return b"\n"
@@ -106,10 +106,10 @@ class _Filled(State):
     def __init__(self, members: Members, spaces: int = 0) -> None:
         self.members, self._spaces = members, spaces
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if byte == _ASK:
             return self
-        is_space = byte in SPACES and self._spaces < MAX_SPACES and not usual
+        is_space = byte in SPACES and self._spaces < MAX_SPACES and not canonical
         return _Filled(self.members, self._spaces + 1) if is_space else None
 
 
@@ -142,7 +142,7 @@ class _Closing(NamedTuple):
 
     rest: bytes
     content: _Content  # All before it.
-    is_usual: bool
+    is_canonical: bool
 
 
 class _Value(State):
@@ -154,21 +154,21 @@ class _Value(State):
         self, within: TagList, parameter: Parameter, content: _Content | None, closings: tuple[_Closing, ...]
     ) -> None:
         self._list, self._parameter, self._content, self._closings = within, parameter, content, closings
-        # From `</` on, a tag that could not close is on trial. Else the value would keep half of it.
+        # From `</` on, a tag that could not close is tentative. Else the value would keep half of it.
         begun = [each for each in closings if len(each.rest) <= len(within.ends[-1]) - 2][:1]
-        if content and not begun and self._is_usual(content):
+        if content and not begun and self._is_canonical(content):
             self.is_settled = True
         else:
             self.is_settled = any(self._closed(each.content) for each in begun or closings)
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         content, ends = self._content, self._list.ends
         closings = self._closings
         if content and (byte == ends[0][0] or byte == ends[-1][0]):
             closings += tuple(_Closing(end, content, end is ends[0]) for end in ends)
         if closings:
             closings = tuple(each._replace(rest=each.rest[1:]) for each in closings if each.rest[0] == byte)
-        if usual and not self._takes_as_usual(byte, closings):
+        if canonical and not self._takes_as_canonical(byte, closings):
             return None
         after = content and content.add(byte)
         if closings and not closings[0].rest:
@@ -211,8 +211,8 @@ class _Value(State):
             return None
         return literal(self._closings[0].rest if self._closings else self._list.ends[0], after)
 
-    def _is_usual(self, content: _Content) -> bool:
-        if content.string and content.string.is_usual:
+    def _is_canonical(self, content: _Content) -> bool:
+        if content.string and content.string.is_canonical:
             return True
         if not (content.json and content.json.is_settled):
             return False
@@ -222,13 +222,13 @@ class _Value(State):
         is_indented = (content.written or content.latest)[:1].isspace()
         return bool(self._closed(content)) if isinstance(content.json, _Filled) else not is_indented
 
-    def _takes_as_usual(self, byte: int, closings: tuple[_Closing, ...]) -> bool:
+    def _takes_as_canonical(self, byte: int, closings: tuple[_Closing, ...]) -> bool:
         content, is_under_way = self._content, bool(self._closings)
-        if any((each.is_usual or is_under_way) and self._closed(each.content) for each in closings):
+        if any((each.is_canonical or is_under_way) and self._closed(each.content) for each in closings):
             return True
-        if content and content.string and (string := content.string.add(byte)) and string.is_usual:
+        if content and content.string and (string := content.string.add(byte)) and string.is_canonical:
             return True
-        return bool(content and content.json and read(content.json, bytes([byte]), usual=True))
+        return bool(content and content.json and read(content.json, bytes([byte]), canonical=True))
 
     def _closed(self, content: _Content) -> State | None:
         members, in_json = content.string.close() if content.string else None, content.as_json()

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 from relay.grammar.calls.formats import Marks
 from relay.grammar.calls.pieces import NOTHING, Alias
-from relay.grammar.states import SPOILED, State
+from relay.grammar.states import DEAD_END, State
 
 
 class ValueEnds:
@@ -38,9 +38,9 @@ class _BeforeMark(Alias):
         self.state = closed or NOTHING
         self.is_settled = self.state.is_settled
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        closed = self.state.step(byte, usual)
-        if usual and closed is None:
+    def step(self, byte: int, canonical: bool) -> State | None:
+        closed = self.state.step(byte, canonical)
+        if canonical and closed is None:
             return None
         within = self._within and self._within.step(byte, False)
         begun = (self._begun + bytes([byte])).lstrip()
@@ -57,7 +57,7 @@ def _after_mark(ends: ValueEnds, closed: State | None, latest: bytes) -> State |
 
 
 class _AfterMark(Alias):
-    """The value may hold that mark too. So text that is refused here is on trial, as far as the next tag.
+    """The value may hold that mark too. So text that is refused here is tentative, as far as the next tag.
 
     One that opens shows nothing wrong, and nor does the end of the turn. One that closes is the value's own.
     """
@@ -67,11 +67,15 @@ class _AfterMark(Alias):
         self.is_settled, self.takes_any_text = self.state.is_settled, self.state.takes_any_text
         self.must_be_decided = closed is None
 
-    def step(self, byte: int, usual: bool) -> State | None:
-        closed = self.state.step(byte, usual)
-        return None if usual and not closed else _after_mark(self._ends, closed, self._latest + bytes([byte]))
+    def step(self, byte: int, canonical: bool) -> State | None:
+        closed = self.state.step(byte, canonical)
+        return (
+            None
+            if canonical and not closed
+            else _after_mark(self._ends, closed, self._latest + bytes([byte]))
+        )
 
     def finished(self, byte: int) -> State | None:
         return (
-            SPOILED if (self._latest + bytes([byte])).endswith(self._ends.tag) else self.state.finished(byte)
+            DEAD_END if (self._latest + bytes([byte])).endswith(self._ends.tag) else self.state.finished(byte)
         )

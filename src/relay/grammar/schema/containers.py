@@ -1,9 +1,9 @@
 """The shapes of arrays and objects, and the policy for keys.
 
 - No undeclared key may come while a required one is due, or a model that has not seen the schema wanders.
-- The usual key is the first required one that is due.
-- An optional key is not usual: a model that meant another would invent a value for it. But an object that is
-  empty, or has too few members, may be driven to one.
+- The canonical key is the first required one that is due.
+- An optional key is not canonical: a model that meant another would invent a value for it. But an object that
+  is empty, or has too few members, may be driven to one.
 """
 
 from collections.abc import Callable, Sequence
@@ -118,18 +118,18 @@ class ObjectShape(Shape):
         left = unseen if has_room else due
         if self._context.keeps_order:
             left = [name for name in left if name not in self._required or name == due[0]]
-        usual = due[:1]
+        canonical = due[:1]
         if not due and (not seen or len(seen) < self._least):
             barred = self._context.cache.get((self.key,), self._barred)
-            usual = left = [name for name in left if name not in barred]
+            canonical = left = [name for name in left if name not in barred]
         keys = [
-            StringShape(listed=sorted(usual)),
-            StringShape(listed=sorted({*left} - {*usual}), is_usual=False),
+            StringShape(listed=sorted(canonical)),
+            StringShape(listed=sorted({*left} - {*canonical}), is_canonical=False),
         ]
         if has_room and not due:
-            is_usual = len(seen) + len(left) < self._least or not (seen or self._declared)
+            is_canonical = len(seen) + len(left) < self._least or not (seen or self._declared)
             kinds = self._undeclared(self._context.shapes)
-            keys += [StringShape(starts=each, is_usual=is_usual, used=seen) for each in kinds]
+            keys += [StringShape(starts=each, is_canonical=is_canonical, used=seen) for each in kinds]
         return tuple(each for each in keys if each.is_possible)
 
     def _barred(self) -> set[str]:

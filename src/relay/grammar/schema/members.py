@@ -16,31 +16,31 @@ T = TypeVar("T", covariant=True)
 class Bare(Generic[T]):
     """A key or a string in UTF-8, with no quotes or escapes. Its caller knows where it ends."""
 
-    __slots__ = ("_pending", "_text", "_then", "is_usual")
+    __slots__ = ("_pending", "_text", "_then", "is_canonical")
 
     def __init__(
-        self, text: Text, then: Callable[[str, Sequence[Shape]], T | None], pending: bytes, is_usual: bool
+        self, text: Text, then: Callable[[str, Sequence[Shape]], T | None], pending: bytes, is_canonical: bool
     ) -> None:
-        self._text, self._then, self._pending, self.is_usual = text, then, pending, is_usual
+        self._text, self._then, self._pending, self.is_canonical = text, then, pending, is_canonical
 
     def add(self, byte: int) -> "Bare[T] | None":
         if byte < 0x80 and self._text.is_free and not self._pending:
             return self
         if isinstance(meaning := of_utf8(written := self._pending + bytes([byte])), int):
             text = self._text.took(meaning)
-            return Bare(text, self._then, b"", text.is_usual) if text else None
-        if not self._text.may_take(meaning, usual=False):
+            return Bare(text, self._then, b"", text.is_canonical) if text else None
+        if not self._text.may_take(meaning, canonical=False):
             return None
-        return Bare(self._text, self._then, written, self._text.may_take(meaning, usual=True))
+        return Bare(self._text, self._then, written, self._text.may_take(meaning, canonical=True))
 
     def ahead(self) -> tuple[bytes, bool]:
-        """The bytes with which all usual text goes on, and whether it all ends there."""
+        """The bytes with which all canonical text goes on, and whether it all ends there."""
         rest, is_whole = self._text.ahead()
         return rest.encode()[len(self._pending) :], is_whole
 
-    def close(self, usual: bool = False) -> T | None:
+    def close(self, canonical: bool = False) -> T | None:
         """None if it may not end here."""
-        kept = [] if self._pending else self._text.closed(usual)
+        kept = [] if self._pending else self._text.closed(canonical)
         return self._then(self._text.written, kept) if kept else None
 
 
@@ -63,11 +63,11 @@ class Members:
     @property
     def wants_key(self) -> bool:
         """Whether a model may be driven to one."""
-        return any(each.is_usual for each in self._progress.next_keys())
+        return any(each.is_canonical for each in self._progress.next_keys())
 
     def key(self) -> "Bare[Member]":
         text = Text.empty(self._progress.next_keys(), is_key=True)
-        return Bare(text, lambda name, _: self.member(name), b"", text.is_usual)
+        return Bare(text, lambda name, _: self.member(name), b"", text.is_canonical)
 
     def member(self, name: str) -> "Member | None":
         """None if the key may not come next."""

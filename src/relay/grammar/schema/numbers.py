@@ -13,7 +13,7 @@ from relay.grammar.schema.keywords import Parts, Shape, is_number, scalars, type
 from relay.grammar.work import spend
 
 MAX_DIGITS = 400  # On either side of the point. Every double fits, and a longer bound is passed over.
-MAX_USUAL_BYTES = 360
+MAX_CANONICAL_BYTES = 360
 MAX_FINITE_DIGITS = 308  # Before a point. With more, a client may read infinity.
 SPARE_PLACES = 17  # So that a model is driven between any two bounds.
 _TOO_LONG = 10**MAX_DIGITS
@@ -76,7 +76,7 @@ class NumberShape(Shape):
         """Whether the text begins a valid number in plain digits: with no exponent, -0 or idle zeros."""
         is_negative = text.startswith(b"-")
         whole, point, fraction = text[is_negative:].partition(b".")
-        if b"e" in text or b"E" in text or len(text) > MAX_USUAL_BYTES:
+        if b"e" in text or b"E" in text or len(text) > MAX_CANONICAL_BYTES:
             return False
         if point and (self._is_whole or len(whole) > MAX_FINITE_DIGITS):
             return False
@@ -96,10 +96,10 @@ class NumberShape(Shape):
         """The closed ranges, in units and without a sign, of the numbers that begin so."""
         unit = 10 ** (self._places - len(fraction))
         if not whole:
-            yield 0, unit * 10 ** (MAX_USUAL_BYTES - 1) - 1
+            yield 0, unit * 10 ** (MAX_CANONICAL_BYTES - 1) - 1
             return
         digits = int(whole + fraction)
-        for _ in range(1 if point or whole == b"0" else MAX_USUAL_BYTES - len(whole)):
+        for _ in range(1 if point or whole == b"0" else MAX_CANONICAL_BYTES - len(whole)):
             if digits * unit > most:
                 return
             yield digits * unit, (digits + 1) * unit - 1

@@ -57,9 +57,9 @@ class InNumber(State):
     def may_end(self) -> bool:
         return (closed := self._closed()) is not None and closed.may_end
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if byte not in _IN_NUMBERS:
-            return (after := self._closed()) and after.step(byte, usual)
+            return (after := self._closed()) and after.step(byte, canonical)
         text = self._text + bytes([byte])
         is_begun = _NUMBER.fullmatch(text) or _NUMBER.fullmatch(text + b"0")
         return (
@@ -95,15 +95,15 @@ class InString(State):
     __slots__ = ("_text", "_then", "is_settled")
 
     def __init__(self, text: Text, then: AfterText) -> None:
-        self._text, self._then, self.is_settled = text, then, text.is_usual
+        self._text, self._then, self.is_settled = text, then, text.is_canonical
 
     @property
     def is_in_value(self) -> bool:  # type: ignore[override]
         return self._text.is_composed
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if byte == QUOTE:
-            kept = self._text.closed(usual)
+            kept = self._text.closed(canonical)
             return self._then(self._text.written, kept) if kept else None
         if byte == BACKSLASH or byte >= 0x80:
             return self.begun(bytes([byte]))
@@ -131,9 +131,9 @@ class InString(State):
         if isinstance(meaning := (of_escape if is_escape else of_utf8)(written), int):
             return self._took(meaning)
         # No model is driven through an escape to a character that needs none.
-        usual = common(meaning, MUST_ESCAPE if len(written) == 1 else NEED_HEX) if is_escape else meaning
-        is_settled = self.is_settled and self._text.may_take(usual, usual=True)
-        if is_settled or self._text.may_take(meaning, usual=False):
+        canonical = common(meaning, MUST_ESCAPE if len(written) == 1 else NEED_HEX) if is_escape else meaning
+        is_settled = self.is_settled and self._text.may_take(canonical, canonical=True)
+        if is_settled or self._text.may_take(meaning, canonical=False):
             return _InCharacter(self, written, is_settled)
         return None
 
@@ -147,7 +147,7 @@ class _InCharacter(State):
     def __init__(self, string: InString, written: bytes, is_settled: bool) -> None:
         self._string, self._written, self.is_settled = string, written, is_settled
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         return self._string.begun(self._written + bytes([byte]))
 
     @property

@@ -16,14 +16,14 @@ from relay.grammar.work import attempt, spend
 MAX_PATTERNS = 8  # Of one string. Further ones are passed over.
 MAX_CHOICES = 96
 SEARCH_UNITS = 1000
-MAX_KEY_ON_TRIAL = 48  # Characters. A key that has grown so long stands.
+MAX_TENTATIVE_KEY = 48  # Characters. A key that has grown so long stands.
 
 _Places = tuple[Place, ...]
 
 
 @dataclass(eq=False)
 class StringShape(Shape):
-    """Also stands for the keys that may come next, of which only some are usual."""
+    """Also stands for the keys that may come next, of which only some are canonical."""
 
     kind = "string"
 
@@ -31,7 +31,7 @@ class StringShape(Shape):
     most: int = UNLIMITED
     starts: _Places = ()
     listed: Sequence[str] | None = None  # Sorted. If given, nothing else counts.
-    is_usual: bool = True
+    is_canonical: bool = True
     used: frozenset[str] = frozenset()  # Keys that have come already.
     longest: int = UNLIMITED  # Unlike `most`, it drives no model to an end: what runs on so far fails.
 
@@ -115,13 +115,13 @@ class StringShape(Shape):
 class Text:
     """A string so far, with the shapes that it may still have. `written` is kept only where it is needed."""
 
-    __slots__ = ("_alive", "_length", "is_free", "is_key", "is_usual", "written")
+    __slots__ = ("_alive", "_length", "is_canonical", "is_free", "is_key", "written")
 
     def __init__(
         self, alive: Sequence[tuple[StringShape, _Places]], is_key: bool, written: str, length: int
     ) -> None:
         self._alive, self.is_key, self.written, self._length = alive, is_key, written, length
-        self.is_usual = not is_key or length >= MAX_KEY_ON_TRIAL or any(s.is_usual for s, _ in alive)
+        self.is_canonical = not is_key or length >= MAX_TENTATIVE_KEY or any(s.is_canonical for s, _ in alive)
         self.is_free = not is_key  # Then no character changes anything.
         for shape, places in alive:
             if places or shape.listed is not None or length < shape.least or shape.most < UNLIMITED:
@@ -147,17 +147,17 @@ class Text:
                 needs_text = True
         return Text(alive, self.is_key, written if needs_text else "", length) if alive else None
 
-    def may_take(self, ranges: Ranges, usual: bool) -> bool:
+    def may_take(self, ranges: Ranges, canonical: bool) -> bool:
         """Whether one of these characters may come next."""
         if self.is_free:
             return bool(ranges)
         spend(2 * len(self._alive) * len(ranges))
-        return any(self._may_take(shape, places, ranges) for shape, places in self._shapes(usual))
+        return any(self._may_take(shape, places, ranges) for shape, places in self._shapes(canonical))
 
-    def closed(self, usual: bool) -> list[StringShape]:
+    def closed(self, canonical: bool) -> list[StringShape]:
         """The shapes that the string has if it ends here."""
         spend(len(self._alive))
-        return [shape for shape, places in self._shapes(usual) if self._may_close(shape, places)]
+        return [shape for shape, places in self._shapes(canonical) if self._may_close(shape, places)]
 
     @property
     def is_composed(self) -> bool:
@@ -166,10 +166,10 @@ class Text:
         return not self.is_key and any(shape.listed is None for shape, _ in self._alive)
 
     def ahead(self) -> tuple[str, bool]:
-        """The characters with which all usual strings go on, and whether they all end there."""
+        """The characters with which all canonical strings go on, and whether they all end there."""
         spend(len(self._alive))
         extremes = []
-        for shape, _ in self._shapes(usual=True):
+        for shape, _ in self._shapes(canonical=True):
             if shape.listed is None:
                 return "", False
             beyond = bisect_left(shape.listed, self.written + "\U0010ffff" * 2)
@@ -179,9 +179,9 @@ class Text:
         return shared, rests == {shared} and len(shared) < MAX_AHEAD_BYTES
 
     def choices(self) -> Ranges | None:
-        """Ranges that hold every character with which usual text may go on. None if there are many."""
+        """Ranges that hold every character with which canonical text may go on. None if there are many."""
         found: list[tuple[int, int]] = []
-        for shape, places in self._shapes(usual=True):
+        for shape, places in self._shapes(canonical=True):
             if shape.listed is not None:
                 found += ((code, code) for code in islice(shape.codes_after(self.written), MAX_CHOICES + 1))
             elif places:
@@ -191,10 +191,10 @@ class Text:
         spend(len(found) + len(self._alive))
         return tuple(found)
 
-    def _shapes(self, usual: bool) -> Sequence[tuple[StringShape, _Places]]:
-        if not (usual and self.is_key) or self._length >= MAX_KEY_ON_TRIAL:
+    def _shapes(self, canonical: bool) -> Sequence[tuple[StringShape, _Places]]:
+        if not (canonical and self.is_key) or self._length >= MAX_TENTATIVE_KEY:
             return self._alive
-        return [each for each in self._alive if each[0].is_usual]
+        return [each for each in self._alive if each[0].is_canonical]
 
     def _may_take(self, shape: StringShape, places: _Places, ranges: Ranges) -> bool:
         if shape.listed is not None:

@@ -1,6 +1,6 @@
 """States between JSON's marks. Its syntax has no ambiguity, so there is one stack, which `then` holds.
 
-White space is valid wherever JSON allows it. It is usual where `json.dumps` writes it.
+White space is valid wherever JSON allows it. It is canonical where `json.dumps` writes it.
 """
 
 from collections.abc import Sequence
@@ -35,10 +35,10 @@ class _Between(State):
 
     wants_space = False
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if byte in _SPACES:
-            return _InSpace(self, 1) if not usual or (byte == SPACE and self.wants_space) else None
-        return None if usual and self.wants_space else self.mark(byte, usual)
+            return _InSpace(self, 1) if not canonical or (byte == SPACE and self.wants_space) else None
+        return None if canonical and self.wants_space else self.mark(byte, canonical)
 
     def ahead(self) -> bytes:
         return b" " if self.wants_space else self.next_mark()
@@ -50,11 +50,11 @@ class _Between(State):
         after = self.mark(byte, False) if byte in (CLOSE_ARRAY, CLOSE_OBJECT) else None
         return after and Literal(bytes([byte]), after)
 
-    def mark(self, byte: int, usual: bool) -> State | None:
+    def mark(self, byte: int, canonical: bool) -> State | None:
         raise NotImplementedError
 
     def next_mark(self) -> bytes:
-        """The only one that is usual, if there is no choice."""
+        """The only one that is canonical, if there is no choice."""
         return b""
 
 
@@ -68,10 +68,10 @@ class _InSpace(State):
     def may_end(self) -> bool:
         return self._then.may_end
 
-    def step(self, byte: int, usual: bool) -> State | None:
+    def step(self, byte: int, canonical: bool) -> State | None:
         if byte not in _SPACES:
-            return self._then.mark(byte, usual)
-        return None if usual or self._count == MAX_SPACES else _InSpace(self._then, self._count + 1)
+            return self._then.mark(byte, canonical)
+        return None if canonical or self._count == MAX_SPACES else _InSpace(self._then, self._count + 1)
 
     def ahead(self) -> bytes:
         return self._then.next_mark()
@@ -90,7 +90,7 @@ class AfterDocument(_Between):
     def may_end(self) -> bool:
         return True
 
-    def mark(self, byte: int, usual: bool) -> None:
+    def mark(self, byte: int, canonical: bool) -> None:
         return None
 
 
@@ -100,7 +100,7 @@ class BeforeValue(_Between):
     def __init__(self, shapes: Sequence[Shape], then: Then, wants_space: bool = True) -> None:
         self._shapes, self._then, self.wants_space = shapes, then, wants_space
 
-    def mark(self, byte: int, usual: bool) -> State | None:
+    def mark(self, byte: int, canonical: bool) -> State | None:
         then = self._then
         if byte == QUOTE and (strings := self._of(StringShape)):
             return InString(Text.empty(strings), lambda _, kept: then(kept))
@@ -131,14 +131,14 @@ class _InArray(_Between):
     def __init__(self, items: Items, then: Then) -> None:
         self._items, self._then = items, then
 
-    def mark(self, byte: int, usual: bool) -> State | None:
+    def mark(self, byte: int, canonical: bool) -> State | None:
         if byte == CLOSE_ARRAY:
             return self._then(kept) if (kept := self._items.closed()) else None
         is_first, then = not self._items.length, self._then
         if not (is_first or byte == COMMA) or (slot := self._items.slot()) is None:
             return None
         value = BeforeValue(slot.wanted, lambda kept: _InArray(slot.filled(kept), then))
-        return value.mark(byte, usual) if is_first else value
+        return value.mark(byte, canonical) if is_first else value
 
     def next_mark(self) -> bytes:
         if self._items.slot() is None:
@@ -154,17 +154,17 @@ class _InObject(_Between):
     def __init__(self, progress: Progress, then: Then) -> None:
         self._progress, self._then = progress, then
 
-    def mark(self, byte: int, usual: bool) -> State | None:
+    def mark(self, byte: int, canonical: bool) -> State | None:
         if byte == CLOSE_OBJECT:
             return self._then(kept) if (kept := self._progress.closed()) else None
         is_first = not self._progress.seen
         if byte != (QUOTE if is_first else COMMA) or not (keys := self._progress.next_keys()):
             return None
         key = _BeforeKey(InString(Text.empty(keys, is_key=True), self._took_key))
-        return key.mark(byte, usual) if is_first else key
+        return key.mark(byte, canonical) if is_first else key
 
     def next_mark(self) -> bytes:
-        if not any(each.is_usual for each in self._progress.next_keys()):
+        if not any(each.is_canonical for each in self._progress.next_keys()):
             return b"}"
         return b"" if self._progress.closed() else b"," if self._progress.seen else b'"'
 
@@ -180,7 +180,7 @@ class _BeforeKey(_Between):
     def __init__(self, key: InString) -> None:
         self._key, self.is_settled = key, key.is_settled
 
-    def mark(self, byte: int, usual: bool) -> State | None:
+    def mark(self, byte: int, canonical: bool) -> State | None:
         return self._key if byte == QUOTE else None
 
     def next_mark(self) -> bytes:
@@ -193,7 +193,7 @@ class _BeforeColon(_Between):
     def __init__(self, slot: Slot[Progress], then: Then) -> None:
         self._slot, self._then = slot, then
 
-    def mark(self, byte: int, usual: bool) -> State | None:
+    def mark(self, byte: int, canonical: bool) -> State | None:
         if byte != COLON:
             return None
         slot, then = self._slot, self._then

@@ -21,7 +21,7 @@ _Choice = list[Attempt]  # The first, and the resumes that took it over in turn.
 
 
 def answers_in(lines: Iterable[OldRow]) -> Iterator[tuple[Heading, Counts]]:
-    """Each under its first day, with what it counts beyond what is in a book's sum."""
+    """Each under its first day, with what it counts beyond what is in a usage log's sum."""
     copies: dict[str, dict[str, list[OldRow]]] = defaultdict(lambda: defaultdict(list))
     for row in lines:
         copies[row.digest][row.line].append(row)

@@ -18,8 +18,8 @@ from relay.accounts.pages import PAGE_ROWS, Page
 from relay.accounts.spare import SPARE_FILE, Spare, packed_pages
 from relay.accounts.totals import Counts, Heading
 from relay.errors import UserError
-from relay.migrations.accounts.books import OldEntry, OldPage, pages_of
 from relay.migrations.accounts.rows import Detail, OldRow
+from relay.migrations.accounts.usage_logs import OldEntry, OldPage, pages_of
 
 _CHECKSUMMED = "books", "counts", "plain"  # Relay 0.5 had no checksums, and no third table.
 _decode_detail = msgspec.msgpack.Decoder(Detail).decode
@@ -77,7 +77,7 @@ def _old_spare(folder: Path) -> Iterator[Page]:
     with suppress(msgspec.DecodeError):
         for packed, _ in packed_pages(folder / SPARE_FILE):
             old = msgspec.msgpack.decode(packed, type=OldPage)
-            yield from pages_of(old.book, old.after, old.version, old.detailed, old.entries)
+            yield from pages_of(old.usage_log, old.after, old.version, old.detailed, old.entries)
 
 
 def _rewrite(sql: sqlite3.Connection) -> None:
@@ -95,13 +95,15 @@ def _rewrite(sql: sqlite3.Connection) -> None:
     sql.execute("DROP INDEX by_version")
     sql.execute("CREATE INDEX old_by_book ON old_counts (book)")
     schema.create(sql)
-    for book, version in versions.items():
-        rows, is_read = sql.execute("SELECT * FROM old_counts WHERE book = ?", [book]), False
+    for usage_log, version in versions.items():
+        rows, is_read = sql.execute("SELECT * FROM old_counts WHERE book = ?", [usage_log]), False
         while not is_read:
             entries = list(map(_entry_of, rows.fetchmany(PAGE_ROWS)))
-            for page in pages_of(book, 0, version, plain_after.get(book, version), entries):
-                schema.put(sql, "counts", (schema.columns_of(page.book, entry) for entry in page.entries))
-                schema.put(sql, "books", [(page.book, page.version)])
+            for page in pages_of(usage_log, 0, version, plain_after.get(usage_log, version), entries):
+                schema.put(
+                    sql, "counts", (schema.columns_of(page.usage_log, entry) for entry in page.entries)
+                )
+                schema.put(sql, "books", [(page.usage_log, page.version)])
             is_read = len(entries) < PAGE_ROWS
     sql.execute("DROP TABLE old_counts")
 

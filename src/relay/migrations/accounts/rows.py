@@ -12,8 +12,8 @@ from msgspec import Struct
 
 from relay.accounts.totals import Counts, Heading
 
-SUM = ""  # In place of a line's name: the book's own sum.
-OLD_LINES = "*"  # Likewise: what all books' lines of a past day came to, before they were deleted.
+SUM = ""  # In place of a line's name: the usage log's own sum.
+OLD_LINES = "*"  # Likewise: what all usage logs' lines of a past day came to, before they were deleted.
 STUBS = "#"  # Begins the name of a row of `stubs`, and of a line that is made again from one.
 MARK_BYTES = 4
 
@@ -58,7 +58,7 @@ class OldRow(NamedTuple):
     is_open: bool
     is_complete: bool
     detail: Detail | None = None  # Relay 0.5 has neither this nor the next. Its lines are *plain*.
-    is_summed: bool = False  # It is in the book's sum, and was kept only in case it was resumed.
+    is_summed: bool = False  # It is in the usage log's sum, and was kept only in case it was resumed.
 
 
 def at_least(counts: Counts, other: Counts) -> Counts:

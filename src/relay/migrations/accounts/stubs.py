@@ -1,7 +1,7 @@
 """What 0.6 kept of every finished choice until its day was closed. Only the latest kept a line. No I/O.
 
 A *stub* has enough to make that line again for a resume: short hashes of its request and its id, its length,
-and one byte of each mark. Those bytes depend on a secret of the book's, so no client can aim at them.
+and one byte of each mark. Those bytes depend on a secret of the usage log's, so no client can aim at them.
 """
 
 import zlib

@@ -1,4 +1,4 @@
-"""What the imported books add up to: the totals that Relay 0.6 would show from the same copies."""
+"""What the imported usage logs add up to: the totals that Relay 0.6 would show from the same copies."""
 
 from threading import Lock
 from typing import NamedTuple
@@ -7,10 +7,10 @@ from relay.accounts.database import Database
 from relay.accounts.totals import Counts, Heading, Scope, Subtotal, add_up, is_imported
 from relay.migrations.accounts.answers import answers_in
 from relay.migrations.accounts.attempts import serial_of
-from relay.migrations.accounts.books import is_superseded, old_row_in
 from relay.migrations.accounts.closings import with_closings
 from relay.migrations.accounts.rows import OLD_LINES, STUBS, Ending, OldRow
 from relay.migrations.accounts.stubs import forgotten
+from relay.migrations.accounts.usage_logs import is_superseded, old_row_in
 
 
 class ImportedUsage:
@@ -34,7 +34,9 @@ class ImportedUsage:
 
 
 def _imported_versions(database: Database) -> dict[str, int]:
-    return {book: version for book, version in database.versions().items() if is_imported(book)}
+    return {
+        usage_log: version for usage_log, version in database.versions().items() if is_imported(usage_log)
+    }
 
 
 class _Summed(NamedTuple):
@@ -48,8 +50,8 @@ class _Summed(NamedTuple):
 
 def _of_lines(database: Database, versions: dict[str, int]) -> dict[Heading, Counts]:
     closings, stubs, lines, summed = list[OldRow](), list[OldRow](), list[OldRow](), list[_Summed]()
-    for book, (written, row) in database.imported_rows():
-        if is_superseded(book, written, versions):
+    for usage_log, (written, row) in database.imported_rows():
+        if is_superseded(usage_log, written, versions):
             continue
         old = old_row_in(row.imported)
         if old.line == OLD_LINES:

@@ -71,7 +71,7 @@ class Congestion:
         self._random_loss = 0.0
         self._limit_bytes = math.inf  # What the path held when it last overflowed.
         self._backed_off_s = -math.inf
-        self._on_trial: _BackOff | None = None  # Until the next round shows what is lost now.
+        self._tentative: _BackOff | None = None  # Until the next round shows what is lost now.
         self._paced_s = now_s  # When all that has been sent would have left, at the pacing rate.
 
     @property
@@ -137,11 +137,11 @@ class Congestion:
     def restart(self, now_s: float) -> None:
         """After an outage, which says little of how much the path can carry."""
         self.window_bytes = max(self.window_bytes // 2, min(self.window_bytes, INITIAL_WINDOW_BYTES))
-        self._round, self._limit_bytes, self._on_trial = Round(now_s), math.inf, None
+        self._round, self._limit_bytes, self._tentative = Round(now_s), math.inf, None
         self.bottleneck = Bottleneck()
 
     def _end_round(self, ended: Round, now_s: float) -> None:
-        trial, self._on_trial = self._on_trial, None
+        trial, self._tentative = self._tentative, None
         if trial and self.queue_s <= QUEUE_S and trial.lost_share / 2 < ended.lost_share < _MAX_RANDOM_LOSS:
             # The loss has outlasted our backing off, so it is the path's own.
             self._random_loss = min(ended.lost_share, trial.lost_share)
@@ -191,6 +191,6 @@ class Congestion:
         if max(ended.delays_s) - self._base_delay.seconds > 2 * QUEUE_S:
             self.bottleneck.on_overflow(now_s)
         share = min(max(0.8 * got_through_bytes / self.window_bytes, _DEEPEST_BACK_OFF), _BACK_OFF)
-        self._on_trial = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share)
+        self._tentative = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share)
         self.window_bytes = max(int(share * self.window_bytes), MIN_WINDOW_BYTES)
         self._limit_bytes, self._backed_off_s = max(got_through_bytes, self.window_bytes), now_s

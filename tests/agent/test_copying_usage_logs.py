@@ -1,17 +1,17 @@
-"""Agents copy books, hand them over, and say what a total lacks (P113, P202)."""
+"""Agents copy usage logs, hand them over, and say what a total lacks (P113, P202)."""
 
 import asyncio
 from collections import Counter
 
 import pytest
 
-from relay.accounts.book import Book
-from relay.accounts.pages import Books
+from relay.accounts.pages import UsageLogs
 from relay.accounts.replicator import Replicator
 from relay.accounts.totals import Counts, Row
+from relay.accounts.usage_log import UsageLog
 from relay.agent.usage.accountant import UsageQuery
 from relay.gateway.errors import ApiError
-from tests.agent.book_agents import DAY, Agents
+from tests.agent.usage_log_agents import DAY, Agents
 
 
 @pytest.mark.parametrize("asked", "ab")
@@ -36,7 +36,7 @@ def test_a_hand_over_that_fails_says_so(tmp_path, asked, fault):
         elif fault == "no disk there":
             (tmp_path / "a").touch()
         else:
-            await agents.of["b"].copies.hear(Books({}, unwritten={"b/book": 2}))
+            await agents.of["b"].copies.hear(UsageLogs({}, unwritten={"b/usage_log": 2}))
 
         with pytest.raises(ApiError):
             await agents.of[asked].hand_over("b")
@@ -73,7 +73,7 @@ def test_a_total_names_the_gateways_that_it_lacks(tmp_path):
         (agents := Agents(tmp_path, "abc")).serve("b", "saved")
         whole = await agents.of["a"].usage(UsageQuery())
         agents.link("ab")
-        await agents.of["b"].copies.hear(Books({}, unwritten={"b/book": 2}))
+        await agents.of["b"].copies.hear(UsageLogs({}, unwritten={"b/usage_log": 2}))
         short = await agents.of["a"].usage(UsageQuery())
 
         assert not whole.gaps and [each.may_lack for each in whole.usage] == [()]
@@ -85,59 +85,59 @@ def test_a_total_names_the_gateways_that_it_lacks(tmp_path):
 
 def test_what_a_coordinator_calls_unwritten_is_copied_at_once(tmp_path, monkeypatch):
     monkeypatch.setattr("relay.accounts.replicator.COPY_EVERY_S", 3600)
-    monkeypatch.setattr(Book, "is_failing", True)
+    monkeypatch.setattr(UsageLog, "is_failing", True)
 
     async def story() -> None:
-        book, held = Book(tmp_path, "own"), dict[str, int]()
+        usage_log, held = UsageLog(tmp_path, "own"), dict[str, int]()
 
-        async def tell(address: str, books: Books) -> Books:
+        async def tell(address: str, usage_logs: UsageLogs) -> UsageLogs:
             if address == "other":
-                held.update({page.book: page.version for page in books.pages})
-                return Books(held)
-            if not books.pages:  # A request ends just after the other has had its copy.
+                held.update({page.usage_log: page.version for page in usage_logs.pages})
+                return UsageLogs(held)
+            if not usage_logs.pages:  # A request ends just after the other has had its copy.
                 while not held:
-                    await book.progress.wait()
-                book.put(Row(DAY, Counts(1), "/second"))
-            return Books({})
+                    await usage_log.progress.wait()
+                usage_log.put(Row(DAY, Counts(1), "/second"))
+            return UsageLogs({})
 
-        book.put(Row(DAY, Counts(1), "/first"))
-        book.is_copy_awaited.set()
-        running = asyncio.create_task(Replicator(book, lambda: ["own", "other"], tell).run())
+        usage_log.put(Row(DAY, Counts(1), "/first"))
+        usage_log.is_copy_awaited.set()
+        running = asyncio.create_task(Replicator(usage_log, lambda: ["own", "other"], tell).run())
         async with asyncio.timeout(30):
             while 2 not in held.values():
-                await book.progress.wait()
+                await usage_log.progress.wait()
         running.cancel()
 
-        assert held == {book.tail.book: 2}
+        assert held == {usage_log.tail.usage_log: 2}
 
     asyncio.run(story())
 
 
-def test_a_replicator_keeps_to_its_books_holders_unless_both_are_lost(tmp_path, monkeypatch):
+def test_a_replicator_keeps_to_its_usage_logs_holders_unless_both_are_lost(tmp_path, monkeypatch):
     monkeypatch.setattr("relay.accounts.replicator.COPY_EVERY_S", 0.01)
     monkeypatch.setattr("relay.accounts.replicator.RETRY_S", 0.01)
 
     async def story() -> None:
-        book, lost, called = Book(tmp_path, "own"), {"first"}, Counter[str]()
+        usage_log, lost, called = UsageLog(tmp_path, "own"), {"first"}, Counter[str]()
 
-        async def tell(address: str, _: Books) -> Books:
+        async def tell(address: str, _: UsageLogs) -> UsageLogs:
             called[address] += 1
-            version = book.tail.page(0).version
-            book.put(Row(DAY, Counts(1), f"/{version}"))  # So there is always more to deliver.
+            version = usage_log.tail.page(0).version
+            usage_log.put(Row(DAY, Counts(1), f"/{version}"))  # So there is always more to deliver.
             if address in lost:
                 raise OSError("lost")
-            return Books({book.tail.book: version})
+            return UsageLogs({usage_log.tail.usage_log: version})
 
         async def called_while(*addresses: str) -> set[str]:
             """Until each of these has had many calls."""
             called.clear()
             while min(called[each] for each in addresses) < 20:
-                await book.progress.wait()
+                await usage_log.progress.wait()
             return set(called)
 
-        book.put(Row(DAY, Counts(1), "/0"))
+        usage_log.put(Row(DAY, Counts(1), "/0"))
         control_servers = ["own", "first", "second", "third", "fourth"]
-        running = asyncio.create_task(Replicator(book, lambda: control_servers, tell).run())
+        running = asyncio.create_task(Replicator(usage_log, lambda: control_servers, tell).run())
         async with asyncio.timeout(120):
             assert await called_while("first", "second") == {"first", "second"}
             lost |= {"second", "fourth"}

@@ -1,4 +1,4 @@
-"""A coordinator's own book. Changes gather in memory, one thread writes them, and another syncs them.
+"""A coordinator's own usage log. Changes gather in memory, one thread writes them, and another syncs them.
 
 What must always hold: no disk stops a stream, and usage is called saved only once a disk has it. While this
 gateway's is full, stalled or damaged, there is a notice, and another gateway's will do.
@@ -24,7 +24,7 @@ from relay.accounts.database import (
     sync,
     those_set_aside,
 )
-from relay.accounts.holders import new_book
+from relay.accounts.holders import new_usage_log
 from relay.accounts.pages import Page
 from relay.accounts.records import Part
 from relay.accounts.tail import Tail
@@ -37,20 +37,23 @@ RETRY_S = 0.5
 PATIENCE_S = 2.0  # A disk that takes longer has stalled.
 LOOK_EVERY_S = 1.0  # At whether the file has been set aside.
 TAIL_S = 30.0  # Rows stay in memory for this long, or twice, after they are written.
-REFILL_S = 120.0  # For a new file to be given the part of this book that is no longer in memory.
+REFILL_S = 120.0  # For a new file to be given the part of this usage log that is no longer in memory.
 MAX_UNWRITTEN_RECORDS = 10_000  # Later ones are lost. Usage never is.
 assert FrontTiming().tell_s + GATHER_S + SYNC_EVERY_S < 1
 
 log = structlog.get_logger()
 
 
-class BookLostError(Exception):
-    """The coordinator must start again, with a new book. Its fronts will repeat what it has not confirmed."""
+class UsageLogLostError(Exception):
+    """The coordinator must start again, with a new usage log.
+
+    Its fronts will repeat what it has not confirmed.
+    """
 
 
-class Book:
+class UsageLog:
     def __init__(self, folder: Path, owner: str) -> None:
-        self._folder, self.tail = folder, Tail(new_book(owner))
+        self._folder, self.tail = folder, Tail(new_usage_log(owner))
         self._records: Records = {}
         self._written = self._saved = 0  # The versions that this disk has, and that any has.
         self._has_news, self._is_awaited, self._is_unsynced = (asyncio.Event() for _ in range(3))
@@ -124,12 +127,12 @@ class Book:
 
         def read() -> list[Page]:
             with closing(Database(self._folder)) as database:
-                return database.pages_after({self.tail.book: after})
+                return database.pages_after({self.tail.usage_log: after})
 
         return [self.tail.page(after)] if after >= self.tail.floor else await asyncio.to_thread(read)
 
     async def run(self) -> None:
-        """For ever. Raises BookLostError."""
+        """For ever. Raises UsageLogLostError."""
         self._has_news.set()  # So that a bad disk is noticed before the first request.
         async with asyncio.TaskGroup() as tasks:
             for chore in (self._keep_synced(), self._keep_short(), self._watch_for_damage()):
@@ -155,7 +158,7 @@ class Book:
             if self._written >= tail.floor or self.copies:
                 whole_s = time.monotonic()
             elif time.monotonic() > whole_s + REFILL_S:
-                raise BookLostError(f"{self._folder / FILE} has been deleted or replaced")
+                raise UsageLogLostError(f"{self._folder / FILE} has been deleted or replaced")
             await asyncio.sleep(RETRY_S)
 
     async def _keep_synced(self) -> None:
@@ -207,6 +210,6 @@ class Book:
             self._database = None
         if self._database is None:
             self._database, self._inode = Database(self._folder), file.stat().st_ino
-        self._written = self._database.write(self.tail.book, after, version, changed, records)
+        self._written = self._database.write(self.tail.usage_log, after, version, changed, records)
         if self._written < version:
             raise OSError("its file is new, and is still being filled")

@@ -1,8 +1,8 @@
 """The requests that a coordinator knows of, in all its pools.
 
-Each has a *tab*, until its front says it is over.
+Each has an *open request*, until its front says it is over.
 
-What must always hold: a request joins the book's sums only if no other book can have a line of it.
+What must always hold: a request joins the usage log's sums only if no other usage log can have a line of it.
 """
 
 import asyncio
@@ -17,10 +17,10 @@ from typing import NamedTuple
 import structlog
 from msgspec.structs import replace
 
-from relay.accounts.book import RETRY_S, Book
 from relay.accounts.records import Part, RequestRecord
 from relay.accounts.spans import Spans, open_spans
 from relay.accounts.totals import LINE, Counts, Heading, Row, counts_in, day_of
+from relay.accounts.usage_log import RETRY_S, UsageLog
 from relay.cluster.keys.tenants import Tenant
 from relay.cluster.roster import machine_of
 from relay.gateway.errors import ApiError
@@ -31,7 +31,8 @@ from relay.placement.record import Record
 from relay.ring.messages import Job
 from relay.system.logs import USAGE_LOST
 
-AWAITED_S = 20.0  # A coordinator that is stopping waits no longer for the end of a tab with no stream.
+# A coordinator that is stopping waits no longer for the end of an open request with no stream.
+AWAITED_S = 20.0
 ABANDONED_S = 600.0  # Longer than a slow reader takes. Its front is lost or has left us, so its line stays.
 SWEEP_EVERY_S = 5.0
 MAX_USERS_A_DAY = 20_000  # Without keys, clients name their own tenants. Later names are counted as...
@@ -47,7 +48,7 @@ class Caller(NamedTuple):
     front: str
 
 
-class Tab:
+class OpenRequest:
     def __init__(self, label: Label, caller: Caller, grant: Grant | None = None) -> None:
         self.label, self.caller, self.name = label, caller, secrets.token_hex(8)
         self.since, self.active_s = datetime.now(UTC), time.monotonic()
@@ -93,128 +94,145 @@ class Tab:
 
 
 class MeteredStream:
-    def __init__(self, accounts: "Accounts", tab: Tab, start: Start) -> None:
+    def __init__(self, accounts: "Accounts", open_request: OpenRequest, start: Start) -> None:
         self.job: Job = start.job
-        self._accounts, self._tab, self.committed = accounts, tab, len(start.committed)
+        self._accounts, self._open_request, self.committed = accounts, open_request, len(start.committed)
         self.record: Record | None = None
-        self.prompt_tokens = max(tab.label.prompt_tokens, len(start.job.prompt)) + self.committed
+        self.prompt_tokens = max(open_request.label.prompt_tokens, len(start.job.prompt)) + self.committed
 
     @property
     def generated_tokens(self) -> int:
         return len(self.record.tokens) - self.committed if self.record else 0
 
     def on_accepted(self, record: Record) -> None:
-        is_first, self._tab.prompt_tokens, self.record = (
-            not self._tab.prompt_tokens,
+        is_first, self._open_request.prompt_tokens, self.record = (
+            not self._open_request.prompt_tokens,
             self.prompt_tokens,
             record,
         )
         if is_first:
-            self._accounts.write_record(self._tab)
+            self._accounts.write_record(self._open_request)
 
     def on_told(self, line: Line) -> None:
-        self._accounts.on_told(self._tab, line)
+        self._accounts.on_told(self._open_request, line)
 
 
 class Accounts:
     def __init__(self, gateway: str, folder: Path) -> None:
-        self._gateway, self.book = gateway, Book(folder, machine_of(gateway))
+        self._gateway, self.usage_log = gateway, UsageLog(folder, machine_of(gateway))
         self._spans: Spans | None = None
-        self._tabs: dict[str, Tab] = {}  # By serial.
+        self._open_requests: dict[str, OpenRequest] = {}  # By serial.
         self._day, self._users = datetime.now(UTC).date(), set[str]()
 
     async def run(self) -> None:
         """For ever. It starts threads."""
         self._spans = open_spans()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.book.run())
+            tasks.create_task(self.usage_log.run())
             while True:
                 await asyncio.sleep(SWEEP_EVERY_S)
-                for tab in [tab for tab in self._tabs.values() if tab.is_idle_for(ABANDONED_S)]:
-                    self._close(tab, is_alone=False)
+                for open_request in [
+                    open_request
+                    for open_request in self._open_requests.values()
+                    if open_request.is_idle_for(ABANDONED_S)
+                ]:
+                    self._close(open_request, is_alone=False)
 
     @property
     def awaits_reports(self) -> bool:
-        return not all(tab.is_idle_for(AWAITED_S) for tab in self._tabs.values())
+        return not all(open_request.is_idle_for(AWAITED_S) for open_request in self._open_requests.values())
 
     async def finish(self, deadline_s: float = 0) -> None:
         """Before the coordinator exits."""
-        while not (is_saved := await self.book.saved()) and time.monotonic() < deadline_s:  # noqa: ASYNC110
+        while not (is_saved := await self.usage_log.saved()) and time.monotonic() < deadline_s:  # noqa: ASYNC110
             await asyncio.sleep(RETRY_S)
         if not is_saved:
-            log.error(USAGE_LOST, notice=f"No disk has taken this gateway's last usage: {self.book.unsaved}.")
-        await self.book.records_written()
+            log.error(
+                USAGE_LOST, notice=f"No disk has taken this gateway's last usage: {self.usage_log.unsaved}."
+            )
+        await self.usage_log.records_written()
         if self._spans:
             await asyncio.to_thread(self._spans.flush)
 
     @contextmanager
     def metering(self, start: Start, caller: Caller, tenant: Tenant) -> Iterator[MeteredStream]:
-        tab = self._tab_for(start.label, caller, start.grant, has_settings=tenant != Tenant(tenant.name))
-        tab.streams.add(stream := MeteredStream(self, tab, start))
+        open_request = self._open_request_for(
+            start.label, caller, start.grant, has_settings=tenant != Tenant(tenant.name)
+        )
+        open_request.streams.add(stream := MeteredStream(self, open_request, start))
         try:
             yield stream
         finally:
-            tab.streams.remove(stream)
-            tab.active_s = time.monotonic()
+            open_request.streams.remove(stream)
+            open_request.active_s = time.monotonic()
             if record := stream.record:
-                tab.generated_tokens += stream.generated_tokens
-                tab.accepted_drafts += record.accepted_drafts
-                tab.recoveries += record.recoveries
-                tab.rings |= dict.fromkeys(record.rings)
-                if not tab.streams and tab.label.serial in self._tabs:
-                    self.write_record(tab)
+                open_request.generated_tokens += stream.generated_tokens
+                open_request.accepted_drafts += record.accepted_drafts
+                open_request.recoveries += record.recoveries
+                open_request.rings |= dict.fromkeys(record.rings)
+                if not open_request.streams and open_request.label.serial in self._open_requests:
+                    self.write_record(open_request)
 
-    def on_told(self, tab: Tab, line: Line) -> None:
+    def on_told(self, open_request: OpenRequest, line: Line) -> None:
         """A link that its front has left may deliver one after the request's end."""
-        if tab.caller.tenant is not None and self._tabs.get(tab.label.serial) is tab:
-            self.book.put(tab.take(line))
+        if (
+            open_request.caller.tenant is not None
+            and self._open_requests.get(open_request.label.serial) is open_request
+        ):
+            self.usage_log.put(open_request.take(line))
 
     async def on_report(self, report: Report, caller: Caller) -> None:
         """Returns once the client may be told this line. Raises ApiError if no disk has it."""
-        tab = self._tab_for(report.label, caller, report.grant)
+        open_request = self._open_request_for(report.label, caller, report.grant)
         if report.line:
-            self.on_told(tab, report.line)
+            self.on_told(open_request, report.line)
         if report.summary:
             # A report with a line may be repeated to another coordinator, if our answer to it is lost.
-            self._close(tab, is_alone=tab.sends == report.sends and not report.line)
-            self.write_record(tab, report.summary)
-        if report.line and not await self.book.saved():
+            self._close(open_request, is_alone=open_request.sends == report.sends and not report.line)
+            self.write_record(open_request, report.summary)
+        if report.line and not await self.usage_log.saved():
             raise ApiError(503, "disk_failed", "No gateway can save usage just now.")
 
-    def write_record(self, tab: Tab, summary: Summary | None = None) -> None:
-        record = tab.record(self._gateway)
+    def write_record(self, open_request: OpenRequest, summary: Summary | None = None) -> None:
+        record = open_request.record(self._gateway)
         if summary:
             told = "path", "status", "outcome", "queued_s", "first_token_s", "duration_s", "carried"
             arrived = datetime.now(UTC) - timedelta(seconds=summary.duration_s)
             record = replace(record, arrived=arrived, **{name: getattr(summary, name) for name in told})
             if self._spans:
                 self._spans.send(record, summary)
-        self.book.record(tab.name, Part(tab.since, record), is_refusal=not (tab.prompt_tokens or tab.line))
+        self.usage_log.record(
+            open_request.name,
+            Part(open_request.since, record),
+            is_refusal=not (open_request.prompt_tokens or open_request.line),
+        )
 
-    def _tab_for(
+    def _open_request_for(
         self, label: Label, caller: Caller, grant: Grant | None, *, has_settings: bool = False
-    ) -> Tab:
+    ) -> OpenRequest:
         """A request stays its first caller's if that key is revoked. No other tenant can join it."""
-        tab = self._tabs.get(label.serial)
-        if not label.serial or (tab and caller.tenant not in (None, tab.caller.tenant)):
-            tab, label = None, replace(label, serial=secrets.token_hex(12))
-        if tab is None:
-            tab = self._tabs[label.serial] = Tab(label, caller, grant)
-            if caller.tenant and not (caller.key or has_settings or self._has_room_for(caller.tenant, tab)):
-                tab.payer = OTHER_USERS
-        tab.sends, tab.active_s = tab.sends + 1, time.monotonic()
-        return tab
+        open_request = self._open_requests.get(label.serial)
+        if not label.serial or (open_request and caller.tenant not in (None, open_request.caller.tenant)):
+            open_request, label = None, replace(label, serial=secrets.token_hex(12))
+        if open_request is None:
+            open_request = self._open_requests[label.serial] = OpenRequest(label, caller, grant)
+            if caller.tenant and not (
+                caller.key or has_settings or self._has_room_for(caller.tenant, open_request)
+            ):
+                open_request.payer = OTHER_USERS
+        open_request.sends, open_request.active_s = open_request.sends + 1, time.monotonic()
+        return open_request
 
-    def _has_room_for(self, user: str, tab: Tab) -> bool:
-        if self._day != tab.since.date():
-            self._day, self._users = tab.since.date(), set()
+    def _has_room_for(self, user: str, open_request: OpenRequest) -> bool:
+        if self._day != open_request.since.date():
+            self._day, self._users = open_request.since.date(), set()
         if len(self._users) < MAX_USERS_A_DAY:
             self._users.add(user)
         return user in self._users
 
-    def _close(self, tab: Tab, *, is_alone: bool) -> None:
-        del self._tabs[tab.label.serial]
-        if tab.line and is_alone:
-            self.book.add_to_sum(tab.line)
-        elif tab.line:
-            self.book.put(tab.line._replace(is_open=False))
+    def _close(self, open_request: OpenRequest, *, is_alone: bool) -> None:
+        del self._open_requests[open_request.label.serial]
+        if open_request.line and is_alone:
+            self.usage_log.add_to_sum(open_request.line)
+        elif open_request.line:
+            self.usage_log.put(open_request.line._replace(is_open=False))

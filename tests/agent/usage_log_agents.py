@@ -1,4 +1,4 @@
-"""Gateways' agents that copy each other's books, in one process."""
+"""Gateways' agents that copy each other's usage logs, in one process."""
 
 import asyncio
 from collections import Counter
@@ -12,8 +12,8 @@ import msgspec
 from relay.accounts.database import Database
 from relay.accounts.totals import LINE, Counts, Heading, Row
 from relay.agent.usage.accountant import Accountant, UsageQuery
-from relay.agent.usage.book_copies import LOST_S
 from relay.agent.usage.other_gateways import OtherGateways
+from relay.agent.usage.usage_log_copies import LOST_S
 from relay.cluster.joining.client import NoAnswerError
 from relay.cluster.roster import Gateway, Roster
 from relay.gateway.errors import ApiError
@@ -72,7 +72,7 @@ class Agents:
             return agent.pause()
         if path == "hand-over":
             return await agent.copies.hand_over(name) or ""
-        return await {"books": agent.copies.hear, "subtotals": agent.totals.subtotals}[path](request)
+        return await {"usage_logs": agent.copies.hear, "subtotals": agent.totals.subtotals}[path](request)
 
     async def mend(self, rounds: int = 4) -> None:
         """Each round lasts as long as it takes to call a gateway lost."""
@@ -84,23 +84,25 @@ class Agents:
                 except ApiError:
                     assert (self._folder / name).is_file(), "only a gateway without a disk may fail"
 
-    def serve(self, name: str, serial: str, book: str = "") -> None:
-        """One request, in that gateway's own book unless another is named."""
+    def serve(self, name: str, serial: str, usage_log: str = "") -> None:
+        """One request, in that gateway's own usage log unless another is named."""
         with closing(Database(self._folder / name)) as database:
-            write(database, book or f"{name}/book", Row(DAY, Counts(1, 5, 0, 9), LINE + serial))
+            write(database, usage_log or f"{name}/usage_log", Row(DAY, Counts(1, 5, 0, 9), LINE + serial))
 
     def requests_on(self, name: str) -> int:
         with closing(Database(self._folder / name)) as database:
             return total(database).requests
 
-    def books_on(self, name: str) -> dict[str, int]:
+    def usage_logs_on(self, name: str) -> dict[str, int]:
         with closing(Database(self._folder / name)) as database:
             return database.versions()
 
-    def holders(self, book: str) -> set[str]:
+    def holders(self, usage_log: str) -> set[str]:
         """Among those that are linked."""
         return {
-            name for name in self.linked if (self._folder / name).is_dir() and book in self.books_on(name)
+            name
+            for name in self.linked
+            if (self._folder / name).is_dir() and usage_log in self.usage_logs_on(name)
         }
 
     async def requests_by(self, name: str) -> int:

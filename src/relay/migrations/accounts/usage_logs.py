@@ -1,7 +1,7 @@
-"""Turns a page of an old book into pages of today's, in the same way on every gateway. No I/O.
+"""Turns a page of an old usage log into pages of today's, in the same way on every gateway. No I/O.
 
-The versions stay, so a later copy of a book replaces an earlier one, as it did. But a copy that had passed
-through Relay 0.5 lacked its lines' details after some version. So each book becomes up to three:
+The versions stay, so a later copy of a usage log replaces an earlier one, as it did. But a copy that had
+passed through Relay 0.5 lacked its lines' details after some version. So each usage log becomes up to three:
 
 - its sums and its open lines, which change together;
 - its other rows, as far as they have their details;
@@ -12,10 +12,10 @@ from collections.abc import Iterator, Mapping
 from itertools import zip_longest
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
 from relay.accounts.pages import Page
-from relay.accounts.totals import IMPORTED_BOOK, IMPORTED_ROW, Counts, Heading, Row
+from relay.accounts.totals import IMPORTED_ROW, IMPORTED_USAGE_LOG, Counts, Heading, Row
 from relay.migrations.accounts.rows import SUM, Detail, OldRow
 
 _SUMS, _DETAILED, _PLAIN = "/sums", "/detailed", "/plain"
@@ -28,7 +28,7 @@ old_row_in = msgspec.msgpack.Decoder(OldRow).decode
 class OldPage(Struct, frozen=True):
     """As in the spare copy of Relay 0.6."""
 
-    book: str
+    usage_log: str = field(name="book")
     after: int
     version: int
     rows: list[tuple[int, tuple[Heading, Counts, str, str, int, bool, bool]]]
@@ -43,8 +43,10 @@ class OldPage(Struct, frozen=True):
         return rows + self.summed
 
 
-def pages_of(book: str, after: int, version: int, detailed: int, entries: list[OldEntry]) -> Iterator[Page]:
-    name = IMPORTED_BOOK + book
+def pages_of(
+    usage_log: str, after: int, version: int, detailed: int, entries: list[OldEntry]
+) -> Iterator[Page]:
+    name = IMPORTED_USAGE_LOG + usage_log
     # Twice the versions, so that open lines with their details can follow the same ones without.
     sums = Page(name + _SUMS, 2 * after, 2 * version + (detailed >= version), [])
     with_details, plain = Page(name + _DETAILED, after, detailed, []), Page(name + _PLAIN, 0, version, [])
@@ -67,6 +69,8 @@ def _row_of(old: OldRow) -> Row:
     return Row(old.heading, Counts(), IMPORTED_ROW + old.line, old.is_open, imported=packed)
 
 
-def is_superseded(book: str, written: int, versions: Mapping[str, int]) -> bool:
-    """Whether this row is plain, and from a part of its book that is here with its details."""
-    return book.endswith(_PLAIN) and written <= versions.get(book.removesuffix(_PLAIN) + _DETAILED, 0)
+def is_superseded(usage_log: str, written: int, versions: Mapping[str, int]) -> bool:
+    """Whether this row is plain, and from a part of its usage log that is here with its details."""
+    return usage_log.endswith(_PLAIN) and written <= versions.get(
+        usage_log.removesuffix(_PLAIN) + _DETAILED, 0
+    )

@@ -1,4 +1,4 @@
-"""The books at size: python -m experiments.tenants.books TENANTS DAYS CARRIED"""
+"""The usage logs at size: python -m experiments.tenants.usage_logs TENANTS DAYS CARRIED"""
 
 import itertools
 import secrets
@@ -32,20 +32,20 @@ def main(folder: Path, tenants: int, days: int, carried: int) -> None:
     ours, copy = Database(folder / "ours"), Database(folder / "copy")
     versions = itertools.count(1)
 
-    def write(book: str, rows: Iterable[Row]) -> None:
-        ours.write(book, 0, version := next(versions), [(version, row) for row in rows], {})
+    def write(usage_log: str, rows: Iterable[Row]) -> None:
+        ours.write(usage_log, 0, version := next(versions), [(version, row) for row in rows], {})
 
-    for book in (secrets.token_hex(8) for _ in range(3)):
+    for usage_log in (secrets.token_hex(8) for _ in range(3)):
         for number in range(days):
             day = str(date(2026, 1, 1) + timedelta(number))
             headings = [Heading(day, f"tenant-{n}", "toy") for n in range(tenants)]
-            write(book, (Row(each, COUNTS) for each in headings))
+            write(usage_log, (Row(each, COUNTS) for each in headings))
     for start in range(0, carried, 1000):
-        write(book, (line(headings[n % tenants]) for n in range(start, min(start + 1000, carried))))
+        write(usage_log, (line(headings[n % tenants]) for n in range(start, min(start + 1000, carried))))
     with timed("1,000 requests' writes, one by one"):
         for number in range(1000):
-            write(book, [row := line(headings[number % tenants])._replace(is_open=True)])
-            write(book, [Row(row.heading, COUNTS), Row(row.heading, Counts(), row.name)])
+            write(usage_log, [row := line(headings[number % tenants])._replace(is_open=True)])
+            write(usage_log, [Row(row.heading, COUNTS), Row(row.heading, Counts(), row.name)])
     with timed("all usage"):
         total([ours.subtotal(ours.versions(), Scope())], Scope())
     with timed("a check for damage"):

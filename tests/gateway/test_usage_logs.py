@@ -1,4 +1,4 @@
-"""Books add up to what clients were sent, however they are copied, and however old a copy is (P113)."""
+"""Usage logs add up to what clients were sent, however they are copied, and however old a copy is (P113)."""
 
 import asyncio
 import shutil
@@ -11,13 +11,13 @@ from threading import Timer
 
 import pytest
 
-from relay.accounts.book import Book
 from relay.accounts.database import FILE, Database
+from relay.accounts.open_requests import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, OpenRequest
 from relay.accounts.pages import PAGE_ROWS
 from relay.accounts.records import Part
 from relay.accounts.schema import MAX_RECORDS
-from relay.accounts.tabs import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, Tab
 from relay.accounts.totals import Counts, Heading, Row, Usage
+from relay.accounts.usage_log import UsageLog
 from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.messages import Report
 from tests.gateway.billing import (
@@ -103,7 +103,7 @@ def test_a_new_file_opens_though_another_process_is_just_making_it(tmp_path, mon
         assert usage(database) == []
 
 
-def test_a_long_book_is_copied_in_pages_and_is_never_overcounted_on_the_way(one, other):
+def test_a_long_usage_log_is_copied_in_pages_and_is_never_overcounted_on_the_way(one, other):
     write(one, "book", Row(MONDAY, Counts(1), "/open", is_open=True))
     copy_some(one, other)
     write(one, "book", Row(MONDAY, Counts(), "/open"), Row(MONDAY, Counts(1)))
@@ -144,8 +144,8 @@ def test_an_old_disk_catches_up_and_takes_nothing_back(other, tmp_path):
 def test_endless_names_without_keys_take_bounded_room_and_each_request_counts_once(
     one, other, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr("relay.accounts.book.PATIENCE_S", 600)  # A busy machine is no stalled disk.
-    monkeypatch.setattr(Book, "saved", partialmethod(Book.saved, 600))
+    monkeypatch.setattr("relay.accounts.usage_log.PATIENCE_S", 600)  # A busy machine is no stalled disk.
+    monkeypatch.setattr(UsageLog, "saved", partialmethod(UsageLog.saved, 600))
 
     async def tell(coordinator: Accounts, tenant: str, key: str | None = None):
         await coordinator.on_report(report_of(tenant), Caller(tenant, key, "toy", ""))
@@ -178,7 +178,10 @@ def test_a_tenants_name_stays_text(one, other, name):
 @pytest.mark.untimed
 def test_a_flood_of_refusals_pushes_out_only_older_refusals(one):
     def part(request_id: str) -> Part:
-        return Part((tab := Tab(Label("serial", request_id), ACME)).since, tab.record("gateway"))
+        return Part(
+            (open_request := OpenRequest(Label("serial", request_id), ACME)).since,
+            open_request.record("gateway"),
+        )
 
     one.write("a", 0, 0, [], {"served": {"a": part("served")}, "refused": {"b": part("refused")}})
     flood = dict.fromkeys(map(str, range(MAX_RECORDS["refused"])), part("flood"))

@@ -1,4 +1,6 @@
-"""Each book lives on three gateways in different sites, and is copied again when one is lost (P113, P202)."""
+"""Each usage log lives on three gateways in different sites, and is copied again when one is lost (P113,
+P202).
+"""
 
 import asyncio
 import shutil
@@ -12,19 +14,19 @@ import pytest
 from relay.accounts import write_log
 from relay.accounts.database import FILE, Database, those_set_aside
 from relay.accounts.holders import holders_of, may_be_all_holders
-from relay.accounts.pages import PAGE_ROWS, Books, Page
+from relay.accounts.pages import PAGE_ROWS, Page, UsageLogs
 from relay.accounts.totals import LINE, Counts, Row
 from relay.agent.usage.accountant import UsageQuery
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.cluster.roster import Gateway, Roster, site_of
 from relay.gateway.errors import ApiError
-from tests.agent.book_agents import DAY, Agents
+from tests.agent.usage_log_agents import DAY, Agents
 from tests.gateway.billing import copy_some, total, write
 
 pytestmark = pytest.mark.untimed
 
 NINE = [f"{site}-{number}" for site in ("oslo", "lima", "pune") for number in range(3)]
-OWNER, BOOK = "oslo-0", "oslo-0/book"
+OWNER, USAGE_LOG = "oslo-0", "oslo-0/usage_log"
 
 
 def story(test):
@@ -58,13 +60,13 @@ def test_holders_are_in_as_many_sites_as_there_are_and_a_removal_knows_which_may
 
 
 @story
-async def test_a_book_is_on_three_gateways_and_a_total_copies_it_to_no_other(agents, _):
+async def test_a_usage_log_is_on_three_gateways_and_a_total_copies_it_to_no_other(agents, _):
     await agents.mend()
-    assert OWNER in (holders := agents.holders(BOOK)) and len(holders) == len(sites_of(holders)) == 3
+    assert OWNER in (holders := agents.holders(USAGE_LOG)) and len(holders) == len(sites_of(holders)) == 3
     assert set(agents.calls) == holders
 
     assert [await agents.requests_by(name) for name in NINE] == [1] * 9
-    assert agents.holders(BOOK) == holders
+    assert agents.holders(USAGE_LOG) == holders
 
 
 @story
@@ -76,29 +78,29 @@ async def test_what_a_total_has_shown_outlives_the_gateway_that_served_it(agents
 
 
 @story
-async def test_a_book_outlives_its_holders_if_they_are_lost_one_after_another(agents, _):
+async def test_a_usage_log_outlives_its_holders_if_they_are_lost_one_after_another(agents, _):
     await agents.mend()
     while len(agents.linked) > 3:
         agents.link(agents.linked - {holders_of(OWNER, agents.roster, set(NINE) - agents.linked)[0]})
         await agents.mend()
 
-        assert len(holders := agents.holders(BOOK)) >= 3 and sites_of(holders) == sites_of(agents.linked)
+        assert len(holders := agents.holders(USAGE_LOG)) >= 3 and sites_of(holders) == sites_of(agents.linked)
         assert await agents.requests_by(min(agents.linked)) == 1
 
 
 @story
 async def test_a_stand_in_drops_its_copy_once_the_holder_is_back_and_has_caught_up(agents, folder):
     await agents.mend()
-    away = max((holders := agents.holders(BOOK)) - {OWNER})
+    away = max((holders := agents.holders(USAGE_LOG)) - {OWNER})
     agents.link(set(NINE) - {away})
     agents.serve(OWNER, "second")
     await agents.mend()
-    (stand_in,) = agents.holders(BOOK) - holders
+    (stand_in,) = agents.holders(USAGE_LOG) - holders
     assert site_of(stand_in) == site_of(away) and agents.requests_on(stand_in) == 2
 
     agents.link(NINE)
     await agents.mend()
-    assert agents.holders(BOOK) == holders and agents.requests_on(away) == 2
+    assert agents.holders(USAGE_LOG) == holders and agents.requests_on(away) == 2
     assert await AccountsFolder(folder / stand_in, stand_in).use(Database.versions) == {}
     assert not those_set_aside(folder / stand_in)
 
@@ -109,11 +111,11 @@ async def test_no_copy_is_dropped_while_a_holder_cannot_take_it(agents, folder):
     (folder / without_a_disk).touch()
     await agents.mend(8)
 
-    assert len(agents.holders(BOOK)) >= 3 and agents.holders(BOOK) > set(holders[:2])
+    assert len(agents.holders(USAGE_LOG)) >= 3 and agents.holders(USAGE_LOG) > set(holders[:2])
 
 
 @story
-async def test_a_holder_whose_disk_is_emptied_gets_its_books_back(agents, folder):
+async def test_a_holder_whose_disk_is_emptied_gets_its_usage_logs_back(agents, folder):
     await agents.mend()
     shutil.rmtree(folder / OWNER)
     await agents.mend(1)
@@ -122,18 +124,21 @@ async def test_a_holder_whose_disk_is_emptied_gets_its_books_back(agents, folder
 
 
 @story
-async def test_a_removed_gateway_hands_over_the_books_that_it_holds_for_others(agents, _):
-    agents.serve(OWNER, "long ago", book="perth-9/book")
+async def test_a_removed_gateway_hands_over_the_usage_logs_that_it_holds_for_others(agents, _):
+    agents.serve(OWNER, "long ago", usage_log="perth-9/usage_log")
     await agents.of["lima-0"].take_over(OWNER)
     agents.remove(OWNER)
     assert await agents.requests_by("pune-2") == 2
 
     await agents.mend()
-    assert [len(sites_of(agents.holders(book))) for book in (BOOK, "perth-9/book")] == [3, 3]
+    assert [len(sites_of(agents.holders(usage_log))) for usage_log in (USAGE_LOG, "perth-9/usage_log")] == [
+        3,
+        3,
+    ]
 
 
 @story
-async def test_imported_books_are_added_up_together_and_end_on_three_gateways(agents, folder):
+async def test_imported_usage_logs_are_added_up_together_and_end_on_three_gateways(agents, folder):
     for number, name in enumerate(NINE):  # Each has the latest copy of its own, and a stale one of the rest.
         with closing(Database(folder / name)) as database:
             for owner in range(9):
@@ -150,7 +155,7 @@ async def test_imported_books_are_added_up_together_and_end_on_three_gateways(ag
 @story
 async def test_a_gateway_that_is_lost_in_the_middle_of_a_total_is_named_and_its_copy_is_used(agents, _):
     await agents.mend()
-    asked = min(set(NINE) - agents.holders(BOOK))
+    asked = min(set(NINE) - agents.holders(USAGE_LOG))
     lost = []
 
     def lose_the_first(name: str, path: str) -> None:
@@ -185,8 +190,10 @@ def test_totals_stay_exact_as_gateways_are_lost_emptied_removed_and_brought_back
             assert await agents.requests_by(rng.choice(sorted(agents.linked))) == served
         agents.link(agents.roster.current_gateways)
         await agents.mend()
-        books = {book for name in agents.linked for book in agents.books_on(name)}
-        assert len(books) == served and {len(agents.holders(book)) for book in books} == {3}
+        usage_logs = {usage_log for name in agents.linked for usage_log in agents.usage_logs_on(name)}
+        assert len(usage_logs) == served and {len(agents.holders(usage_log)) for usage_log in usage_logs} == {
+            3
+        }
 
     asyncio.run(main())
 
@@ -194,18 +201,18 @@ def test_totals_stay_exact_as_gateways_are_lost_emptied_removed_and_brought_back
 def test_a_copy_that_is_partly_dropped_can_be_filled_again(tmp_path):
     with closing(Database(tmp_path / "whole")) as whole, closing(Database(tmp_path / "copy")) as copy:
         for part in range(3):
-            write(whole, BOOK, *(Row(DAY, Counts(1), f"{LINE}{part} {n}") for n in range(PAGE_ROWS)))
+            write(whole, USAGE_LOG, *(Row(DAY, Counts(1), f"{LINE}{part} {n}") for n in range(PAGE_ROWS)))
         while copy_some(whole, copy):
             pass
-        copy.drop(BOOK, 2)
-        assert copy.versions() == {BOOK: 3}
+        copy.drop(USAGE_LOG, 2)
+        assert copy.versions() == {USAGE_LOG: 3}
 
         with closing(sqlite3.connect(tmp_path / "copy" / FILE)) as sql:
             cut_short = "WHEN old.version = 1 BEGIN SELECT RAISE(ABORT, 'a power cut'); END"
             sql.execute(f"CREATE TRIGGER cut BEFORE DELETE ON counts {cut_short}")
             with pytest.raises(sqlite3.Error, match="power cut"):
-                copy.drop(BOOK, 3)
-        assert copy.versions() == {BOOK: 1}
+                copy.drop(USAGE_LOG, 3)
+        assert copy.versions() == {USAGE_LOG: 1}
         while copy_some(whole, copy):
             copy.check()
         assert total(copy) == total(whole) == Counts(3 * PAGE_ROWS)
@@ -220,7 +227,7 @@ def test_copies_wait_while_a_reader_keeps_the_log_long_and_then_it_is_cut(tmp_pa
 
         async def copy_pages() -> None:
             for version in range(100):
-                await agent.copies.hear(Books({}, [Page(BOOK, version, version + 1, rows)]))
+                await agent.copies.hear(UsageLogs({}, [Page(USAGE_LOG, version, version + 1, rows)]))
 
         await agent.folder.tend()
         with closing(sqlite3.connect(file, isolation_level=None)) as reader:

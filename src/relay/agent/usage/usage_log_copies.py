@@ -1,11 +1,12 @@
-"""Keeps each book that this gateway has on that book's holders, and drops those that it need not hold.
+"""Keeps each usage log that this gateway has on that usage log's holders, and drops those that it need not
+hold.
 
-A coordinator's replicator copies its book as it is written. This mends what that leaves: the books of
-coordinators that have ended, a holder that is new or has lost its disk, and one that is lost, for which
+A coordinator's replicator copies its usage log as it is written. This mends what that leaves: the usage logs
+of coordinators that have ended, a holder that is new or has lost its disk, and one that is lost, for which
 another stands in.
 
-What must always hold: a copy is dropped only once all three of the book's holders have said that they have
-it. So a holder never drops one, and a stand-in keeps its copy until the lost gateway is back or removed.
+What must always hold: a copy is dropped only once all three of the usage log's holders have said that they
+have it. So a holder never drops one, and a stand-in keeps its copy until the lost gateway is back or removed.
 """
 
 import asyncio
@@ -17,7 +18,7 @@ from functools import partial
 
 from relay.accounts.database import Database, sync
 from relay.accounts.holders import COPIES, by_owner, covers, holders_of
-from relay.accounts.pages import COPY_EVERY_S, Books, Page
+from relay.accounts.pages import COPY_EVERY_S, Page, UsageLogs
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.agent.usage.other_gateways import OtherGateways, call_each
@@ -31,16 +32,16 @@ PAGE_S = 15.0  # For a gateway to save one. A busy one is slow, and is not lost.
 MAX_PAGES = 10_000  # In a hand-over.
 UNWRITTEN_S = 5 * COPY_EVERY_S  # A coordinator that cannot write says so more often than this.
 
-Versions = Mapping[str, int]  # By book.
+Versions = Mapping[str, int]  # By usage log.
 
 
-class BookCopies:
+class UsageLogCopies:
     """Methods raise ApiError if this gateway's own folder fails."""
 
     def __init__(self, folder: AccountsFolder, gossiper: Gossiper, others: OtherGateways) -> None:
         self._folder, self._gossiper, self._others = folder, gossiper, others
         self._last_round: Versions = {}
-        self._failed: set[str] = set()  # The gateways that could not be given their books in that round.
+        self._failed: set[str] = set()  # The gateways that could not be given their usage logs in that round.
         self._failing_since_s: dict[str, float] = {}
         self._stood_in_for: list[str] = []
         self._giving = defaultdict[str, asyncio.Lock](asyncio.Lock)  # Or the same page would go many times.
@@ -49,15 +50,15 @@ class BookCopies:
 
     @property
     def unwritten(self) -> dict[str, int]:
-        """How far our own coordinator has got, if it cannot write its book."""
+        """How far our own coordinator has got, if it cannot write its usage log."""
         return self._unwritten if time.monotonic() < self._unwritten_s else {}
 
-    async def hear(self, theirs: Books) -> Books:
+    async def hear(self, theirs: UsageLogs) -> UsageLogs:
         """Saves any pages, and answers with what we then have."""
         if theirs.unwritten:
             self._unwritten, self._unwritten_s = theirs.unwritten, time.monotonic() + UNWRITTEN_S
         versions = await self._folder.use(partial(self._merge, pages=theirs.pages))
-        return Books(versions, unwritten=self.unwritten)
+        return UsageLogs(versions, unwritten=self.unwritten)
 
     def _merge(self, database: Database, pages: list[Page]) -> dict[str, int]:
         if pages:
@@ -66,11 +67,11 @@ class BookCopies:
             sync(self._folder.path)
         return database.versions()
 
-    async def books_at(self, name: str) -> Books:
+    async def usage_logs_at(self, name: str) -> UsageLogs:
         """Of any gateway. Raises NoAnswerError."""
         if name == self._gossiper.name:
-            return await self.hear(Books({}))
-        return await self._others.ask(name, "books", Books, Books({}))
+            return await self.hear(UsageLogs({}))
+        return await self._others.ask(name, "usage_logs", UsageLogs, UsageLogs({}))
 
     async def run(self) -> None:
         """For ever."""
@@ -80,22 +81,29 @@ class BookCopies:
                 await self.mend(time.monotonic())
 
     async def mend(self, now_s: float) -> None:
-        """One round. It gives only what we had at the last, which leaves a live book to its replicator."""
+        """One round.
+
+        It gives only what we had at the last, which leaves a live usage log to its replicator.
+        """
         ours, roster = await self._folder.use(Database.versions), self._gossiper.roster
-        settled = {book: min(version, self._last_round.get(book, 0)) for book, version in ours.items()}
+        settled = {
+            usage_log: min(version, self._last_round.get(usage_log, 0)) for usage_log, version in ours.items()
+        }
         self._last_round = ours
         self._stood_in_for = lost = self._lost(now_s)
         due: dict[str, dict[str, int]] = {}
-        for owner, books in by_owner(settled).items():
+        for owner, usage_logs in by_owner(settled).items():
             for name in {*holders_of(owner, roster), *holders_of(owner, roster, lost)}:
-                due.setdefault(name, {}).update(books)
+                due.setdefault(name, {}).update(usage_logs)
         held, self._failed = dict[str, Versions](), set()
         for name in sorted(due.keys() & self._others.answering.keys()):
             try:
                 held[name] = await self._give(name, due[name], PAGES_A_ROUND)
             except NoAnswerError:
                 self._failed.add(name)
-        unchanged = {book: version for book, version in ours.items() if settled[book] == version}
+        unchanged = {
+            usage_log: version for usage_log, version in ours.items() if settled[usage_log] == version
+        }
         await self._folder.drop(self._surplus(unchanged, held))
 
     def _lost(self, now_s: float) -> list[str]:
@@ -107,16 +115,19 @@ class BookCopies:
     def _surplus(self, ours: Versions, held: Mapping[str, Versions]) -> dict[str, int]:
         """`held` has what other gateways have just said."""
         surplus = {}
-        for owner, books in by_owner(ours).items():
+        for owner, usage_logs in by_owner(ours).items():
             holders = holders_of(owner, self._gossiper.roster)
             if owner != self._gossiper.name and len(held.keys() & holders) == COPIES:
-                for book, version in books.items():
-                    if all(held[name].get(book, 0) >= version for name in holders):
-                        surplus[book] = version
+                for usage_log, version in usage_logs.items():
+                    if all(held[name].get(usage_log, 0) >= version for name in holders):
+                        surplus[usage_log] = version
         return surplus
 
     async def hand_over(self, name: str) -> str | None:
-        """Has any gateway give all its books to others. Says why, if it could not. Raises NoAnswerError."""
+        """Has any gateway give all its usage logs to others. Says why, if it could not.
+
+        Raises NoAnswerError.
+        """
         if name == self._gossiper.name:
             return await self._copy_somewhere(await self._folder.use(Database.versions))
         return await self._others.ask_patiently(name, "hand-over", str, {}) or None
@@ -129,13 +140,16 @@ class BookCopies:
         )
 
     async def _copy_somewhere(self, wanted: Versions) -> str | None:
-        """Gives these books to their holders, or to stand-ins. Says why, if some book is then only here."""
+        """Gives these usage logs to their holders, or to stand-ins.
+
+        Says why, if some usage log is then only here.
+        """
         held, failures = dict[str, Versions](), dict[str, str]()
         while due := self._next_to_give(wanted, held, [*self._gossiper.silent, *failures]):
             given, failed = await call_each(due, lambda name: self._give_all(name, due[name]))
             held, failures = held | given, failures | failed
-        for book, version in wanted.items():
-            if not any(theirs.get(book, 0) >= version for theirs in held.values()):
+        for usage_log, version in wanted.items():
+            if not any(theirs.get(usage_log, 0) >= version for theirs in held.values()):
                 return "; ".join(failures.values()) or "no other gateway answers"
         return None
 
@@ -143,10 +157,10 @@ class BookCopies:
         self, wanted: Versions, held: Mapping[str, Versions], absent: Collection[str]
     ) -> dict[str, dict[str, int]]:
         due: dict[str, dict[str, int]] = {}
-        for owner, books in by_owner(wanted).items():
+        for owner, usage_logs in by_owner(wanted).items():
             for name in holders_of(owner, self._gossiper.roster, absent):
-                if name != self._gossiper.name and not covers(held.get(name, {}), books):
-                    due.setdefault(name, {}).update(books)
+                if name != self._gossiper.name and not covers(held.get(name, {}), usage_logs):
+                    due.setdefault(name, {}).update(usage_logs)
         return due
 
     async def _give_all(self, name: str, wanted: Versions) -> Versions:
@@ -158,14 +172,20 @@ class BookCopies:
     async def _give(self, name: str, wanted: Versions, most_pages: int) -> Versions:
         """Returns what that gateway then has. Raises NoAnswerError."""
         async with self._giving[name]:
-            theirs = (await self.books_at(name)).versions
+            theirs = (await self.usage_logs_at(name)).versions
             for _ in range(most_pages):
-                lacking = {book: theirs.get(book, 0) for book in wanted if theirs.get(book, 0) < wanted[book]}
+                lacking = {
+                    usage_log: theirs.get(usage_log, 0)
+                    for usage_log in wanted
+                    if theirs.get(usage_log, 0) < wanted[usage_log]
+                }
                 pages = (
                     await self._folder.use(partial(Database.pages_after, versions=lacking)) if lacking else []
                 )
                 if not pages:
                     break
-                reply = await self._others.ask_patiently(name, "books", Books, Books({}, pages), PAGE_S)
+                reply = await self._others.ask_patiently(
+                    name, "usage_logs", UsageLogs, UsageLogs({}, pages), PAGE_S
+                )
                 theirs = reply.versions
         return theirs
