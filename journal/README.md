@@ -239,6 +239,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 
 ## The code
 
+- [Folders by job, and plain words](layout-and-words.md). Where things moved, and what the words of earlier entries are called now.
 - [The code in the field's words](the-fields-words.md). Private words gave way to vLLM's and EAGLE's, with no change in
   any simulated history. A newcomer's trial then found three bugs.
 - [The size of the source](size-of-the-source.md). It was not to grow, and ended 1,960 lines over. Almost none of it is dead or
