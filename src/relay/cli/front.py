@@ -58,9 +58,8 @@ def front(
     def run(number: int, listener: socket.socket) -> None:
         counts.become(number)
         host = partial(RealHost, credentials, [], datagrams=False)
-        home = Home(
-            FrontTiming(notice_s=api.shutdown_delay_s), coordinator, own_key(port) if coordinator else None
-        )
+        timing = FrontTiming(notice_s=api.shutdown_delay_s)
+        home = Home(timing, coordinator, own_key(port) if coordinator else None)
         coordinators = Coordinators(host(proxy), host(), me, home)
         models = Models(latest_node_config, loader.open_preprocessor, coordinators, FrontMetrics(counts))
         uvloop.run(serve(listener, credentials, models, api, drain_s))

@@ -25,7 +25,7 @@ DRAFT_LIMITS: "dict[DraftLimit, str]" = {
     "fixed_depth": "the fixed depth that --speculation sets",
     "ledger_rests": "the speculation budget, which has stopped them: they cost more than they saved",
     "ledger_funds": "the speculation budget's funds: they have not yet saved enough to pay for more",
-    "floor": "the floor: the slowest streams have fallen behind speculation off",
+    "floor": "the slowdown guard: the slowest streams have fallen behind speculation off",
     "prompts": "waiting prompts, which go first",
     "load": "the load on its slowest stage",
     "links": "its slowest link",

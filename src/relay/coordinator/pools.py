@@ -1,7 +1,4 @@
-"""A coordinator's pools, each opened and closed as its node config say.
-
-Whatever befalls one, the others go on.
-"""
+"""A coordinator's pools, each opened and closed as its node config says. If one fails, the rest go on."""
 
 import asyncio
 import dataclasses
@@ -64,8 +61,8 @@ class Pools:
     @property
     def open(self) -> list[OpenPool]:
         """Those that have names come first, and of them the oldest model's."""
-        in_order = sorted(self._wanted.values(), key=lambda order: not order.names)
-        return [self._open[order.id] for order in in_order if order.id in self._open]
+        in_order = sorted(self._wanted.values(), key=lambda config: not config.names)
+        return [self._open[config.id] for config in in_order if config.id in self._open]
 
     @property
     def are_idle(self) -> bool:
@@ -73,7 +70,7 @@ class Pools:
 
     @property
     def are_others_elsewhere(self) -> bool:
-        return not all(order.is_held for order in self._node_config().pools)
+        return not all(config.is_held for config in self._node_config().pools)
 
     def drain(self) -> None:
         self._is_draining = True
@@ -89,15 +86,15 @@ class Pools:
         keepers: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
             while True:
-                if node_config := self._node_config().pools:  # There are none only while the file is damaged.
-                    self._wanted = {order.id: order for order in node_config if order.is_held}
+                if configs := self._node_config().pools:  # There are none only while the file is damaged.
+                    self._wanted = {config.id: config for config in configs if config.is_held}
                 keepers = {id: task for id, task in keepers.items() if not task.done()}
                 for id in sorted(keepers.keys() - self._wanted.keys()):
                     if not keepers[id].cancelling():
                         keepers[id].cancel()
                 for id in [each for each in self._wanted if each not in keepers]:
                     keepers[id] = group.create_task(self._keep(self._wanted[id], switchboard, authorizer_for))
-                for record in self._facts.keys() - {order.replica for order in self._wanted.values()}:
+                for record in self._facts.keys() - {config.replica for config in self._wanted.values()}:
                     self._facts.pop(record).cancel()
                 self._instruct()
                 await asyncio.sleep(LOOK_EVERY_S)
@@ -106,19 +103,19 @@ class Pools:
         """`relay drain` is meant for the whole gateway, in whichever pool it was asked."""
         self._is_retired |= any(pool.rings.is_retired for pool in self._open.values())
         for pool in self.open:
-            order, rings = self._wanted[pool.id], pool.rings
-            rings.is_named, rings.departed = bool(order.names), frozenset(order.departed)
+            config, rings = self._wanted[pool.id], pool.rings
+            rings.is_named, rings.departed = bool(config.names), frozenset(config.departed)
             pool.timing.adopt(self._node_config().settings)
             rings.is_retired = self._is_retired
             if self._is_draining or self._is_retired:
                 rings.drain()
 
     async def _keep(
-        self, order: PoolConfig, switchboard: Switchboard, authorizer_for: Callable[[OpenPool], Authorizer]
+        self, config: PoolConfig, switchboard: Switchboard, authorizer_for: Callable[[OpenPool], Authorizer]
     ) -> None:
         while True:
             try:
-                pool = await self._prepare(order)
+                pool = await self._prepare(config)
                 log.info("joining the cluster", model=pool.facts.name, pool=pool.id)
                 async with pool.rings.joined(), pool.fronts.served(authorizer_for(pool)):
                     self._open[pool.id] = pool
@@ -128,27 +125,27 @@ class Pools:
                         await pool.metrics.follow()
             except* (UserError, OSError) as errors:
                 notice = (
-                    f"This gateway cannot open the pool {order.id}, and will try again: {first_of(errors)}"
+                    f"This gateway cannot open the pool {config.id}, and will try again: {first_of(errors)}"
                 )
                 log.error(CANNOT_OPEN, notice=notice)
             finally:
-                self._open.pop(order.id, None)
+                self._open.pop(config.id, None)
             await asyncio.sleep(RETRY_S)
 
-    async def _prepare(self, order: PoolConfig) -> OpenPool:
-        finding = self._facts.get(order.replica)
+    async def _prepare(self, config: PoolConfig) -> OpenPool:
+        finding = self._facts.get(config.replica)
         if finding is None or (finding.done() and finding.exception()):
-            finding = self._facts[order.replica] = asyncio.create_task(find_facts(Path(order.replica)))
+            finding = self._facts[config.replica] = asyncio.create_task(find_facts(Path(config.replica)))
         facts, settings = await asyncio.shield(finding), self._settings
-        serving = Replica.load(Path(order.replica)).serving
+        serving = Replica.load(Path(config.replica)).serving
         (timing := Timing()).adopt(self._node_config().settings)
         horizon = LEAST_HORIZON + time.time_ns() // 1000
-        most_rings = Shape(facts.planning.stages, facts.planning.rings).rings_in(order.id)
+        most_rings = Shape(facts.planning.stages, facts.planning.rings).rings_in(config.id)
         planning = dataclasses.replace(
             facts.planning, rings=most_rings, timing=timing, version_horizon=horizon
         )
         peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
-        me = Member(peer, "gateway", os.getpid(), facts.fingerprint, is_unnamed=not order.names)
-        host = self._host.in_pool(order.id, datagrams=not serving.tcp_only)
+        me = Member(peer, "gateway", os.getpid(), facts.fingerprint, is_unnamed=not config.names)
+        host = self._host.in_pool(config.id, datagrams=not serving.tcp_only)
         rings = Rings(host, me, Placer(timing, facts.context), planning, facts.vocabulary, settings.emulated)
-        return OpenPool(order.id, facts, rings, Fronts(host, rings), RingMetrics(rings, facts.name), timing)
+        return OpenPool(config.id, facts, rings, Fronts(host, rings), RingMetrics(rings, facts.name), timing)

@@ -51,7 +51,7 @@ class Reader:
     def was_full(self) -> bool:
         """If it is too large: whether its answer lacks only its ending, though no token has come here.
 
-        That had just filled its room, or has filled it with tokens on trial.
+        That had just filled its room, or has filled it with tentative tokens.
         """
         record = self._record
         return record.outgrown_slots > 0 or (self._resumed > 0 and record.length == record.room_slots)
@@ -118,11 +118,10 @@ class Rings:
         self.membership = Membership(host, me, self._on_view)
         self._readers: dict[Record, Reader] = {}
         self.is_retired = False
-        self.front_has_streams = (
-            False  # That of this machine, through whichever coordinator; or it may yet take some.
-        )
+        # This machine's front has some, through whichever coordinator, or may yet take some.
+        self.front_has_streams = False
         self.is_named = True  # New requests go to this pool, by this coordinator's node config...
-        self.fronts_naming: set[bool] = set()  # ...and whether they do by those of each front that it hears.
+        self.fronts_naming: set[bool] = set()  # ...and whether they do by that of each front that it hears.
         self.is_used_by_fronts = False  # Some front has a stream for it, or may yet have.
         self.departed: frozenset[str] = frozenset()  # Machines that have moved to other pools.
         self._dissent: list[str] = []

@@ -1,6 +1,4 @@
-"""The requests that only a coordinator can answer: health, status, the rings' metrics, and those for its
-agent.
-"""
+"""What only a coordinator can answer: health, status, the rings' metrics, and requests for its agent."""
 
 import asyncio
 from collections.abc import Callable

@@ -74,10 +74,7 @@ class Stream:
         return self._held.room_slots
 
     async def accepted(self) -> None:
-        """A coordinator answers within `HEADERS_S`.
-
-        One that no coordinator has by then is owed its 200 all the same.
-        """
+        """A coordinator answers within `HEADERS_S`. A stream that none has by then still gets its 200."""
         held, loop = self._held, asyncio.get_running_loop()
         due_s = loop.time() + HEADERS_S
         while not (held.is_accepted or held.failure):
@@ -210,15 +207,11 @@ class Coordinators:
 
     def _tick(self) -> None:
         self._perform(self.front.tick(now_s := self._host.now_s()))
-        if self.out_of_time.is_set():  # Requests still arrive for a moment, and none may wait for a core.
+        if self.out_of_time.is_set():  # Requests still arrive for a moment, and none may be left waiting.
             for question in [each for each in self._questions if each.coordinator is None]:
                 self._perform(self.front.fail(question, Ended(0, Reason.SHUTDOWN)))
         self._keep_links()
-        own = (
-            coordinator.standing
-            for coordinator in self._channels
-            if coordinator.address == self._home.address
-        )
+        own = (each.standing for each in self._channels if each.address == self._home.address)
         is_stopping = self._was_told_to_stop or any(each and each.is_retired for each in own)
         self._stopping_s = min(self._stopping_s, now_s) if is_stopping else math.inf
         if now_s >= self._hello_s:
@@ -286,9 +279,8 @@ class Coordinators:
         self, ask: Ask, spec: Spec | None = None, *, own_coordinator: bool = False, pool: str | None = None
     ) -> Answer:
         """Raises ApiError."""
-        return await self._ask(
-            Question(ask, own_coordinator, pool, since_s=self._host.now_s(), spec=spec), Answer
-        )
+        question = Question(ask, own_coordinator, pool, since_s=self._host.now_s(), spec=spec)
+        return await self._ask(question, Answer)
 
     async def settle(self, report: Report, bill: Bill) -> bool:
         """This and `report` implement `Bookkeeper`."""
@@ -334,16 +326,15 @@ class Coordinators:
 
     def _keep_links(self) -> None:
         wanted = dict.fromkeys(
-            coordinator for cell in self.front.table.linked for coordinator in cell.coordinators.values()
+            each for cell in self.front.table.linked for each in cell.coordinators.values()
         )
         for coordinator in [each for each in self._dialers if each not in wanted]:
             self._dialers.pop(coordinator).close()
             self._channels.pop(coordinator, None)
             self._objections.pop(coordinator, None)
         for coordinator in [each for each in wanted if each not in self._dialers]:
-            self._dialers[coordinator] = (
-                self._own_host if coordinator.address == self._home.address else self._host
-            ).dial(
+            host = self._own_host if coordinator.address == self._home.address else self._host
+            self._dialers[coordinator] = host.dial(
                 coordinator.address,
                 datagrams=False,
                 on_open=partial(self._opened, coordinator),
@@ -368,9 +359,10 @@ class Coordinators:
         )
 
     def _tell_objections(self, coordinator: Coordinator, name: str) -> None:
-        if coordinator.standing and (
-            found := coordinator.cell.objections(coordinator)
-        ) != self._objections.get(coordinator):
+        if not coordinator.standing:
+            return
+        found = coordinator.cell.objections(coordinator)
+        if found != self._objections.get(coordinator):
             self._objections[coordinator] = found
             if found and (self.has_a_coordinator.is_set() or found != ["--api-keys"]):
                 log.warning("coordinator passed over", coordinator=name, differs_in=found)
@@ -379,10 +371,8 @@ class Coordinators:
         holder = connection.holder
         if holder.role != "gateway" or holder.name in self._host.removed():  # It would be sent clients' keys.
             return connection.abort()
-        self._channels[coordinator] = (
-            holder.name,
-            (channel := Channel(connection, FROM_COORDINATOR, self._loop)),
-        )
+        channel = Channel(connection, FROM_COORDINATOR, self._loop)
+        self._channels[coordinator] = holder.name, channel
         coordinator.cell.hear(coordinator, self._host.now_s())
         channel.send(self._hello_for(coordinator.cell))
 

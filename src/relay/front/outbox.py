@@ -32,10 +32,7 @@ class Outbox:
     def __init__(
         self, send: Callable[[Report, Bill], Awaitable[object]], end: Callable[[Report, Bill], None]
     ) -> None:
-        """`send` returns once a coordinator has saved it, or raises ApiError.
-
-        `end` sends one with no counts.
-        """
+        """`send` returns once a report is saved, or raises ApiError. `end` sends one with no counts."""
         self._send, self._end = send, end
         self._unsaved: dict[str, tuple[Report, Bill]] = {}  # The latest of each request, by its serial.
         self._waiting: dict[str, None] = {}  # Those that are not being sent just now, the next first.

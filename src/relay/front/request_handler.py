@@ -255,7 +255,7 @@ class RequestHandler(Response):
         if not self._awaits_prefill(choice):
             return progress
         while not progress.tokens:
-            if progress.is_out_of_room:  # With its first token on trial.
+            if progress.is_out_of_room:  # While its first token is tentative.
                 raise StreamError(Reason.TOO_LARGE)
             writer.put(choice, Piece((), (), (), (), (), is_prompt=True))
             progress = await stream.read(writer.wait_s)
@@ -294,9 +294,7 @@ def _unscored(choice: Choice) -> int:
 def _write_if_plain(
     choice: Choice, writer: Writer, buffer: SendBuffer, timer: ChoiceTimer, progress: Progress
 ) -> bool:
-    """Nearly every token comes this way, from the coordinator's link to the client's socket, and wakes no
-    task.
-    """
+    """Nearly every token goes this way from a coordinator's link to a client's socket, waking no task."""
     buffer.check_share()
     if len(progress.tokens) > PIECE_TOKENS or (piece := choice.take_if_plain(progress)) is None:
         return False

@@ -28,10 +28,8 @@ BACKLOG_CONNECTIONS = 4096
 ACCEPTS_A_PASS = 32
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 LAST_WRITES_S = 5  # For endings to reach slow readers, once the drain is over.
-LAST_REPORTS_S, DRAINED_REPORTS_S = (
-    6.5,
-    30.0,
-)  # For a coordinator to save its usage: after SIGINT, and after a drain.
+LAST_REPORTS_S = 6.5  # For a coordinator to save its usage, after SIGINT...
+DRAINED_REPORTS_S = 30.0  # ...and after a drain.
 DRAIN_POLL_S = 0.1
 # The kernel would take megabytes for a slow reader, and then have no room for an ending.
 KERNEL_UNSENT_BYTES = 256 * 2**10

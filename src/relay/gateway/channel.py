@@ -1,7 +1,4 @@
-"""One link between a front and a coordinator.
-
-Whatever is said in one pass of the event loop leaves as one frame.
-"""
+"""One link between a front and a coordinator. What is said in one pass of the loop leaves as one frame."""
 
 import asyncio
 from collections import deque

@@ -1,7 +1,4 @@
-"""What the HTTP API is told of the cluster.
-
-Failover, of stages and of coordinators, is on the far side of this.
-"""
+"""What the HTTP API is told of the cluster. Failover, of stages and of coordinators, is hidden behind it."""
 
 from collections.abc import Sequence
 from typing import NamedTuple

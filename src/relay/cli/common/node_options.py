@@ -1,4 +1,4 @@
-"""What `relay up`, `serve` and `join` tell the worker and gateway processes that they start."""
+"""What `relay up`, `serve` and `join` tell the worker, gateway and front processes that they start."""
 
 from pathlib import Path
 from typing import Annotated

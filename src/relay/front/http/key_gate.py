@@ -1,7 +1,4 @@
-"""The gate before a front's routes.
-
-It judges no key: it shows a coordinator the client's, and does as told.
-"""
+"""The gate before a front's routes. It judges no key: it asks a coordinator, and does as told."""
 
 from starlette.datastructures import Headers
 from starlette.responses import HTMLResponse, Response

@@ -20,11 +20,8 @@ REMEMBERED_KEYS = 2**15
 class UnprovenCallers:
     def __init__(self) -> None:
         self._proven = OrderedDict[int, None]()  # Hashes of keys, the longest unused first.
-        self._waiting, self._of_host, self._of_all = (
-            TenantShares(),
-            Turns(BEGIN_AT_ONCE),
-            Turns(BEGIN_AT_ONCE),
-        )
+        self._waiting = TenantShares()
+        self._of_host, self._of_all = Turns(BEGIN_AT_ONCE), Turns(BEGIN_AT_ONCE)
 
     async def wait_turn(self, keys: Keys, host: str) -> None:
         """Addresses take turns. Raises ApiError."""

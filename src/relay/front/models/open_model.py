@@ -24,12 +24,8 @@ class OpenModel:
     def __init__(
         self, facts: ModelFacts, preprocessor: Preprocessor, coordinators: Coordinators, metrics: FrontMetrics
     ) -> None:
-        self._facts, self._preprocessor, self._coordinators, self._metrics = (
-            facts,
-            preprocessor,
-            coordinators,
-            metrics,
-        )
+        self._facts, self._preprocessor = facts, preprocessor
+        self._coordinators, self._metrics = coordinators, metrics
         self.spec = Spec(
             facts.fingerprint, len(facts.token_bytes), on_carried=lambda: self.metrics.add(CARRIED)
         )

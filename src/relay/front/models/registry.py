@@ -1,7 +1,6 @@
-"""The models in a front's node config: loads and closes them as they come and go, and gives each request its
-own.
+"""Loads and closes the models of a front's node config as they come and go, and gives each request its own.
 
-What must always hold: a request gets the spec that the node config then name, if need be after waiting for
+What must always hold: a request gets the spec that the node config then names, if need be after waiting for
 it, and no spec is closed under a request.
 """
 
@@ -45,9 +44,8 @@ class Models:
         self._latest_node_config, self._open_preprocessor = node_config, open_preprocessor
         self.coordinators, self.metrics = coordinators, metrics
         self._node_config, self._absences = NodeConfig(), Absences()
-        self._replicas: dict[
-            str, str
-        ] = {}  # By the model's name. The first is for a request that gives none.
+        # By the model's name. The first is for a request that gives none.
+        self._replicas: dict[str, str] = {}
         self._named_s: dict[str, float] = {}  # By replica.
         self._open: dict[str, OpenModel] = {}
         self._keepers: dict[str, asyncio.Task[None]] = {}
@@ -65,8 +63,8 @@ class Models:
     def _look(self) -> None:
         if (as_of_s := self._latest_node_config.as_of_s()) != self._absences.as_of_s:
             self._latest_node_config.look_again()
-        # Unless damaged.
-        if (node_config := self._latest_node_config()).pools and node_config is not self._node_config:
+        node_config = self._latest_node_config()
+        if node_config.pools and node_config is not self._node_config:  # A damaged one has no pools.
             self._follow(node_config)
         self._absences.observe(as_of_s, time.time(), is_in_touch=self.first_that_is_up is not None)
         self.coordinators.front.is_config_in_doubt = self._absences.is_config_in_doubt(time.time())
@@ -81,7 +79,7 @@ class Models:
                 self.metrics.of(pool.names[0])
         self.coordinators.follow(node_config, {replica: model.spec for replica, model in self._open.items()})
 
-    def _is_ordered(self, replica: str) -> bool:
+    def _is_wanted(self, replica: str) -> bool:
         return any(pool.replica == replica for pool in self._node_config.pools)
 
     async def _keep(self, replica: str) -> None:
@@ -100,12 +98,12 @@ class Models:
         del self._keepers[replica]
 
     def _is_of_use(self, replica: str, model: OpenModel) -> bool:
-        return not (self.coordinators.is_outdated(model.spec) if self._is_ordered(replica) else model.is_idle)
+        return not (self.coordinators.is_outdated(model.spec) if self._is_wanted(replica) else model.is_idle)
 
     async def _load(self, replica: str) -> OpenModel | None:
         """Tries for as long as it is in the node config."""
         backoff = Backoff(FIRST_PAUSE_S, LONGEST_PAUSE_S)
-        while self._is_ordered(replica):
+        while self._is_wanted(replica):
             try:
                 preprocessor = self._open_preprocessor(replica)
                 return OpenModel(await preprocessor.loaded(), preprocessor, self.coordinators, self.metrics)
@@ -144,9 +142,8 @@ class Models:
         if not self._replicas:
             raise not_serving(Problem("this cluster has no model just now"), to_operator=False)
         if name is not None and name not in self._replicas:
-            raise model_not_found(
-                dict.fromkeys(pool.names[0] for pool in self._node_config.pools if pool.names)
-            )
+            names = dict.fromkeys(pool.names[0] for pool in self._node_config.pools if pool.names)
+            raise model_not_found(names)
         return next(iter(self._named_s)) if name is None else self._replicas[name]
 
     def _is_ready(self, replica: str) -> bool:
@@ -181,9 +178,8 @@ class Models:
         Of several, one that is up is preferred, then the longest context, and then the name.
         """
         found = []
-        for pool in sorted(
-            self._node_config.pools, key=lambda each: (name not in each.names, not each.names)
-        ):
+        pools = self._node_config.pools
+        for pool in sorted(pools, key=lambda each: (name not in each.names, not each.names)):
             may_serve = name in (None, *pool.names) if pool.names else pool.machines > 0
             if may_serve and self._is_ready(pool.replica):
                 model = self._open[pool.replica]

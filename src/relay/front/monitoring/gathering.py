@@ -20,18 +20,18 @@ async def gather_status(
     coordinators: Coordinators, keys: Keys, pool: str | None, *, here: bool = False
 ) -> Status:
     """Of every pool, or of this one, or with "" of those that our own coordinator holds. Raises ApiError."""
-    node_config = {order.id: order for order in coordinators.pools}
-    if pool and pool not in node_config:
+    configs = {config.id: config for config in coordinators.pools}
+    if pool and pool not in configs:
         await coordinators.tenant_of(keys, "/status")
         raise ApiError(404, "no_such_pool", "The cluster has no pool with that id.")
     status = await _ask(coordinators, keys, f"pool={pool or ''}" + "&here=1" * here)
     described = {each.id for each in status.pools}
-    others = [order for id, order in node_config.items() if id not in described and not order.is_held]
+    others = [config for id, config in configs.items() if id not in described and not config.is_held]
     if pool is None and described and others:
         status = merged(
             [status, *await asyncio.gather(*(_ask_briefly(coordinators, keys, each) for each in others))]
         )
-    return replace(status, all_pools=sorted(node_config))
+    return replace(status, all_pools=sorted(configs))
 
 
 async def _ask(coordinators: Coordinators, keys: Keys, query: str) -> Status:
@@ -41,9 +41,9 @@ async def _ask(coordinators: Coordinators, keys: Keys, query: str) -> Status:
     return msgspec.json.decode(answer.body, type=Status)
 
 
-async def _ask_briefly(coordinators: Coordinators, keys: Keys, order: PoolConfig) -> Status:
+async def _ask_briefly(coordinators: Coordinators, keys: Keys, config: PoolConfig) -> Status:
     with suppress(ApiError, TimeoutError):
         async with asyncio.timeout(PATIENCE_S):
-            return await _ask(coordinators, keys, f"pool={order.id}")
-    pool = PoolSummary(order.id, (*order.names, "")[0], bool(order.names), UNANSWERED)
+            return await _ask(coordinators, keys, f"pool={config.id}")
+    pool = PoolSummary(config.id, (*config.names, "")[0], bool(config.names), UNANSWERED)
     return Status(pool.model, ready=False, recoveries=0, nodes=[], rings=[], pools=[pool])

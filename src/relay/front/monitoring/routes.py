@@ -20,8 +20,7 @@ from relay.transport.tcp import is_own
 
 
 def monitoring_router(coordinators: Coordinators, own_metrics: FrontMetrics) -> APIRouter:
-    # Each route is a coroutine because FastAPI would run a function on a thread, and `coordinators` is the
-    # loop's.
+    # Each route is a coroutine: FastAPI would run a function on a thread, and `coordinators` is the loop's.
     router = APIRouter()
 
     @router.get("/status")

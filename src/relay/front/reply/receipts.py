@@ -82,9 +82,7 @@ class Receipt:
         self._is_settled = await self._bookkeeper.settle(report, self._bill)
 
     def on_failing(self) -> None:
-        """A whole reply's tokens are yet in no usage log, and its error may take longer than
-        this front has.
-        """
+        """No usage log has a whole reply's tokens yet, and its error may take longer than this front has."""
         if self._request and not self._request.options.stream and (line := self._line()).prompt_tokens:
             self._has_reported = True
             self._bookkeeper.report(self._report(line), self._bill)

@@ -27,10 +27,8 @@ class SendBuffer:
         write_at_once: Callable[[bytes], bool] | None = None,
     ) -> None:
         self._send, self._shares, self.tenant = send, shares, tenant
-        self._write_at_once, self._is_idle = (
-            write_at_once,
-            False,
-        )  # Idle: `deliver` has sent all that it took.
+        self._write_at_once = write_at_once
+        self._is_idle = False  # Whether `deliver` has sent all that it took.
         self._parts: deque[bytes] = deque()
         self._held_bytes = 0
         self.put_bytes = self.taken_bytes = 0  # Offsets in the body. What was taken cannot be called back.

@@ -1,8 +1,8 @@
 """Whether a front may have missed a change of models. No I/O.
 
 `relay model` waits for every front that is linked to a serving coordinator, and for no other. So one that was
-paused or cut off holds its new requests until it has node config from after its return. If none come, it
-goes by those that it has, unless a coordinator of that pool knows better.
+paused or cut off holds its new requests until it has a node config from after its return. If none comes, it
+goes by the one that it has, unless a coordinator of that pool knows better.
 """
 
 import math
@@ -13,7 +13,7 @@ PATIENCE_S = 8.0  # A front serves on though its agent hangs, or most gateways a
 
 class Absences:
     def __init__(self) -> None:
-        self.as_of_s = math.inf  # When our node config were last known to be the cluster's.
+        self.as_of_s = math.inf  # When our node config was last known to be the cluster's.
         self._ran_s = self._in_touch_s = self._back_s = -math.inf
 
     def observe(self, as_of_s: float, now_s: float, *, is_in_touch: bool) -> None:

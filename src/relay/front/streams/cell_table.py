@@ -49,8 +49,7 @@ class CellDrawbacks(NamedTuple):
 class CellTable:
     def __init__(self, home: Home) -> None:
         self.home = home
-        # By id. A question goes to the first that will do: our own coordinator's, and not one that may soon
-        # close.
+        # By id. A question goes to the first that will do: our own coordinator's, and not one soon to close.
         self.cells: dict[str, CoordinatorTable] = {}
         self.linked: list[CoordinatorTable] = []
         self._serving: dict[Spec, list[CoordinatorTable]] = {}
@@ -61,14 +60,13 @@ class CellTable:
         """`specs` are those that have been loaded, by their replicas."""
         known, self.cells = self.cells, {}
         is_change = bool(known) or any(spec.is_settled for spec in specs.values())
-        for order in sorted(
-            pools, key=lambda each: (self.home.address not in each.coordinators, not each.names)
-        ):
-            if spec := specs.get(order.replica):
-                if (cell := known.get(order.id)) is None or cell.spec is not spec:
-                    cell = CoordinatorTable(PoolConfig(order.id, order.replica), spec, self.home)
+        own = self.home.address
+        for pool in sorted(pools, key=lambda each: (own not in each.coordinators, not each.names)):
+            if spec := specs.get(pool.replica):
+                if (cell := known.get(pool.id)) is None or cell.spec is not spec:
+                    cell = CoordinatorTable(PoolConfig(pool.id, pool.replica), spec, self.home)
                     self.wake(now_s)  # Its caches may be the largest, and so set the context.
-                if is_change and order.names and not cell.order.names:
+                if is_change and pool.names and not cell.order.names:
                     cell.named_s = now_s
                 if all(each.names for each in pools):
                     cell.lacks_spares_until_s = min(
@@ -76,7 +74,7 @@ class CellTable:
                     )
                 else:
                     cell.lacks_spares_until_s = math.inf
-                self.cells[order.id], cell.order, spec.names = cell, order, order.names or spec.names
+                self.cells[pool.id], cell.order, spec.names = cell, pool, pool.names or spec.names
         self.regroup()
 
     def regroup(self) -> None:
@@ -159,11 +157,8 @@ def coordinator_to_ask(
     if not (coordinators := [coordinator for cell in cells if (coordinator := cell.best(now_s))]):
         return None
     if is_about_model:
-        return min(
-            coordinators,
-            key=lambda coordinator: (not coordinator.cell.is_up(now_s), -coordinator.cell.most_slots),
-        )
-    return _first_with_least(coordinators, lambda coordinator: coordinator.cell.drawbacks(coordinator, now_s))
+        return min(coordinators, key=lambda each: (not each.cell.is_up(now_s), -each.cell.most_slots))
+    return _first_with_least(coordinators, lambda each: each.cell.drawbacks(each, now_s))
 
 
 def prefill_s(cell: CoordinatorTable, tokens: int) -> float:

@@ -52,10 +52,7 @@ class Fitness(NamedTuple):
 
 
 class Drawbacks(NamedTuple):
-    """What counts against a coordinator, gravest first.
-
-    Of those with the least, the first in order is chosen.
-    """
+    """What counts against a coordinator, gravest first. Of those with the least, the earliest is chosen."""
 
     is_silent: bool
     is_behind_on_keys: bool
@@ -110,14 +107,10 @@ class CoordinatorTable:
         for address in self.order.coordinators:
             if hopeful == LINKED_COORDINATORS:
                 break
-            coordinator = self.coordinators[address] = known.get(address) or Coordinator(
-                self, address, HeartbeatTimer(now_s)
-            )
-            hopeful += (
-                not coordinator.is_silent
-                if coordinator.standing
-                else coordinator.silence.seconds < self.timing.dial_s
-            )
+            coordinator = known.get(address) or Coordinator(self, address, HeartbeatTimer(now_s))
+            self.coordinators[address] = coordinator
+            may_yet_answer = coordinator.silence.seconds < self.timing.dial_s
+            hopeful += not coordinator.is_silent if coordinator.standing else may_yet_answer
 
     def unlink(self) -> None:
         """Until the next `tick`."""
@@ -131,9 +124,7 @@ class CoordinatorTable:
         return now_s - self._up_s <= self.timing.lag_s
 
     def is_awaited(self, now_s: float) -> bool:
-        """A coordinator may be restarting, the others repairing a lost city's rings, or new
-        workers loading.
-        """
+        """A coordinator may be restarting, others repairing a lost city's rings, or new workers loading."""
         return now_s - self.lost_s < self.timing.hold_s or self.is_coming_up(now_s)
 
     def is_coming_up(self, now_s: float) -> bool:
@@ -149,9 +140,8 @@ class CoordinatorTable:
 
     def on_standing(self, coordinator: Coordinator, standing: Standing, now_s: float) -> None:
         coordinator.standing, coordinator.down_s, spec = standing, standing.down_s, self.spec
-        if coordinator.address == self._home.address and not differences(
-            spec.fingerprint, [standing.fingerprint]
-        ):
+        is_own = coordinator.address == self._home.address
+        if is_own and not differences(spec.fingerprint, [standing.fingerprint]):
             self._home.keys_file = standing.keys_file
         if not self.objections(coordinator):
             spec.fingerprint, spec.is_settled, self._dialled_s = standing.fingerprint, True, -math.inf
@@ -223,6 +213,4 @@ class CoordinatorTable:
 
     @property
     def own(self) -> Coordinator | None:
-        return next(
-            (coordinator for coordinator in self.usable if coordinator.address == self._home.address), None
-        )
+        return next((each for each in self.usable if each.address == self._home.address), None)

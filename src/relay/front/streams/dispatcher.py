@@ -1,11 +1,10 @@
-"""A front's streams and questions: takes coordinators' messages and the time, and says what to send to which
-coordinator.
+"""A front's streams and questions: takes coordinators' messages and the time, and says what to send where.
 
 Whatever goes wrong with a coordinator or a cell, the remedy is to start the stream again elsewhere, from its
 tokens.
 
-What must always hold: a stream's tokens only grow, each from its own offset. An open pending request is with
-one coordinator or is waiting for one, and no wait is without end.
+What must always hold: a stream's tokens only grow, each from its own offset. A pending request is with one
+coordinator or is waiting for one, and no wait is without end.
 """
 
 import itertools
@@ -44,7 +43,7 @@ MAX_LOSSES = 8  # Of links, with no token between. Perhaps the request is what e
 MIN_RETRY_S, MAX_RETRY_S, RETRY_SHARE = 0.1, 1.0, 0.1  # A pause is that share of the wait so far.
 MAX_CELLS_TRIED = 3  # With no token between. Perhaps the request is what stops each.
 POPULAR_STREAMS = 3  # Open at one front, with the same opening.
-MOVES_A_TICK = 8  # Out of a cell that is only full. Its news, and the others', must keep up.
+MOVES_A_TICK = 8  # Out of a cell that is only full. Its updates, and the others', must keep up.
 
 NO_COORDINATOR = "no gateway's coordinator answers this front; try again shortly"
 REPLACED = "the model was changed while this front was cut off; try again shortly"
@@ -69,7 +68,7 @@ class Redial(NamedTuple):
     coordinator: Coordinator
 
 
-Effect = Send | Redial | PendingRequest  # A pending request is an effect when it has news for its reader.
+Effect = Send | Redial | PendingRequest  # A pending request is one when it has something for its reader.
 
 
 class Front:
@@ -95,15 +94,15 @@ class Front:
             self._streams.add(pending)
             is_new = not pending.tokens
             if is_new and (
-                self._is_known_replaced(pending) or self._relies_on_doubtful_node_config(pending, now_s)
+                self._is_known_replaced(pending) or self._relies_on_doubtful_config(pending, now_s)
             ):
                 self._awaiting_node_config[pending] = None
         if isinstance(pending, HeldStream) or pending.pool is not None:
             self.table.wake(now_s)
         return self._place(pending, now_s) or self._end_if_hopeless(pending, now_s)
 
-    def _relies_on_doubtful_node_config(self, stream: HeldStream, now_s: float) -> bool:
-        """Not if a coordinator that agrees with them is there to say why it cannot begin."""
+    def _relies_on_doubtful_config(self, stream: HeldStream, now_s: float) -> bool:
+        """Not if a coordinator that agrees with the config is there to say why the stream cannot begin."""
         if not self.is_config_in_doubt:
             return False
         cells = [each for each in self._serving(stream) if each.order.names]
@@ -112,7 +111,7 @@ class Front:
         return bool(cells) and not is_known_down
 
     def _is_known_replaced(self, stream: PendingRequest) -> bool:
-        """Whether a coordinator says that the pool which our stale node config name has lost that name."""
+        """Whether a coordinator says that the pool which our stale node config names has lost that name."""
         return self.is_config_stale and any(
             coordinator.standing and not (coordinator.is_silent or coordinator.standing.is_named)
             for cell in self._serving(stream)
@@ -141,11 +140,7 @@ class Front:
 
     def has_streams_for(self, cell: CoordinatorTable) -> bool:
         """Any that is there, is waiting and may go there, or may outgrow a smaller cell and come back."""
-        placed = (
-            pending
-            for coordinator in cell.coordinators.values()
-            for pending in self._placed[coordinator].values()
-        )
+        placed = (pending for each in cell.coordinators.values() for pending in self._placed[each].values())
         waiting = (pending for pending in self._waiting if pending.spec is cell.spec)
         cramped = (each for each in self._streams if each.spec is cell.spec and _may_outgrow(each, cell))
         return any(isinstance(each, HeldStream) for each in itertools.chain(placed, waiting, cramped))
@@ -155,9 +150,7 @@ class Front:
         cells = self.table.serving(spec)
         if any(cell.is_up(now_s) or cell.is_awaited(now_s) or cell.is_dialling(now_s) for cell in cells):
             return False
-        standings = filter(
-            None, (coordinator.standing for cell in cells for coordinator in cell.coordinators.values())
-        )
+        standings = filter(None, (each.standing for cell in cells for each in cell.coordinators.values()))
         ready = [differ_only_in_arithmetic(spec.fingerprint, x.fingerprint) for x in standings if x.is_ready]
         has_tokens = any(stream.spec is spec and stream.tokens for stream in self._streams)
         return spec.is_settled and bool(ready) and all(ready) and not has_tokens
@@ -251,9 +244,7 @@ class Front:
             return effects
         if stream.is_running:
             return self.fail(stream, refusal)
-        if isinstance(
-            refusal, Refusal
-        ):  # Of its key, which the coordinator that it has lost may be alone in taking.
+        if isinstance(refusal, Refusal):  # Of its key, which perhaps only its lost coordinator takes.
             may_wait = stream.is_accepted
         elif stream.is_accepted:
             may_wait = refusal.reason in _IF_IT_LASTS
@@ -277,19 +268,13 @@ class Front:
         return self._lose(coordinator, now_s) + self._place_waiting(now_s)
 
     def tick(self, now_s: float) -> list[Effect]:
-        """Call at every heartbeat, and after new node config.
-
-        Then link to the coordinators of the `linked` cells.
-        """
+        """Call at every heartbeat, and when the node config changes. Then dial the `linked` cells."""
         table, effects = self.table, list[Effect]()
         if not self.is_config_in_doubt:
             effects += self._stop_awaiting_node_config()
         if self._streams:
             table.wake(now_s)
-        table.tick(
-            {coordinator.cell for coordinator, pending_requests in self._placed.items() if pending_requests},
-            now_s,
-        )
+        table.tick({coordinator.cell for coordinator, placed in self._placed.items() if placed}, now_s)
         for coordinator in list(self._placed):
             if coordinator.cell.coordinators.get(coordinator.address) is not coordinator:
                 effects += self._lose(coordinator, now_s)
@@ -297,15 +282,9 @@ class Front:
                 effects += self._leave_coordinator(coordinator, now_s) + self._move_stuck(coordinator, now_s)
         if now_s >= self._tell_s:
             self._tell_s = now_s + self._timing.tell_s
-            effects += _told(
-                each for pending_requests in self._placed.values() for each in pending_requests.values()
-            )
-        dead = [
-            Redial(coordinator)
-            for cell in table.linked
-            for coordinator in cell.coordinators.values()
-            if cell.is_dead(coordinator)
-        ]
+            effects += _told(each for placed in self._placed.values() for each in placed.values())
+        linked = (each for cell in table.linked for each in cell.coordinators.values())
+        dead = [Redial(each) for each in linked if each.cell.is_dead(each)]
         return [*effects, *self._place_waiting(now_s), *dead]
 
     def _lose(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
@@ -323,9 +302,8 @@ class Front:
     def _leave_coordinator(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
         """If another of its cell does better."""
         cell, effects = coordinator.cell, list[Effect]()
-        if not (
-            (best := cell.best(now_s)) and cell.drawbacks(best, now_s) < cell.drawbacks(coordinator, now_s)
-        ):
+        best = cell.best(now_s)
+        if not (best and cell.drawbacks(best, now_s) < cell.drawbacks(coordinator, now_s)):
             return []
         for ticket, pending in list(self._placed[coordinator].items()):
             may_move = isinstance(pending, HeldStream) or pending.may_be_repeated
@@ -368,9 +346,8 @@ class Front:
         coordinator, pending.was_placed = self._withdraw(pending), True
         assert coordinator
         if not (isinstance(pending, HeldStream) and pending.is_complete):
-            pending.since_s = (
-                pending.since_s if pending.refusal else _served_until_s(pending, coordinator, now_s)
-            )
+            if not pending.refusal:
+                pending.since_s = _served_until_s(pending, coordinator, now_s)
             self._waiting[pending] = None
 
     def _withdraw(self, pending: PendingRequest) -> Coordinator | None:
@@ -448,9 +425,9 @@ class Front:
         if isinstance(pending, Question) and pending.pool is not None:
             return list(filter(None, [self.table.cells.get(pending.pool)]))
         cells = self.table.serving(pending.spec)
-        return (
-            [each for each in cells if each not in pending.tried] if isinstance(pending, Question) else cells
-        )
+        if isinstance(pending, Question):
+            return [each for each in cells if each not in pending.tried]
+        return cells
 
     def _is_homebound(self, pending: PendingRequest) -> bool:
         """Its key is good only at our own coordinator, which can serve it."""
@@ -481,17 +458,10 @@ class Front:
 
     def _may_yet_begin(self, pending: PendingRequest, now_s: float) -> bool:
         cells = self._serving(pending)
-        others = (
-            coordinator
-            for cell in cells
-            for coordinator in cell.usable
-            if coordinator is not pending.coordinator
-        )
+        others = (each for cell in cells for each in cell.usable if each is not pending.coordinator)
         is_any_awaited = any(cell.is_awaited(now_s) or cell.is_dialling(now_s) for cell in cells)
         is_between_pools = not cells  # The next is still being loaded.
-        return (
-            is_between_pools or is_any_awaited or any(coordinator.fitness.is_ready for coordinator in others)
-        )
+        return is_between_pools or is_any_awaited or any(each.fitness.is_ready for each in others)
 
     def _end_if_hopeless(self, pending: PendingRequest, now_s: float) -> list[Effect]:
         waited_s = now_s - pending.since_s
@@ -505,19 +475,15 @@ class Front:
         return [] if has_hope else self._give_up(pending)
 
     def _give_up(self, pending: PendingRequest) -> list[Effect]:
-        unserved = (
-            Ended(0, Reason.STALLED)
-            if _is_accepted(pending)
-            else Ended(0, Reason.UNAVAILABLE, NO_COORDINATOR)
-        )
+        if _is_accepted(pending):
+            unserved = Ended(0, Reason.STALLED)
+        else:
+            unserved = Ended(0, Reason.UNAVAILABLE, NO_COORDINATOR)
         return self.fail(pending, pending.refusal or unserved)
 
 
 def _may_outgrow(stream: HeldStream, refuge: CoordinatorTable) -> bool:
-    """Its cell lacks the room that it was promised.
-
-    One whose coordinator has just restarted may be larger.
-    """
+    """Its cell lacks the room that it was promised. One whose coordinator just restarted may be larger."""
     if stream.cell is None or stream.is_complete:
         return False
     return stream.cell.most_slots < min(stream.room_slots, refuge.most_slots or math.inf)
@@ -542,9 +508,8 @@ def _served_until_s(pending: PendingRequest, coordinator: Coordinator, now_s: fl
 def _has_a_fitter_fellow(coordinator: Coordinator, refusal: Ended | Refusal) -> bool:
     """As one has that is draining."""
     is_unavailable = isinstance(refusal, Ended) and refusal.reason is Reason.UNAVAILABLE
-    return is_unavailable and any(
-        all(each.fitness) for each in coordinator.cell.usable if each is not coordinator
-    )
+    fellows = [each for each in coordinator.cell.usable if each is not coordinator]
+    return is_unavailable and any(all(each.fitness) for each in fellows)
 
 
 def _is_well(cell: CoordinatorTable, now_s: float) -> bool:

@@ -143,7 +143,7 @@ class HeldStream(_PendingRequest):
         return replace(start, label=self.item.bill.label, choice=self.item.choice)
 
     def take_told(self) -> Told | None:
-        """What its client has been sent, if that is news."""
+        """What its client has been sent, if that has changed."""
         if not (self.item and self.is_running):
             return None
         line = self.item.line()

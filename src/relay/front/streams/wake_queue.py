@@ -1,4 +1,4 @@
-"""The order in which a front wakes the readers that have news, when one pass of its loop cannot wake all.
+"""The order in which a front wakes the readers that have updates, when one pass of its loop cannot wake all.
 
 What must always hold: no flood keeps a reader waiting for as long as it lasts. Those that await an answer to
 their request, or a first token, go first, by turns of tenants. But streams are sure of half of each pass.

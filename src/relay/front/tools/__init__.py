@@ -1,4 +1,5 @@
 """Tool calls and reasoning.
 
-`syntax` says how each model writes them, `parser` reads them as they stream, and `grammars` forces them.
+`syntax` says how each model writes them, and `parser` reads them as they stream, with one of the `readers/`.
+It is `relay.grammar.calls` that forces them.
 """

@@ -67,10 +67,7 @@ class Standing(_Message, frozen=True):
 
 
 class Start(_Message, frozen=True, forbid_unknown_fields=True):
-    """The coordinator answers with `Accepted` and then `Update`s.
-
-    `Ended` or `Refusal` may come in their place.
-    """
+    """The coordinator answers with `Accepted` and then `Update`s, or in their place `Ended` or `Refusal`."""
 
     ticket: Id
     keys: Keys
@@ -170,10 +167,7 @@ class Identity(_Message, frozen=True):
 
 
 class Ask(_Message, frozen=True):
-    """A request that only a coordinator can answer, such as for `/status`.
-
-    It does with `Answer` or `Refusal`.
-    """
+    """A request that only a coordinator can answer, such as for `/status`. It gets `Answer` or `Refusal`."""
 
     ticket: Id
     keys: Keys
