@@ -107,7 +107,7 @@ def test_a_gateway_refuses_the_agents_of_another_version(machines: Machines) -> 
 
     with httpx.Client(base_url=url, verify=context, trust_env=False, timeout=60) as http:
         for headers in OTHER_VERSIONS:
-            replies = [http.get(path, headers=headers) for path in ("update", "spec")]
+            replies = [http.get(path, headers=headers) for path in ("update", "spec", "news")]
             replies += [
                 http.post(x, content=gossip, headers=headers) for x in ("gossip", "witness", "usage_logs")
             ]

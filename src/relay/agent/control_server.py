@@ -63,17 +63,9 @@ IDLE_CONNECTION_S = 75.0
 ACCESS_LOOK_S = 0.05
 NO_MEMBER = "this gateway runs no member of etcd"
 # By these a machine learns its duties, or adds to what this gateway stores. It must speak our protocol.
-BETWEEN_AGENTS = {
-    "/update",
-    "/spec",
-    "/gossip",
-    "/witness",
-    "/hand-back",
-    "/readmit",
-    "/usage_logs",
-    "/pause",
-}
-BETWEEN_AGENTS |= {"/subtotals", "/hand-over"}
+BETWEEN_AGENTS = {"/update", "/spec", "/gossip", "/witness", "/hand-back", "/readmit"}
+BETWEEN_AGENTS |= {"/usage_logs", "/pause", "/subtotals", "/hand-over"}
+BETWEEN_AGENTS |= {"/news"}  # No route. Agents of earlier protocols poll it, and only a refusal stops them.
 GATEWAYS: Sequence[Role] = ("gateway",)
 NODES: Sequence[Role] = ("worker", "gateway")
 FRONTS_TOO: Sequence[Role] = (*NODES, "front")
@@ -108,8 +100,8 @@ class ControlServer:
         self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.load(folder.control_server_authority)
         self._lease_secret = self._authority.secret
-        self._encrypt_secret = Authority.load(folder.node_authority).secret
-        self._encrypted = EncryptedCopy(gossiper.roster, gossiper.keys, self._encrypt_secret)
+        self._copy_secret = Authority.load(folder.node_authority).secret
+        self._last_copy = EncryptedCopy(gossiper.roster, gossiper.keys, self._copy_secret)
         self._reading_a_large_copy, self._keys_changed = asyncio.Lock(), asyncio.Event()
         gossiper.key_store.on_change = self._keys_changed.set
         self._admin, self._pool_status = admin, pool_status
@@ -219,7 +211,7 @@ class ControlServer:
     def _update_for(self, machine: str) -> ClusterUpdate:
         gossiper, gateways = self._gossiper, self._gossiper.roster.gateways
         wants_witness = machine not in gossiper.roster.machines or gossiper.awaited_workers
-        encrypted = b"" if wants_witness or self._host.lost_specs.asked_for else self._encrypt().digest
+        encrypted = b"" if wants_witness or self._host.lost_specs.asked_for else self._encrypted_copy().digest
         silent = [gateways[name].address for name in gossiper.silent]
         must_pause = self._admin.front_stopper.is_asked(machine)
         return replace(self._host.update(machine), encrypted=encrypted, silent=silent, must_pause=must_pause)
@@ -242,16 +234,16 @@ class ControlServer:
     async def _witness(self, request: web.Request) -> web.Response:
         """A worker shows its encrypted copy, and takes our part in place of each that we have merged."""
         name, shown = machine_of(self._identify(request).name), await self._testimony(request)
-        known, has_keys, is_all = Roster(), False, shown.whole == self._encrypt().digest
+        known, has_keys, is_all = Roster(), False, shown.whole == self._encrypted_copy().digest
         if shown.parts is not None:
-            known, keys, has_keys = await asyncio.to_thread(decrypt_copy, shown.parts, self._encrypt_secret)
+            known, keys, has_keys = await asyncio.to_thread(decrypt_copy, shown.parts, self._copy_secret)
             await self._gossiper.hear_keys(keys)
-            is_all = self._encrypt().covers(shown.parts)
+            is_all = self._encrypted_copy().covers(shown.parts)
         if name not in self._gossiper.roster.machines:
             known = known.merge(Roster(machines={name: key_digest_in(_certificate(request))}))
         await self._gossiper.hear_say(known, name, is_all=is_all)
         self._identify(request)  # It may have brought word of its own removal.
-        ours = self._encrypt()
+        ours = self._encrypted_copy()
         parts = None if shown.parts is None else ours.answer(shown.parts, roster_has_keys=has_keys)
         return _json(Testimony(ours.digest, parts, self._host.lost_specs.asked_for))
 
@@ -272,11 +264,11 @@ class ControlServer:
             body = await request.clone(client_max_size=MAX_LARGE_COPY_BYTES).read()
             return msgspec.json.decode(body, type=Testimony)
 
-    def _encrypt(self) -> EncryptedCopy:
-        last, roster, keys = self._encrypted, self._gossiper.roster, self._gossiper.keys
+    def _encrypted_copy(self) -> EncryptedCopy:
+        last, roster, keys = self._last_copy, self._gossiper.roster, self._gossiper.keys
         if last.roster is not roster or last.keys is not keys:
-            self._encrypted = EncryptedCopy(roster, keys, self._encrypt_secret, last)
-        return self._encrypted
+            self._last_copy = EncryptedCopy(roster, keys, self._copy_secret, last)
+        return self._last_copy
 
     async def _spec(self, request: web.Request) -> web.Response:
         holder = self._caller(request, FRONTS_TOO)
