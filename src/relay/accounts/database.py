@@ -1,7 +1,7 @@
 """A gateway's SQLite file: the usage logs that it holds, and the records of its own coordinator's requests.
 
-The coordinator writes its own usage log, and the agent copies in the others'. Every method blocks, and raises
-`sqlite3.Error` or OSError.
+The coordinator writes its own usage log, and the agent copies in the others'. In SQL, a usage log is a
+`book`. Every method blocks, and raises `sqlite3.Error` or OSError.
 
 What must always hold: a usage log's copy has every closed row that was last written at or before its version,
 and no open row that had left by then. No damaged row is ever returned.
@@ -63,9 +63,7 @@ class Database:
             schema.create(self._sql)
 
     def _use_a_log(self) -> None:
-        """The coordinator and the agent may both be making a new file, and for this lock SQLite does not
-        wait.
-        """
+        """The coordinator and the agent may both be making the file, and SQLite won't wait for this lock."""
         deadline_s = time.monotonic() + LOCK_TIMEOUT_S
         while True:
             try:
@@ -86,10 +84,7 @@ class Database:
             yield
 
     def write(self, usage_log: str, after: int, version: int, changed: list[Entry], records: Records) -> int:
-        """For a coordinator's own usage log.
-
-        Returns the version that this copy has now, which may still be earlier.
-        """
+        """For a coordinator's own usage log. Returns the version that it then has, which may be earlier."""
         with self._transaction():
             if after <= (held := self._version_of(usage_log)) < version:
                 self._put(usage_log, held := version, changed)
@@ -141,8 +136,8 @@ class Database:
             with self._transaction():
                 if page.after <= (held := self._version_of(page.usage_log)) < page.version:
                     self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [page.usage_log])
-                    news = [(version, row) for version, row in page.entries if row.is_open or version > held]
-                    self._put(page.usage_log, page.version, news)
+                    fresh = [(version, row) for version, row in page.entries if row.is_open or version > held]
+                    self._put(page.usage_log, page.version, fresh)
 
     def drop(self, usage_log: str, version: int) -> None:
         """Deletes a copy, unless it is at another version.
@@ -166,13 +161,11 @@ class Database:
         return map(schema.entry_of, schema.read(self._sql, "counts", condition, *values))
 
     def subtotal(self, usage_logs: Iterable[str], scope: Scope) -> Subtotal:
-        """Of those of these usage logs that this file has."""
+        """Of these usage logs, as far as this file has them."""
         wanted = set(usage_logs)
         of_those, names = f"+book IN {_LISTED}", _json(wanted)
         with self._transaction("DEFERRED"):
-            versions = {
-                usage_log: version for usage_log, version in self.versions().items() if usage_log in wanted
-            }
+            versions = {name: version for name, version in self.versions().items() if name in wanted}
             in_scope = f"{name_begins(SUM)} AND {of_those} AND day BETWEEN ? AND ?"
             rows = schema.read(self._sql, "counts", in_scope, names, scope.since, scope.until)
             sums = scope.add_up((Heading(*row[2:5]), Counts(*row[5:9])) for row in rows)

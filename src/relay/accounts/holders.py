@@ -1,6 +1,4 @@
-"""Which gateways hold each usage log.
-
-It follows from the usage log's name and the roster, so nobody has to be told.
+"""Which gateways hold each usage log. That follows from its name and the roster, so nobody has to be told.
 
 A usage log's name begins with its *owner*, the gateway whose coordinator wrote it. All of one owner's usage
 logs have the same holders: itself while it is in the cluster, and then the gateways that it would turn to, a

@@ -1,6 +1,4 @@
-"""Decides, for all the coordinators that ask it, whether a tenant may start a request, and how fast it goes.
-
-No I/O.
+"""Decides, for all coordinators, whether a tenant may start a request, and how fast it goes. No I/O.
 
 What must always hold: a limit is looked up as it is applied, and a stream counts once, whichever coordinators
 have it. Coordinators name their streams and give whole counts, so a repeat does no harm. They say all that
@@ -188,9 +186,8 @@ class _Request:
         return self.outputs | most
 
     def release(self, choice: int, coordinator: str) -> None:
-        if (by_coordinator := self.reserved.get(choice, {})).pop(
-            coordinator, None
-        ) is not None and not by_coordinator:
+        by_coordinator = self.reserved.get(choice, {})
+        if by_coordinator.pop(coordinator, None) is not None and not by_coordinator:
             del self.reserved[choice]
 
     def await_no_more(self) -> None:
@@ -214,10 +211,7 @@ class Limiter:
         self._swept_s, self._tick_due_s = -math.inf, math.inf
 
     def tick(self, now_s: float) -> None:
-        """Every `TICK_S`.
-
-        While that is late this process has not been listening, so no coordinator is silent.
-        """
+        """Every `TICK_S`. While it is late we have not been listening, so no coordinator is silent."""
         self._excuse_silence(now_s)
         self._tick_due_s = now_s + TICK_S
 
@@ -228,10 +222,8 @@ class Limiter:
 
     def hear(self, call: Call, now_s: float) -> Ruling:
         self._sweep(now_s)
-        is_first, self._lost_s[call.coordinator] = (
-            call.coordinator not in self._lost_s,
-            now_s + FORGET_S + call.slack_s,
-        )
+        is_first = call.coordinator not in self._lost_s
+        self._lost_s[call.coordinator] = now_s + FORGET_S + call.slack_s
         self._adopt(call.balances or {}, now_s)
         self._take_over(call, now_s)
         before = self._held.pop(call.coordinator, set()) if call.is_whole else set()
@@ -423,7 +415,7 @@ class Limiter:
 
     def _sweep(self, now_s: float) -> None:
         self._excuse_silence(now_s)
-        for coordinator in [coordinator for coordinator, at_s in self._lost_s.items() if at_s <= now_s]:
+        for coordinator in [name for name, at_s in self._lost_s.items() if at_s <= now_s]:
             del self._lost_s[coordinator]
             self._release(coordinator, self._held.pop(coordinator), now_s)
         if now_s < self._swept_s + SWEEP_EVERY_S:

@@ -33,7 +33,7 @@ SETTLE_S = 1.5  # For every coordinator to hear of a new rate limiter, and to te
 SLACK, SLOW_S, MAX_SLACK_S, SLACK_KEPT_S = 6, 0.3, 8.0, 60.0
 MAX_HELD_S = 10.0  # While rate limiters keep changing, a request waits this long at most for one to settle.
 RELEASE_S = 1.0  # The end of a reply waits this long at most for the rate limiter to hear of it.
-HANG_UP_S = 0.3  # For the news of one to reach the rate limiter, by way of another front and coordinator.
+HANG_UP_S = 0.3  # For word of one to reach the rate limiter, by way of another front and coordinator.
 ALONE_S = 2.0  # After a call has failed. By then the agents have chosen another rate limiter.
 assert 2 * CALL_EVERY_S < SETTLE_S < FORGET_S
 

@@ -1,8 +1,6 @@
-"""The requests that a coordinator knows of, in all its pools.
+"""The requests that a coordinator knows of, in all its pools. Each is *open* until its front says it is over.
 
-Each has an *open request*, until its front says it is over.
-
-What must always hold: a request joins the usage log's sums only if no other usage log can have a line of it.
+What must always hold: a request joins its usage log's sums only if no other usage log can have a line of it.
 """
 
 import asyncio
@@ -31,8 +29,7 @@ from relay.placement.record import Record
 from relay.ring.messages import Job
 from relay.system.logs import USAGE_LOST
 
-# A coordinator that is stopping waits no longer for the end of an open request with no stream.
-AWAITED_S = 20.0
+AWAITED_S = 20.0  # A coordinator that is stopping waits no longer for the end of a request with no stream.
 ABANDONED_S = 600.0  # Longer than a slow reader takes. Its front is lost or has left us, so its line stays.
 SWEEP_EVERY_S = 5.0
 MAX_USERS_A_DAY = 20_000  # Without keys, clients name their own tenants. Later names are counted as...
@@ -94,27 +91,24 @@ class OpenRequest:
 
 
 class MeteredStream:
-    def __init__(self, accounts: "Accounts", open_request: OpenRequest, start: Start) -> None:
+    def __init__(self, accounts: "Accounts", request: OpenRequest, start: Start) -> None:
         self.job: Job = start.job
-        self._accounts, self._open_request, self.committed = accounts, open_request, len(start.committed)
+        self._accounts, self._request, self.committed = accounts, request, len(start.committed)
         self.record: Record | None = None
-        self.prompt_tokens = max(open_request.label.prompt_tokens, len(start.job.prompt)) + self.committed
+        self.prompt_tokens = max(request.label.prompt_tokens, len(start.job.prompt)) + self.committed
 
     @property
     def generated_tokens(self) -> int:
         return len(self.record.tokens) - self.committed if self.record else 0
 
     def on_accepted(self, record: Record) -> None:
-        is_first, self._open_request.prompt_tokens, self.record = (
-            not self._open_request.prompt_tokens,
-            self.prompt_tokens,
-            record,
-        )
+        is_first = not self._request.prompt_tokens
+        self._request.prompt_tokens, self.record = self.prompt_tokens, record
         if is_first:
-            self._accounts.write_record(self._open_request)
+            self._accounts.write_record(self._request)
 
     def on_told(self, line: Line) -> None:
-        self._accounts.on_told(self._open_request, line)
+        self._accounts.on_told(self._request, line)
 
 
 class Accounts:
@@ -131,108 +125,97 @@ class Accounts:
             tasks.create_task(self.usage_log.run())
             while True:
                 await asyncio.sleep(SWEEP_EVERY_S)
-                for open_request in [
-                    open_request
-                    for open_request in self._open_requests.values()
-                    if open_request.is_idle_for(ABANDONED_S)
-                ]:
-                    self._close(open_request, is_alone=False)
+                abandoned = [each for each in self._open_requests.values() if each.is_idle_for(ABANDONED_S)]
+                for request in abandoned:
+                    self._close(request, is_alone=False)
 
     @property
     def awaits_reports(self) -> bool:
-        return not all(open_request.is_idle_for(AWAITED_S) for open_request in self._open_requests.values())
+        return not all(request.is_idle_for(AWAITED_S) for request in self._open_requests.values())
 
     async def finish(self, deadline_s: float = 0) -> None:
         """Before the coordinator exits."""
         while not (is_saved := await self.usage_log.saved()) and time.monotonic() < deadline_s:  # noqa: ASYNC110
             await asyncio.sleep(RETRY_S)
         if not is_saved:
-            log.error(
-                USAGE_LOST, notice=f"No disk has taken this gateway's last usage: {self.usage_log.unsaved}."
-            )
+            notice = f"No disk has taken this gateway's last usage: {self.usage_log.unsaved}."
+            log.error(USAGE_LOST, notice=notice)
         await self.usage_log.records_written()
         if self._spans:
             await asyncio.to_thread(self._spans.flush)
 
     @contextmanager
     def metering(self, start: Start, caller: Caller, tenant: Tenant) -> Iterator[MeteredStream]:
-        open_request = self._open_request_for(
-            start.label, caller, start.grant, has_settings=tenant != Tenant(tenant.name)
-        )
-        open_request.streams.add(stream := MeteredStream(self, open_request, start))
+        has_settings = tenant != Tenant(tenant.name)
+        request = self._request_for(start.label, caller, start.grant, has_settings=has_settings)
+        request.streams.add(stream := MeteredStream(self, request, start))
         try:
             yield stream
         finally:
-            open_request.streams.remove(stream)
-            open_request.active_s = time.monotonic()
+            request.streams.remove(stream)
+            request.active_s = time.monotonic()
             if record := stream.record:
-                open_request.generated_tokens += stream.generated_tokens
-                open_request.accepted_drafts += record.accepted_drafts
-                open_request.recoveries += record.recoveries
-                open_request.rings |= dict.fromkeys(record.rings)
-                if not open_request.streams and open_request.label.serial in self._open_requests:
-                    self.write_record(open_request)
+                request.generated_tokens += stream.generated_tokens
+                request.accepted_drafts += record.accepted_drafts
+                request.recoveries += record.recoveries
+                request.rings |= dict.fromkeys(record.rings)
+                if not request.streams and request.label.serial in self._open_requests:
+                    self.write_record(request)
 
-    def on_told(self, open_request: OpenRequest, line: Line) -> None:
+    def on_told(self, request: OpenRequest, line: Line) -> None:
         """A link that its front has left may deliver one after the request's end."""
-        if (
-            open_request.caller.tenant is not None
-            and self._open_requests.get(open_request.label.serial) is open_request
-        ):
-            self.usage_log.put(open_request.take(line))
+        if request.caller.tenant is not None and self._open_requests.get(request.label.serial) is request:
+            self.usage_log.put(request.take(line))
 
     async def on_report(self, report: Report, caller: Caller) -> None:
         """Returns once the client may be told this line. Raises ApiError if no disk has it."""
-        open_request = self._open_request_for(report.label, caller, report.grant)
+        request = self._request_for(report.label, caller, report.grant)
         if report.line:
-            self.on_told(open_request, report.line)
+            self.on_told(request, report.line)
         if report.summary:
             # A report with a line may be repeated to another coordinator, if our answer to it is lost.
-            self._close(open_request, is_alone=open_request.sends == report.sends and not report.line)
-            self.write_record(open_request, report.summary)
+            self._close(request, is_alone=request.sends == report.sends and not report.line)
+            self.write_record(request, report.summary)
         if report.line and not await self.usage_log.saved():
             raise ApiError(503, "disk_failed", "No gateway can save usage just now.")
 
-    def write_record(self, open_request: OpenRequest, summary: Summary | None = None) -> None:
-        record = open_request.record(self._gateway)
+    def write_record(self, request: OpenRequest, summary: Summary | None = None) -> None:
+        record = request.record(self._gateway)
         if summary:
             told = "path", "status", "outcome", "queued_s", "first_token_s", "duration_s", "carried"
             arrived = datetime.now(UTC) - timedelta(seconds=summary.duration_s)
             record = replace(record, arrived=arrived, **{name: getattr(summary, name) for name in told})
             if self._spans:
                 self._spans.send(record, summary)
-        self.usage_log.record(
-            open_request.name,
-            Part(open_request.since, record),
-            is_refusal=not (open_request.prompt_tokens or open_request.line),
-        )
+        is_refusal = not (request.prompt_tokens or request.line)
+        self.usage_log.record(request.name, Part(request.since, record), is_refusal=is_refusal)
 
-    def _open_request_for(
+    def _request_for(
         self, label: Label, caller: Caller, grant: Grant | None, *, has_settings: bool = False
     ) -> OpenRequest:
         """A request stays its first caller's if that key is revoked. No other tenant can join it."""
-        open_request = self._open_requests.get(label.serial)
-        if not label.serial or (open_request and caller.tenant not in (None, open_request.caller.tenant)):
-            open_request, label = None, replace(label, serial=secrets.token_hex(12))
-        if open_request is None:
-            open_request = self._open_requests[label.serial] = OpenRequest(label, caller, grant)
+        request = self._open_requests.get(label.serial)
+        if not label.serial or (request and caller.tenant not in (None, request.caller.tenant)):
+            request, label = None, replace(label, serial=secrets.token_hex(12))
+        if request is None:
+            request = self._open_requests[label.serial] = OpenRequest(label, caller, grant)
             if caller.tenant and not (
-                caller.key or has_settings or self._has_room_for(caller.tenant, open_request)
+                caller.key or has_settings or self._has_room_for(caller.tenant, request)
             ):
-                open_request.payer = OTHER_USERS
-        open_request.sends, open_request.active_s = open_request.sends + 1, time.monotonic()
-        return open_request
+                request.payer = OTHER_USERS
+        request.sends, request.active_s = request.sends + 1, time.monotonic()
+        return request
 
-    def _has_room_for(self, user: str, open_request: OpenRequest) -> bool:
-        if self._day != open_request.since.date():
-            self._day, self._users = open_request.since.date(), set()
+    def _has_room_for(self, user: str, request: OpenRequest) -> bool:
+        if self._day != request.since.date():
+            self._day, self._users = request.since.date(), set()
         if len(self._users) < MAX_USERS_A_DAY:
             self._users.add(user)
         return user in self._users
 
-    def _close(self, open_request: OpenRequest, *, is_alone: bool) -> None:
-        del self._open_requests[open_request.label.serial]
-        if open_request.line and is_alone:
-            self.usage_log.add_to_sum(open_request.line)
-        elif open_request.line:
-            self.usage_log.put(open_request.line._replace(is_open=False))
+    def _close(self, request: OpenRequest, *, is_alone: bool) -> None:
+        del self._open_requests[request.label.serial]
+        if request.line and is_alone:
+            self.usage_log.add_to_sum(request.line)
+        elif request.line:
+            self.usage_log.put(request.line._replace(is_open=False))

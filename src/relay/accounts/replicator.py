@@ -1,6 +1,4 @@
-"""Takes a coordinator's own usage log to its two other holders, from memory.
-
-So neither its agent nor its disk need work.
+"""Takes a coordinator's usage log to its two other holders, from memory, so its agent and disk may fail.
 
 A *route* goes to each. While one of them works, the agents find a stand-in for a holder that is lost. If both
 fail, each tries the gateways that come next. While the coordinator cannot write, one more route goes to its
@@ -41,11 +39,8 @@ class Replicator:
                     each.set()
 
     def _addresses(self, route: int) -> Sequence[str]:
-        return (
-            self._control_servers()[route::PARTNERS]
-            if route
-            else self._control_servers()[: self._usage_log.is_failing]
-        )
+        addresses = self._control_servers()
+        return addresses[route::PARTNERS] if route else addresses[: self._usage_log.is_failing]
 
     async def _keep_to(self, route: int) -> None:
         usage_log, turn, held = self._usage_log, 0, dict[str, int]()

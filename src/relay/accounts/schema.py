@@ -1,7 +1,9 @@
 """The tables of a gateway's SQLite file, and the checksums that show damage to them.
 
-SQLite notices only a broken structure. So each row of usage has a checksum, its *checksum*, and triggers keep
-the sum of all checksums, which shows a row that is missing or stale.
+SQLite notices only a broken structure. So each row of usage has a checksum, and triggers keep the sum of all
+checksums, which shows a row that is missing or stale.
+
+The names in SQL are stored ones: a `book` is a usage log, and a `seal` is a checksum.
 """
 
 import sqlite3
@@ -85,7 +87,7 @@ def name_begins(kind: str) -> str:
 
 
 def put(sql: sqlite3.Connection, table: str, rows: Iterable[Sequence[object]]) -> None:
-    """Checksums them. Each replaces any with the same key."""
+    """With their checksums. Each replaces any with the same key."""
     checksummed = ((*row, _checksum(row)) for row in paced(rows))
     while some := list(islice(checksummed, ROWS_A_STATEMENT)):
         values = ",".join([f"({','.join('?' * len(some[0]))})"] * len(some))

@@ -1,5 +1,4 @@
-"""A second copy of every usage log, beside the SQLite file: compressed pages, each with its length and
-checksum.
+"""A second copy of every usage log, beside the SQLite file: compressed pages, with lengths and checksums.
 
 It is only appended to, or replaced whole. So unlike SQLite's files, it can be backed up at any time. Every
 method blocks, and raises OSError or `sqlite3.Error`.
@@ -77,16 +76,10 @@ class Spare:
         self, file: IO[bytes], database: Database, usage_logs: UsageLogs, without: Collection[str] = ()
     ) -> UsageLogs:
         """Returns what the file then has."""
-        wanted = {
-            usage_log: version
-            for usage_log, version in database.versions().items()
-            if usage_log not in without
-        }
+        wanted = {name: version for name, version in database.versions().items() if name not in without}
         usage_logs = deepcopy(usage_logs)
         while not covers(usage_logs.versions, wanted):
-            pages = database.pages_after(
-                {usage_log: usage_logs.versions.get(usage_log, 0) for usage_log in wanted}
-            )
+            pages = database.pages_after({name: usage_logs.versions.get(name, 0) for name in wanted})
             sync(self._folder)
             for page in pages:
                 packed = zlib.compress(msgspec.msgpack.encode(page), level=1)

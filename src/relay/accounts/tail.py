@@ -1,7 +1,4 @@
-"""The end of a coordinator's own usage log, in memory, from which any copy that is not far behind is brought
-up.
-
-No I/O.
+"""The end of a coordinator's usage log, in memory. It brings up any copy that is not far behind. No I/O.
 
 What must always hold: it has every open row, and every other that was written after `floor`.
 """

@@ -22,7 +22,7 @@ from relay.accounts.pacing import paced
 from relay.gateway.protocol.bills import Line
 
 SUM, IMPORTED_ROW, LINE = "#", "*", "/"  # How the name of each kind of row begins.
-# Likewise, for a usage log that a migration made. Only that can add such usage logs up.
+# Likewise, for a usage log that a migration made. Only the migration can add those up.
 IMPORTED_USAGE_LOG = "imported/"
 LINES_A_BATCH = 200
 
@@ -116,8 +116,7 @@ class Subtotal(Struct, frozen=True):
 
     versions: dict[str, int]
     sums: list[tuple[Heading, Counts]]
-    # From `packed`. Of any day, since another coordinator's clock may have put the same request under
-    # another.
+    # From `packed`. Of any day, since another coordinator's clock may have dated the request differently.
     lines: list[bytes]
 
 
@@ -147,10 +146,7 @@ def total(subtotals: Sequence[Subtotal], scope: Scope) -> list[Usage]:
 
 
 def _once_each(lines: Iterable[Row]) -> Iterator[tuple[Heading, Counts]]:
-    """Each request's latest counts, under the first day that any coordinator gave it.
-
-    They come in order of name.
-    """
+    """Each request's latest counts, under the first day that any line gives. Lines come in order of name."""
     for _, group in groupby(lines, attrgetter("name")):
         rows = list(group)
         yield min(row.heading for row in rows), max(rows, key=lambda row: row.recency).counts

@@ -45,10 +45,7 @@ log = structlog.get_logger()
 
 
 class UsageLogLostError(Exception):
-    """The coordinator must start again, with a new usage log.
-
-    Its fronts will repeat what it has not confirmed.
-    """
+    """The coordinator must start again, with a new usage log. Its fronts will repeat what is unconfirmed."""
 
 
 class UsageLog:

@@ -36,8 +36,7 @@ if TYPE_CHECKING:
     from relay.agent.gateway_services import GatewayServices
     from relay.agent.serve.served import Served
 
-# For a coordinator to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of
-# that.
+# For a coordinator to leave etcd, and a front to end its streams with `shutdown`. Slow readers get 5 s of it.
 GATEWAY_GRACE_S = 8.0
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
@@ -131,9 +130,8 @@ class Agent:
                 chores = await self.services.begin(stack, self._persist)
                 gc.freeze()  # Or each full collection would walk every module while etcd's heartbeats wait.
                 self.services.accountant.pause = self._pause.ask
-                self._follower.own_coordinator = self.machine.listeners.from_here(
-                    self.services.ports.coordinator
-                )
+                port = self.services.ports.coordinator
+                self._follower.own_coordinator = self.machine.listeners.from_here(port)
                 if self._served:
                     gossiper, lost = self.services.gossiper, self.services.lost_specs
                     chores.append(partial(self._served.run, gossiper, lost.is_taking_back))
@@ -175,7 +173,7 @@ class Agent:
 
     async def _keep_nodes(self) -> None:
         machine = self.machine
-        await self._follower.has_ordered.wait()
+        await self._follower.has_configured.wait()
         async with asyncio.TaskGroup() as group:
             if machine.compute:
                 group.create_task(

@@ -160,12 +160,11 @@ def _claim_ports(folder: StateFolder, listeners: Listeners, node_port: int) -> i
     """Returns the worker's. A gateway's come first, since others know of no other way to find it."""
     roster, identity, last = folder.roster, folder.identity, folder.last_port(node_port)
     if identity and (entry := roster.gateways.get(identity.name)):
-        _, control_server = split_address(entry.address)
+        _, port = split_address(entry.address)
         is_only_way_in = len(roster.current_gateways) == 1 and len(roster.everyone - roster.removed) > 1
-        if not listeners.keep(control_server) and is_only_way_in and last:
+        if not listeners.keep(port) and is_only_way_in and last:
             raise UserError(
-                f"port {control_server}, at which the other machines look for this gateway, is in "
-                "use; free it, "
+                f"port {port}, at which the other machines look for this gateway, is in use; free it, "
                 "or give another --node-port, and then give each `relay join` a new token"
             )
         for address in filter(None, (entry.peer_url, entry.coordinator)):

@@ -84,7 +84,7 @@ class Holding(Struct, frozen=True, order=True, omit_defaults=True):
 
 class Catalog(Struct, frozen=True, dict=True, omit_defaults=True):
     pools: dict[PoolId, Pool] = {}
-    # By machine. See `pool_of`.
+    # By machine. See `pool_of`. Rosters on disk have it under the name given here.
     assignments: dict[str, Assignment] = field(name="postings", default_factory=dict)
     settings: Settings = Settings()  # Of every pool.
     holders: dict[PoolId, Holding] = {}  # See `cell_gateways`.

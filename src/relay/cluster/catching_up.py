@@ -67,7 +67,7 @@ class CatchUp:
         self.on_company()
 
     def on_more_to_come(self) -> None:
-        """A worker has brought news, and has more than fits in one call. So our patience begins again."""
+        """A worker has told us something new, and has more than fits in one call. Our patience restarts."""
         self._rounds = min(self._rounds, LISTEN_ROUNDS)
 
     def on_company(self) -> None:

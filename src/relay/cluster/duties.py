@@ -31,11 +31,9 @@ class DutyTable:
             if not has_front:
                 return PoolDuty(id, catalog.pools[id].spec)
             holders, names = self._gateways[id], catalog.names_of(id)
-            coordinators = tuple(
-                each.coordinator for at, each in nearest.items() if at != machine and at in holders
-            )
+            others = [each for at, each in nearest.items() if at != machine and at in holders]
             size, departed = self._sizes[id], tuple(self._departed[id])
-            coordinators = tuple(filter(None, coordinators))
+            coordinators = tuple(each.coordinator for each in others if each.coordinator)
             spec = catalog.pools[id].spec
             return PoolDuty(id, spec, names, coordinators, machine in holders, size, departed)
 

@@ -67,7 +67,7 @@ class Member(Struct, frozen=True):
     lacks_room: bool = False  # This gateway has a stream that no ring's KV cache now holds.
     # This gateway's machine has had SIGTERM, which reaches its coordinator last.
     front_is_stopping: bool = False
-    fetched_spec: Text = ""  # See `Orders`.
+    fetched_spec: Text = ""  # See `NodeConfig`.
     failed_layer: Count | None = None  # The first of the layers that this spare last failed to load.
 
     def __post_init__(self) -> None:

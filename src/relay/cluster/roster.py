@@ -24,7 +24,7 @@ class Gateway(Struct, frozen=True, order=True, omit_defaults=True):
     stamp: int  # Of two records of one thing, that with the higher stamp is the later.
     address: str  # HOST:PORT of its control server.
     peer_url: str  # Of its member of etcd.
-    coordinator: str = field(name="core", default="")  # HOST:PORT, for fronts.
+    coordinator: str = field(name="core", default="")  # HOST:PORT, for fronts. "core" is its stored name.
     has_worker: bool = True
 
 

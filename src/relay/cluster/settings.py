@@ -22,7 +22,8 @@ _AWAITS = "awaits "  # Followed by a pool's id, and then the name that an entry 
 
 class Settings(Struct, frozen=True, omit_defaults=True):
     chosen: dict[str, Stamped] = {}  # By the names of `LiveOptions`' fields.
-    notes: dict[str, Stamped] = field(default={}, name="flags")  # See `precedence` and `recipes`.
+    # See `precedence` and `recipes` in `control.changes`. "flags" is its stored name.
+    notes: dict[str, Stamped] = field(default={}, name="flags")
 
     def merge(self, other: "Settings") -> "Settings":
         return Settings(greatest(self.chosen, other.chosen), greatest(self.notes, other.notes))

@@ -54,17 +54,14 @@ class NodeConfigFile(Watched[NodeConfig]):
         os.utime(self._dated, (as_of_s, as_of_s))
 
     def as_of_s(self) -> float:
-        """By the wall clock, which runs on while a machine is suspended.
-
-        Node config with no date never age.
-        """
+        """By the wall clock, which runs on while a machine is suspended. With no date, it never ages."""
         try:
             return self._dated.stat().st_mtime
         except OSError:
             return math.inf
 
     async def changes(self) -> AsyncIterator[NodeConfig]:
-        """The present node config, and then each new one. Any number of tasks may follow them."""
+        """The present node config, and then each new one. Any number of tasks may follow it."""
         last = None
         while True:
             if (node_config := self()) is not last:

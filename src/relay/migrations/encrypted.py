@@ -1,4 +1,4 @@
-"""Opens a worker's encrypted copy of the roster and the keys, whichever release encrypted it. No I/O."""
+"""Opens a worker's encrypted copy of the roster and the keys, whichever release made it. No I/O."""
 
 from collections.abc import Mapping
 

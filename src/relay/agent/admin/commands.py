@@ -142,8 +142,7 @@ class Commands:
 
     async def _take_over(self, turn: Turn) -> None:
         for entry in (await turn.etcd.ask("kv/range", key=UNCONFIRMED)).get("kvs", ()):
-            decided, *_ = decrypt_copy(
-                {ROSTER: Encrypted(content=b64decode(entry.get("value", "")))}, self._secret
-            )
+            part = Encrypted(content=b64decode(entry.get("value", "")))
+            decided, *_ = decrypt_copy({ROSTER: part}, self._secret)
             with suppress(OSError):  # It holds, and `confirm` says if it cannot be saved.
                 self._gossiper.merge(decided)

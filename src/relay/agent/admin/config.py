@@ -25,9 +25,8 @@ from relay.control.changes.config import (
 from relay.errors import UserError
 from relay.system.disk import LOOK_EVERY_S
 
-TAKING_UP_S = (
-    following.EVERY_S + 3 * LOOK_EVERY_S
-)  # For agents to write their node config, and nodes to read them.
+# For agents to write their node config, and nodes to read it.
+TAKING_UP_S = following.EVERY_S + 3 * LOOK_EVERY_S
 
 
 class Config:

@@ -48,12 +48,8 @@ class _Change(NamedTuple):
 
 class Models:
     def __init__(self, gossiper: Gossiper, pool_controller: PoolController, commands: Commands) -> None:
-        self._gossiper, self._pool_controller, self._files, self._commands = (
-            gossiper,
-            pool_controller,
-            pool_controller.files,
-            commands,
-        )
+        self._gossiper, self._pool_controller = gossiper, pool_controller
+        self._files, self._commands = pool_controller.files, commands
 
     @property
     def _catalog(self) -> Catalog:

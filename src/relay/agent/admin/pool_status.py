@@ -37,10 +37,7 @@ class PoolStatus:
         return [web.get("/status", answer)]
 
     async def linked_fronts(self) -> list[str]:
-        """Those that have a link to this gateway's coordinator, or hung with one.
-
-        None, if that cannot be asked.
-        """
+        """Those that have a link to our coordinator, or hung with one. None, if it cannot be asked."""
         with suppress(NotYetError, msgspec.DecodeError):
             status = msgspec.json.decode(await self._ask_own_front(""), type=Status)
             return [node.name for node in status.nodes if node.role == "front"] + status.hung_fronts
@@ -51,9 +48,8 @@ class PoolStatus:
         for address, theirs in self._gossiper.answering.items():
             if theirs.standing.name in holders:
                 with suppress(NoAnswerError):
-                    return await asyncio.to_thread(
-                        self._control_servers.send, address, f"status?pool={pool}&here"
-                    )
+                    path = f"status?pool={pool}&here"
+                    return await asyncio.to_thread(self._control_servers.send, address, path)
         raise NotYetError("none of its gateways answers")
 
     async def _ask_own_front(self, pool: str) -> bytes:

@@ -1,6 +1,4 @@
-"""A control server's connections to etcd: to its own member, another gateway's, or the
-operator's own etcd.
-"""
+"""A control server's connections to etcd: to its own member, another gateway's, or the operator's etcd."""
 
 import asyncio
 import random

@@ -1,4 +1,4 @@
-"""This machine's member of etcd, which no operator has to think about. `etcd_rules` says what it does."""
+"""This machine's member of etcd, which no operator has to think about. `rules` says what it does."""
 
 import asyncio
 import hashlib
@@ -79,9 +79,7 @@ class EtcdMember:
 
     @property
     def deputies(self) -> list[str]:
-        """Among more gateways than seats, and while ours is not open: the control servers whose
-        members are.
-        """
+        """Among more gateways than seats, while our member is not open: the addresses of those that are."""
         if not self._rules.are_seats_scarce or self._gossiper.etcd.has_quorum:
             return []
         return [self._gossiper.roster.gateways[name].address for name in self._rules.with_quorum]

@@ -35,6 +35,7 @@ class Identity(Struct, frozen=True):
 
 class StateFolder:
     def __init__(self, path: Path) -> None:
+        # Names on disk never change, so a few differ from the words that the code uses.
         self.path, self.overflow = path, Overflow(path)
         self.worker = Credentials(path / "tls" / "worker")  # The machine's own, even if it is a front.
         self.specs = path / "specs"  # A record of each that this machine holds.

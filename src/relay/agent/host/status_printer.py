@@ -53,8 +53,8 @@ class StatusPrinter:
                 self._take_place("a spare")
             case {"event": "assigned", "ring": ring, "stage": stage}:
                 self._take_place(f"stage {stage} of ring {ring}")
-            case {"event": str(news)} if news.startswith("passing over the draft"):
-                self._terminal.say(_sentence(news))
+            case {"event": str(text)} if text.startswith("passing over the draft"):
+                self._terminal.say(_sentence(text))
             case {"event": "ended" | "cannot preload", "reason": reason}:
                 self._own_wait = f"About to try again: {reason}", 0, 0
                 self._terminal.say(_sentence(reason))

@@ -35,10 +35,8 @@ Result = TypeVar("Result")
 
 def found_cluster(folder: StateFolder, site: str) -> Identity:
     """The first machine admits itself."""
-    nodes, control_servers = (
-        Authority.at(folder.node_authority),
-        Authority.at(folder.control_server_authority),
-    )
+    nodes = Authority.at(folder.node_authority)
+    control_servers = Authority.at(folder.control_server_authority)
     key = _own_key(folder)
     digest = certificates.key_digest(key.public_key())
     name = folder.roster.name_of(digest) or name_for(site, digest, nodes.secret)
@@ -92,9 +90,8 @@ def renew(credentials: Credentials) -> None:
     """Renew the certificate by proving that we hold its key, so this works even after it has expired."""
     request = certificates.signing_request(certificates.read_key(credentials.key))
     join_request = JoinRequest(request, protocols=SPOKEN, certificate=_bytes_in(credentials.certificate))
-    with closing(
-        ControlServers(trusting(credentials.control_server_authority.read_bytes()))
-    ) as control_servers:
+    context = trusting(credentials.control_server_authority.read_bytes())
+    with closing(ControlServers(context)) as control_servers:
         response = control_servers.ask_any(credentials.gateways(), "enrol", JoinResponse, join_request)
     write_whole(credentials.authority, response.authority)
     write_whole(credentials.certificate, response.certificate)
@@ -112,10 +109,8 @@ def _bytes_in(path: Path) -> bytes:
 
 def renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
     """A gateway's machine holds the certificate authorities, so it signs its own certificates."""
-    nodes, control_servers = (
-        Authority.load(folder.node_authority),
-        Authority.load(folder.control_server_authority),
-    )
+    nodes = Authority.load(folder.node_authority)
+    control_servers = Authority.load(folder.control_server_authority)
     life = certificate_life()
     # Nobody knows these by their keys.
     for credentials in (folder.control_server, folder.gateway, folder.front):

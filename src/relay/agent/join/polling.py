@@ -1,6 +1,6 @@
-"""Polls a gateway for updates of the cluster, and writes it into files that this machine's nodes watch.
+"""Polls a gateway for updates of the cluster, and writes them into files that this machine's nodes watch.
 
-The updates is where the gateways are, who has been removed, and whether there is a new cluster spec or
+An update says where the gateways are, who has been removed, and whether there is a new cluster spec or
 drafter. Certificates are renewed here too. While no gateway answers, the nodes go on as they were.
 """
 
@@ -64,7 +64,7 @@ class UpdatePoller:
                     self._printer.on_update(f"no gateway answers this machine ({error})")
                     if self._witness:
                         self._witness.on_no_update()
-                # In a large cluster that machines are joining, there is always updates.
+                # In a large cluster that machines are joining, there is always an update.
                 pause_s = min(self._witness.pause_s(), POLL_HELD_S) if self._witness else EVERY_S
                 await asyncio.sleep(began_s + pause_s - time.monotonic())
 

@@ -24,7 +24,7 @@ EVERY_S, LINKS_EVERY_S = 0.25, 1.0
 RETRY_S = 5.0  # After something could not be done.
 # A gateway that is behind may be answering for a moment. After this long, its older duties are the cluster's.
 PATIENCE_S = 10.0
-# With no updates for so long, a command may have ended without waiting for this machine.
+# With no update for so long, a command may have ended without waiting for this machine.
 MISSED_AFTER_S = 3.0
 
 
@@ -35,9 +35,9 @@ class Follower:
         self._folder, self._files, self._terminal, self._printer = folder, model_files, terminal, printer
         self.own_coordinator: str | None = None  # Where this machine's front finds it.
         self.workers_spec = ""  # That of the worker which is running, and may be leaving.
-        self.node_config, self.has_ordered = NodeConfig(), asyncio.Event()
+        self.node_config, self.has_configured = NodeConfig(), asyncio.Event()
         self._duties = Duties()
-        self._behind_since_s = math.inf  # Since when all updates has been older than our duties.
+        self._behind_since_s = math.inf  # Since when every update has been older than our duties.
         self._as_of_s, self._was_away = 0.0, False
         self._doubted: set[str] = set()
         self._failed: set[str] = set()
@@ -63,7 +63,7 @@ class Follower:
         )
 
     def on_update(self, update: ClusterUpdate, as_of_s: float) -> None:
-        """`as_of_s` is a time at which the cluster had confirmed nothing that this updates lacks."""
+        """`as_of_s` is a time at which the cluster had confirmed nothing that this update lacks."""
         now_s = time.monotonic()
         self._behind_since_s = min(self._behind_since_s, now_s)
         if not update.duties.is_older_than(self._duties) or now_s - self._behind_since_s >= PATIENCE_S:
@@ -167,13 +167,13 @@ class Follower:
         awaited = {name for each in coming for name in each.names}
         last, self._was_away = () if self._was_away else self.node_config.pools, False
         kept_names = {each.id: each.names for each in last if awaited.intersection(each.names)}
-        pools = tuple(self._order(each, each.names or kept_names.get(each.id, ())) for each in held)
+        pools = tuple(self._config_of(each, each.names or kept_names.get(each.id, ())) for each in held)
         if pools:
             names = dict.fromkeys(name for each in self._duties.pools for name in each.names)
             fetched = self._duties.next_spec if self._duties.next_spec in self._files.replicas else ""
             self.node_config = NodeConfig(self._duties.settings, pools, tuple(names), fetched)
             self._folder.node_config.write(self.node_config)
-            self.has_ordered.set()
+            self.has_configured.set()
             self._folder.node_config.date(self._as_of_s)
 
     def _spec_for(self, duty: PoolDuty) -> str | None:
@@ -181,13 +181,10 @@ class Follower:
         if duty.spec in self._files.replicas:
             return duty.spec
         alike = (id for id in self._files.replicas if give_same_tokens(id, duty.spec))
-        return (
-            next(alike, None)
-            if duty.spec in self._failed and duty.coordinators and not self.own_coordinator
-            else None
-        )
+        may_use_another = duty.spec in self._failed and duty.coordinators and not self.own_coordinator
+        return next(alike, None) if may_use_another else None
 
-    def _order(self, duty: PoolDuty, names: tuple[str, ...]) -> PoolConfig:
+    def _config_of(self, duty: PoolDuty, names: tuple[str, ...]) -> PoolConfig:
         own_coordinator = [self.own_coordinator] if self.own_coordinator and duty.is_held else []
         return PoolConfig(
             duty.id,

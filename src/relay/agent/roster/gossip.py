@@ -208,7 +208,7 @@ class Gossiper:
         if roster.gateways.keys() - self.roster.gateways.keys():
             await self.spread()  # If it is only that one has just joined, we need not close for a moment.
         before = self.roster
-        if roster != Roster():  # Every worker calls twice a second, and seldom has news.
+        if roster != Roster():  # Every worker calls twice a second, and seldom has anything new.
             with suppress(OSError):
                 self.merge(self._without_stray_pool(roster, may_be_old=True))
             self._catching_up.on_hearsay(before, self.roster)

@@ -20,16 +20,16 @@ class KeyStore:
         self._folder, self._saved, self._saving = folder, dict(self.keys.shards), asyncio.Lock()
 
     async def merge(self, shards: Mapping[str, Shard]) -> bool:
-        """Whether they held any news."""
-        entries, has_news = list(shards.items()), False
+        """Whether they held anything new."""
+        entries, has_changed = list(shards.items()), False
         for start in range(0, len(entries), SHARDS_A_TURN):
             if start:
                 await asyncio.sleep(0)
             if (merged := self.keys.merge(dict(entries[start : start + SHARDS_A_TURN]))) is not self.keys:
-                self.keys, has_news = merged, True
+                self.keys, has_changed = merged, True
                 _ = merged.hashes  # Now, or the next message would hash every slice in one turn.
                 self.on_change()
-        return has_news
+        return has_changed
 
     async def save(self, *, check: bool = True) -> bool:
         """Whether all that had been merged by the time of the call is now on disk.

@@ -1,4 +1,4 @@
-"""Holds each machine's call for updates until there is some, so that an idle machine seldom calls."""
+"""Holds each machine's call for an update until there is one, so that an idle machine seldom calls."""
 
 import asyncio
 import hashlib
@@ -14,7 +14,7 @@ LOOK_S = 0.2
 
 class LongPolls:
     def __init__(self, sources: Callable[[], object]) -> None:
-        """`sources` gives what any machine's updates is made from, so that one look serves all who wait."""
+        """`sources` gives what any machine's update is made from, so that one look serves all who wait."""
         self._sources, self._changed = sources, asyncio.Event()
 
     async def watch(self) -> None:
@@ -29,7 +29,7 @@ class LongPolls:
     async def answer(
         self, update: Callable[[], ClusterUpdate], last_tag: str, hold_s: float
     ) -> tuple[bytes, str]:
-        """The updates and its tag, once that is not `last_tag` or the time is up."""
+        """The update and its tag, once that is not `last_tag` or the time is up."""
         body, tag = _tagged(update())
         with suppress(TimeoutError):
             async with asyncio.timeout(hold_s if hold_s < POLL_HELD_S else POLL_HELD_S):

@@ -3,8 +3,8 @@
 So gateways on old disks learn what they have forgotten, even if all of them have. A part of it is only ever
 replaced by that of a gateway which has merged it, so it never goes back.
 
-While the updates says that a gateway has just this copy, it calls only those which that one does not hear.
-With no updates, it calls each in turn.
+While the latest update says that a gateway has just this copy, it calls only those which that one does not
+hear. With no update, it calls each in turn.
 """
 
 import asyncio
@@ -71,9 +71,8 @@ class Witness:
                 for turn in itertools.count():
                     if idle := [each for each in self._to_call() if each not in calls or calls[each].done()]:
                         address = idle[turn % len(idle)]
-                        calls[address] = group.create_task(
-                            asyncio.to_thread(self._tell, control_servers, address)
-                        )
+                        telling = asyncio.to_thread(self._tell, control_servers, address)
+                        calls[address] = group.create_task(telling)
                     await asyncio.sleep(self.pause_s())
 
     def tell_all(self) -> None:
@@ -82,11 +81,8 @@ class Witness:
             closing(ControlServers(self._credentials, TIMEOUT_S)) as control_servers,
             ThreadPoolExecutor() as threads,
         ):
-            list(
-                threads.map(
-                    lambda address: self._tell(control_servers, address), self._credentials.gateways()
-                )
-            )
+            addresses = self._credentials.gateways()
+            list(threads.map(lambda address: self._tell(control_servers, address), addresses))
 
     def _tell(self, control_servers: ControlServers, address: str) -> None:
         with suppress(NoAnswerError):

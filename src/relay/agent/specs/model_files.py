@@ -37,7 +37,7 @@ class ModelFiles:
     ) -> None:
         self._folder, self._own_copy, self._is_copy_new = folder, own_copy, is_copy_new
         self.replicas: dict[str, Replica] = {}  # By spec. These have been checked since the agent started.
-        self.unannounced: set[str] = set()  # Specs that were written here, and have yet to be in any news.
+        self.unannounced: set[str] = set()  # Specs that were written here, and have yet to be in any update.
         self.unsound: dict[str, str] = {}  # By spec, why no gateway could give us its files.
         self._drafters_written_ns: dict[str, int | None] = {}
         self._roots: dict[str, Path] = {}  # By spec, from when its fetch begins.

@@ -1,6 +1,4 @@
-"""An agent's part in the accounts: it keeps usage logs, hands them over, answers operators,
-and arbitrates.
-"""
+"""An agent's part in the accounts: it keeps usage logs, hands them over, gives totals, and limits rates."""
 
 import asyncio
 import time
@@ -88,8 +86,7 @@ class Accountant:
     async def _try_hand_over(self, machine: str) -> str | None:
         """Why it failed."""
         try:
-            # First, since a coordinator that can write again has this on its own disk before it stops saying
-            # so.
+            # First, since a coordinator that can write again has this on its disk before it stops saying so.
             if (await self.copies.usage_logs_at(machine)).unwritten:
                 usage_logs = await self.totals.survey()
                 if machine not in usage_logs or machine in short_of_disk(usage_logs):

@@ -1,6 +1,6 @@
 """Has a machine with only a front stop before it is removed, so that its last usage is saved.
 
-Nobody can call such a machine. So each gateway asks it in its news, and it answers in its calls for news.
+Nobody can call such a machine. So each gateway asks it in an update, and it answers as it polls for the next.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from relay.cluster.roster import FRONT_SUFFIX
 from relay.gateway.errors import ApiError
 
 STOPPING_S = 20.0  # A front waits less long than this for its usage to be saved.
-HEARD_S = 5.0  # A front's agent that runs calls for news much more often than this.
+HEARD_S = 5.0  # A front's agent that runs polls for updates much more often than this.
 ASK_EVERY_S = 0.3
 
 
@@ -61,7 +61,7 @@ class FrontStopper:
         return {ours, *theirs.values()}
 
     async def ask(self, machine: str) -> FrontSeen:
-        """Puts the request in that machine's news."""
+        """Puts the request in that machine's update."""
         self._asked_s[machine] = now_s = time.monotonic()
         heard_s, has_stopped = self._heard.get(machine, (-math.inf, False))
         is_calling = now_s < heard_s + HEARD_S

@@ -28,9 +28,8 @@ class OtherGateways:
 
     async def ask(self, name: str, path: str, reply: type[Result], request: object) -> Result:
         with _refusal_as_no_answer():
-            return await asyncio.to_thread(
-                self._control_servers.ask, self._address_of(name), path, reply, request
-            )
+            address = self._address_of(name)
+            return await asyncio.to_thread(self._control_servers.ask, address, path, reply, request)
 
     async def ask_patiently(
         self, name: str, path: str, reply: type[Result], request: object, most_s: float = LONGEST_CALL_S

@@ -64,11 +64,8 @@ class UsageTotals:
         return found
 
     def _read(self, database: Database, query: SubtotalQuery) -> list[Subtotal]:
-        found = [
-            database.subtotal(
-                [usage_log for usage_log in query.usage_logs if not is_imported(usage_log)], query.scope
-            )
-        ]
+        native = [name for name in query.usage_logs if not is_imported(name)]
+        found = [database.subtotal(native, query.scope)]
         if any(map(is_imported, query.usage_logs)):
             found.append(self._imported.subtotal(database, query.scope))
         return found
@@ -109,8 +106,7 @@ class UsageTotals:
         raise ApiError(503, "not_confirmed", "gateways were lost while usage was being added up; try again")
 
     def _share_out(self, held: Mapping[str, Versions]) -> tuple[dict[str, dict[str, int]], list[str]]:
-        """The usage logs that each gateway is to add up, and the gateways whose imported usage logs are left
-        out.
+        """The usage logs that each gateway is to add up, and the gateways whose imported ones are left out.
 
         Imported usage logs can only be added up together, so one gateway has them all as its share.
         """

@@ -1,5 +1,4 @@
-"""Keeps each usage log that this gateway has on that usage log's holders, and drops those that it need not
-hold.
+"""Keeps each usage log that this gateway has on its holders, and drops those that it need not hold.
 
 A coordinator's replicator copies its usage log as it is written. This mends what that leaves: the usage logs
 of coordinators that have ended, a holder that is new or has lost its disk, and one that is lost, for which
@@ -81,14 +80,9 @@ class UsageLogCopies:
                 await self.mend(time.monotonic())
 
     async def mend(self, now_s: float) -> None:
-        """One round.
-
-        It gives only what we had at the last, which leaves a live usage log to its replicator.
-        """
+        """One round. It gives only what we had at the last, so a live log is left to its replicator."""
         ours, roster = await self._folder.use(Database.versions), self._gossiper.roster
-        settled = {
-            usage_log: min(version, self._last_round.get(usage_log, 0)) for usage_log, version in ours.items()
-        }
+        settled = {name: min(version, self._last_round.get(name, 0)) for name, version in ours.items()}
         self._last_round = ours
         self._stood_in_for = lost = self._lost(now_s)
         due: dict[str, dict[str, int]] = {}
@@ -101,9 +95,7 @@ class UsageLogCopies:
                 held[name] = await self._give(name, due[name], PAGES_A_ROUND)
             except NoAnswerError:
                 self._failed.add(name)
-        unchanged = {
-            usage_log: version for usage_log, version in ours.items() if settled[usage_log] == version
-        }
+        unchanged = {name: version for name, version in ours.items() if settled[name] == version}
         await self._folder.drop(self._surplus(unchanged, held))
 
     def _lost(self, now_s: float) -> list[str]:
@@ -124,10 +116,7 @@ class UsageLogCopies:
         return surplus
 
     async def hand_over(self, name: str) -> str | None:
-        """Has any gateway give all its usage logs to others. Says why, if it could not.
-
-        Raises NoAnswerError.
-        """
+        """Has a gateway give all its usage logs to others, or says why it cannot. Raises NoAnswerError."""
         if name == self._gossiper.name:
             return await self._copy_somewhere(await self._folder.use(Database.versions))
         return await self._others.ask_patiently(name, "hand-over", str, {}) or None
@@ -140,10 +129,7 @@ class UsageLogCopies:
         )
 
     async def _copy_somewhere(self, wanted: Versions) -> str | None:
-        """Gives these usage logs to their holders, or to stand-ins.
-
-        Says why, if some usage log is then only here.
-        """
+        """Gives these usage logs to their holders, or to stand-ins. Says why, if one is then only here."""
         held, failures = dict[str, Versions](), dict[str, str]()
         while due := self._next_to_give(wanted, held, [*self._gossiper.silent, *failures]):
             given, failed = await call_each(due, lambda name: self._give_all(name, due[name]))
@@ -174,18 +160,13 @@ class UsageLogCopies:
         async with self._giving[name]:
             theirs = (await self.usage_logs_at(name)).versions
             for _ in range(most_pages):
-                lacking = {
-                    usage_log: theirs.get(usage_log, 0)
-                    for usage_log in wanted
-                    if theirs.get(usage_log, 0) < wanted[usage_log]
-                }
+                lacking = {each: theirs.get(each, 0) for each in wanted if theirs.get(each, 0) < wanted[each]}
                 pages = (
                     await self._folder.use(partial(Database.pages_after, versions=lacking)) if lacking else []
                 )
                 if not pages:
                     break
-                reply = await self._others.ask_patiently(
-                    name, "usage_logs", UsageLogs, UsageLogs({}, pages), PAGE_S
-                )
+                ours = UsageLogs({}, pages)
+                reply = await self._others.ask_patiently(name, "usage_logs", UsageLogs, ours, PAGE_S)
                 theirs = reply.versions
         return theirs

@@ -151,7 +151,7 @@ def first_to_answer(addresses: Sequence[str], call: Callable[[str], object]) -> 
 
 
 class UpdateSource:
-    """Calls for updates, which a control server may hold until it has some. They can be cancelled."""
+    """Calls for updates, which a control server may hold until it has one. The calls can be cancelled."""
 
     def __init__(self, credentials: Credentials, timeout_s: float) -> None:
         self._http = AsyncClient(verify=credentials.control_server_context(), trust_env=False)
@@ -166,10 +166,8 @@ class UpdateSource:
             query, self._last_tag = {"last": self._last_tag, "hold_s": str(hold_s), **told}, ""
             try:
                 with _calling(address):
-                    url, timeout_s = (
-                        f"https://{address}/update",
-                        self._timeout_s + hold_s * bool(query["last"]),
-                    )
+                    url = f"https://{address}/update"
+                    timeout_s = self._timeout_s + hold_s * bool(query["last"])
                     response = await self._http.get(url, params=query, timeout=timeout_s)
                 self._last_tag = response.headers.get("ETag", "")
                 return address, _decoded(address, _content_of(address, response), ClusterUpdate)

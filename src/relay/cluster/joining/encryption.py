@@ -124,4 +124,5 @@ def _label(name: str) -> bytes | None:
 
 
 def _cipher(secret: bytes) -> AESGCM:
+    # Stored copies were encrypted with this label, so it must not change.
     return AESGCM(hmac.digest(secret, b"roster's seal", "sha256"))

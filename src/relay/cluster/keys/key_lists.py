@@ -16,7 +16,7 @@ class KeyList(Struct, frozen=True, order=True, array_like=True, forbid_unknown_f
 
 
 class KeyLists(Struct, frozen=True, omit_defaults=True):
-    found: frozenset[KeyList] = field(default=frozenset(), name="texts")
+    found: frozenset[KeyList] = field(default=frozenset(), name="texts")  # Its stored name.
     # When the gateways had all compared theirs, if they have. A list of a later date is a stray machine's.
     closed_ms: int = 0
 

@@ -53,7 +53,7 @@ class Issue(Struct, frozen=True, order=True, array_like=True, gc=False, forbid_u
 class Shard(Struct, frozen=True, dict=True, omit_defaults=True):
     issued: dict[str, Issue] = {}  # By digest.
     revoked: frozenset[str] = frozenset()
-    lists: KeyLists = field(default=KeyLists(), name="old")
+    lists: KeyLists = field(default=KeyLists(), name="old")  # Its stored name.
     tenants: dict[str, Settings] = {}  # By name.
 
     def merge(self, other: "Shard") -> "Shard":

@@ -29,7 +29,7 @@ def admission(roster: Roster, machine: str, shape: Shape, newcomers: Sequence[st
     if (first := roster.catalog.pool_of(machine)) is None:
         return Catalog()
     moves = _seats(roster.catalog, members_of(roster, first), shape, [machine], newcomers)
-    moves[first] = [each for each in moves.get(first, ()) if each != machine]  # It is there unless assigned.
+    moves[first] = [each for each in moves.get(first, ()) if each != machine]  # It is there by default.
     return _moving(roster.catalog, first, moves)
 
 

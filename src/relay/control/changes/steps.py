@@ -173,7 +173,7 @@ class Steps:
             return self._take_last_ring(id, pool, own, found.recruits)
         if found.lack is None:
             more = [] if has_begun else further_rings(id, found.recruits, sight)
-            return self._post(found.recruits + more, id)
+            return self._assign(found.recruits + more, id)
         awaits_joiners = pool.is_from_serve and not has_begun
         if self._has_lasted("lacking", id, not awaits_joiners):
             return self._abandon(id, found.lack)
@@ -195,15 +195,14 @@ class Steps:
             return Step(pause, interrupting(pool, has + recruits, sight))
         if self._awaits_streams(id, may_hide_streams):
             return Step("the last model is finishing its streams")
-        return self._post(recruits, id)
+        return self._assign(recruits, id)
 
     def _has_restarting_coordinator(self, id: str) -> bool:
         """In a pool that this replaces. Until its fronts are back, it shows none of their streams."""
         sight, are_past = self._sight, list[bool]()
         for old in sight.replaced_by(id):
-            are_past += (
-                self._has_lasted("in use", f"{old} {x} coordinator") for x in sight.missing_coordinators(old)
-            )
+            missing = sight.missing_coordinators(old)
+            are_past += (self._has_lasted("in use", f"{old} {x} coordinator") for x in missing)
             are_past += (self._has_lasted("quiet", f"{old} {x.peer}") for x in sight.views[old].gateways)
         return not all(are_past)
 
@@ -222,7 +221,7 @@ class Steps:
         is_done = self._has_lasted("quiet", f"{id} work", not has_work)
         return not (is_very_late or (is_late and is_done))
 
-    def _post(self, machines: list[str], id: str) -> Step | None:
+    def _assign(self, machines: list[str], id: str) -> Step | None:
         return (
             Step(f"it takes {', '.join(machines)}", self._sight.catalog.post(machines, id))
             if machines
@@ -245,10 +244,8 @@ class Steps:
     def _await_service(self, id: str) -> Step:
         sight, view = self._sight, self._sight.views[id]
         coordinators = [each for each in view.gateways if not each.draining]
-        ready, everyone = (
-            sum(each.is_ready for each in coordinators),
-            len(coordinators) + len(sight.missing_coordinators(id)),
-        )
+        ready = sum(each.is_ready for each in coordinators)
+        everyone = len(coordinators) + len(sight.missing_coordinators(id))
         serves = ready > 0 and bool(sight.sound_rings(id)) and not self._awaits_more_rings(id)
         is_mostly_ready = self._has_lasted("mostly ready", id, serves and 2 * ready >= everyone)
         if self._has_lasted("ready", id, serves and ready == everyone) or is_mostly_ready:
@@ -288,12 +285,12 @@ class Steps:
         if not (needs := sight.planning.get(pool.spec)):
             return None
         if sight.sound_rings(id):
-            return self._post(enlarge(id, pool, sight), id) if needs.rings or needs.standby else None
+            return self._assign(enlarge(id, pool, sight), id) if needs.rings or needs.standby else None
         own, moving = self._workers_of(id, "unmoved")
         most_loss = (
             Loss.CHANGE if self._has_lasted("ringless", id, id in sight.catalog.current) else Loss.RING
         )
-        return None if moving else self._post(staff(id, pool, own, sight, most_loss).recruits, id)
+        return None if moving else self._assign(staff(id, pool, own, sight, most_loss).recruits, id)
 
     def _retire(self, id: str, pool: Pool) -> Step:
         sight = self._sight

@@ -133,7 +133,7 @@ class Hindsight:
             self._stages[place] = self._stages.get(place, _Ban()).again(self._timing.trial_s, now_s)
 
     def _woke_since(self, peer: Peer, ousted_s: float) -> bool:
-        """ClusterUpdate from etcd may come after the silence that it tells of has ended."""
+        """Word from etcd may come after the silence that it tells of has ended."""
         return self._woke_s.get(peer, -math.inf) > ousted_s - self._timing.retry_s
 
     def _note_false_alarm(self, peer: Peer) -> None:

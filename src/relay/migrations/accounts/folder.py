@@ -100,9 +100,8 @@ def _rewrite(sql: sqlite3.Connection) -> None:
         while not is_read:
             entries = list(map(_entry_of, rows.fetchmany(PAGE_ROWS)))
             for page in pages_of(usage_log, 0, version, plain_after.get(usage_log, version), entries):
-                schema.put(
-                    sql, "counts", (schema.columns_of(page.usage_log, entry) for entry in page.entries)
-                )
+                columns = (schema.columns_of(page.usage_log, entry) for entry in page.entries)
+                schema.put(sql, "counts", columns)
                 schema.put(sql, "books", [(page.usage_log, page.version)])
             is_read = len(entries) < PAGE_ROWS
     sql.execute("DROP TABLE old_counts")

@@ -34,9 +34,7 @@ class ImportedUsage:
 
 
 def _imported_versions(database: Database) -> dict[str, int]:
-    return {
-        usage_log: version for usage_log, version in database.versions().items() if is_imported(usage_log)
-    }
+    return {name: version for name, version in database.versions().items() if is_imported(name)}
 
 
 class _Summed(NamedTuple):

@@ -28,7 +28,7 @@ old_row_in = msgspec.msgpack.Decoder(OldRow).decode
 class OldPage(Struct, frozen=True):
     """As in the spare copy of Relay 0.6."""
 
-    usage_log: str = field(name="book")
+    usage_log: str = field(name="book")  # Its stored name.
     after: int
     version: int
     rows: list[tuple[int, tuple[Heading, Counts, str, str, int, bool, bool]]]
@@ -71,6 +71,5 @@ def _row_of(old: OldRow) -> Row:
 
 def is_superseded(usage_log: str, written: int, versions: Mapping[str, int]) -> bool:
     """Whether this row is plain, and from a part of its usage log that is here with its details."""
-    return usage_log.endswith(_PLAIN) and written <= versions.get(
-        usage_log.removesuffix(_PLAIN) + _DETAILED, 0
-    )
+    detailed = usage_log.removesuffix(_PLAIN) + _DETAILED
+    return usage_log.endswith(_PLAIN) and written <= versions.get(detailed, 0)
