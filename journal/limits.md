@@ -36,13 +36,23 @@ taken (P187), so both are ([S412](bugs/s412-half-written-at-the-start.md)). The 
 ## A front is trusted
 
 Usage is what clients were told (P113), and only the front that holds their sockets knows that. A front that lies sends the same messages as one that was
-killed with a reply unsent, or that carried a stream from a lost core ([S385](bugs/s385-a-front-can-misreport.md)). Likewise a core cannot tell a job that is run again from one whose
-last core was cut off, and a limit must not cut that one ([S386](bugs/s386-a-grant-can-be-used-again.md)). No check would protect a tenant in any case: the front has seen its key.
+killed with a reply unsent, or that carried a stream from a lost coordinator ([S385](bugs/s385-a-front-can-misreport.md)). Likewise a coordinator cannot tell a job that is run again from one whose
+last coordinator was cut off, and a limit must not cut that one ([S386](bugs/s386-a-grant-can-be-used-again.md)). No check would protect a tenant in any case: the front has seen its key.
 
 ## A flood of callers with no key
 
-Until its bytes have been read, a tenant's connection is like each of the flood's. Until a core has judged it, so is a key that the front has not seen, from the flood's own address
+Until its bytes have been read, a tenant's connection is like each of the flood's. Until a coordinator has judged it, so is a key that the front has not seen, from the flood's own address
 ([S730](bugs/s730-keyless-flood-holds-up-tenants.md)). Each waits its turn, for about 2 s in our trial. A firewall or a proxy, which sees the real addresses first, can do more.
+
+## A bare quote that looks like a string's end
+
+A model that forgets to escape a quote, and goes on with closing brackets and a raw line break, has written byte for byte a finished answer with prose after it.
+One that goes on with a comma, a key and a colon has written the next member. No rule can tell these apart, so the quote is taken for the string's end, and
+`steered` shows where Relay then stepped in ([deciding by position](guided-by-position.md#what-no-rule-can-tell)).
+
+## The model's own token under a regex or a Lark grammar
+
+These mask the draw before it is made, so nobody knows which token the model would have written. Their replies have no `steered`.
 
 ## A quoted call
 
