@@ -69,7 +69,7 @@ class Machine:
         return probes.is_healthy(self.url)
 
     def nodes(self) -> dict[str, Node]:
-        """Its cluster's workers and cores, as this gateway sees them."""
+        """Its cluster's workers and coordinators, as this gateway sees them."""
         status = probes.status(self.url)
         return (
             {node.name: node for node in status.nodes if node.role not in ("lost", "front")} if status else {}

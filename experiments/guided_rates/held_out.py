@@ -132,7 +132,7 @@ TASKS = [
         "Write a product listing from the notes.",
         record("Listing", listing_title=str, selling_points=list[str], asking_price=int),
         [
-            "oak authorizer, two drawers, like new, 120",
+            "oak desk, two drawers, like new, 120",
             "kids bike, red, 16 inch wheels, want 45",
             "espresso machine, barely used, with grinder, $200",
             "tent for four, waterproof, 60 pounds",

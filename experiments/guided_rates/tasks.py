@@ -464,7 +464,7 @@ SPENT = [
         "Tag the news headline.",
         record(
             "Headline",
-            long_polls=Literal["politics", "sport", "business", "science"],
+            news_desk=Literal["politics", "sport", "business", "science"],
             keywords=list[str],
             country_involved=str | None,
         ),

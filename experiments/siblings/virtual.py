@@ -1,6 +1,7 @@
 """The trained model's table in virtual time: production stages, recorded drafts and measured costs.
 
-    python -m experiments.siblings.virtual TRACES chat-135M:32,code-360M:8 '' ring.ledger.ALLOWANCE=100
+    python -m experiments.siblings.virtual TRACES chat-135M:32,code-360M:8 '' \\
+        ring.drafting.speculation_budget.ALLOWANCE=100
 
 A case is RECORDING:STREAMS. An arm is a comma-separated list of settings: those of `traced.sweep`, and
 `machine.NAME=VALUE` for the fields of `Machine`. Work moves its stage's clock on as it is done, so the

@@ -1,6 +1,4 @@
-"""No flipped bit in a gateway's roster or keys is read as updates, which would spread to every
-gateway (P8).
-"""
+"""No flipped bit in a gateway's roster or keys is read as an edit, which would spread to them all (P8)."""
 
 import asyncio
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""A call for updates is held until there is some."""
+"""A call for an update is held until there is one."""
 
 import asyncio
 

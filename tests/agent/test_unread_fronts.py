@@ -1,6 +1,4 @@
-"""Whoever runs a front, and has no key, cannot fill a coordinator's memory with replies or hold its loop
-(P87).
-"""
+"""A front with no key cannot fill a coordinator's memory with replies, or hold its loop (P87)."""
 
 import socket
 import ssl

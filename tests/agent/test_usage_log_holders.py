@@ -1,6 +1,4 @@
-"""Each usage log lives on three gateways in different sites, and is copied again when one is lost (P113,
-P202).
-"""
+"""Each usage log lives on three gateways in different sites, and a lost copy is made again (P113, P202)."""
 
 import asyncio
 import shutil

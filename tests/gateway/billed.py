@@ -1,4 +1,4 @@
-"""What a ledger bills for the lines that it is given."""
+"""What is billed for the lines that it is given."""
 
 import asyncio
 from collections.abc import Awaitable, Callable

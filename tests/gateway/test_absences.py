@@ -1,4 +1,4 @@
-"""A front that a change of models may not have waited for answers nobody until it has new node config."""
+"""A front that a change of models may not have waited for answers nobody until it has a new node config."""
 
 import pytest
 
@@ -40,7 +40,7 @@ def test_so_does_one_that_was_cut_off_but_not_for_ever(absences):
 def test_a_request_that_is_held_through_a_cut_does_not_get_a_replaced_model(cut_off: PaperFront) -> None:
     stream = cut_off.ask()
 
-    cut_off.run_for(1)  # Its coordinators are heard before its agent has news.
+    cut_off.run_for(1)  # Its coordinators are heard before its agent has an update.
     cut_off.run_for(1, named="new")
 
     assert pool_of(stream) is None and stream.failure.reason is Reason.UNAVAILABLE

@@ -48,7 +48,7 @@ def scores_after(text: bytes, meant: bytes) -> np.ndarray:
 
 
 def decode(state: State, meant: bytes, resumed: Sequence[int] = ()) -> list[int]:
-    """At a dead end, the output stops without its `END`, and without the tokens on trial."""
+    """At a dead end, the output stops without its `END`, and without the tentative tokens."""
     output, fork, final = [*resumed], None, len(resumed)
     for token in resumed:
         state = TOKENS.after(state, token)

@@ -1,4 +1,4 @@
-"""Tokens on trial may fill a ring's KV cache before the committed ones do."""
+"""Tentative tokens may fill a ring's KV cache before the committed ones do."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""What the first stage sends a gateway while tokens are on trial."""
+"""What the first stage sends a gateway while tokens are tentative."""
 
 from relay.backend.interface import Logprobs
 from relay.ring.messages import Commit
@@ -12,7 +12,7 @@ def verified(offset: int, *tokens: int) -> Commit:
     return Commit(7, offset, tokens, logprobs, (), () if offset else SCORES, 0 if offset else 32)
 
 
-def test_tokens_tentative_come_with_their_reports_once_it_has_passed():
+def test_tentative_tokens_come_with_their_reports_once_it_has_passed():
     trial = Trial(committed=0, max_tokens=9)
 
     held, passed = (

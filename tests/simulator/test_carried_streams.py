@@ -1,6 +1,4 @@
-"""A stream that a front carries to another coordinator keeps what it was admitted with: its room and its
-place.
-"""
+"""A stream that a front carries to another coordinator keeps the room and place it was admitted with."""
 
 import pytest
 from msgspec.structs import replace

@@ -1,6 +1,4 @@
-"""Models are replaced, added and removed among random faults, with the real coordinators,
-workers and front.
-"""
+"""Models are replaced, added and removed among random faults, with real coordinators, workers and front."""
 
 import dataclasses
 from functools import partial

@@ -1,6 +1,4 @@
-"""Through a front that survives, the loss of a coordinator, its machine or its city fails no
-request (P110).
-"""
+"""Through a front that survives, losing a coordinator, its machine or its city fails no request (P110)."""
 
 from collections.abc import Callable
 from itertools import pairwise

@@ -1,4 +1,4 @@
-"""Tokens on trial in a ring: never streamed, and the output is the reference's whatever happens."""
+"""Tentative tokens in a ring: never streamed, and the output is the reference's whatever happens."""
 
 import pytest
 from msgspec.structs import replace

@@ -51,7 +51,7 @@ TRANSIT_S = 0.5  # A client does not see exactly when a request joins the queue,
 STALL_SLACK_S = 2  # A client sees neither the gateway's last token nor its deadline exactly.
 FIRST_TOKEN_S, OVERLOAD_GAP_S, REFUSAL_S, BACK_TO_NORMAL_S = 15, 3, 1, 20  # docs/overload.md
 WEIGHT_SLACK, LIMIT_SLACK = 0.2, 1.3  # P114, P116
-IN_AN_EXPONENT = re.compile(r'(?:[^"]|"(?:[^"\\]|\\.)*")*[0-9][eE][-+0-9]*')  # Such JSON ends with a token on trial.
+IN_AN_EXPONENT = re.compile(r'(?:[^"]|"(?:[^"\\]|\\.)*")*[0-9][eE][-+0-9]*')  # Such JSON ends with a tentative token.
 
 
 class Verdicts:
@@ -428,7 +428,7 @@ class Judge:
         if "stop" not in body:  # Or text lags behind its tokens.
             steps = reading.steps[: -1 if held.finish else None]  # A limit may cut a trial that has passed.
             early = [held.text[:length] for length in steps if IN_AN_EXPONENT.fullmatch(held.text[:length])]
-            self.check("P109", not early, f"{name} was sent a token on trial: {early[:1]}")
+            self.check("P109", not early, f"{name} was sent a tentative token: {early[:1]}")
 
     # Each fault.
 

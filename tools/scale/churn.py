@@ -86,7 +86,7 @@ class Churn:
         )
 
     def _write_usage_log(self, gateway: Machine, requests: int) -> None:
-        """Each request keeps a line, as if it had moved between cores. No other kind costs as much."""
+        """Each request keeps a line, as if it had moved between coordinators. No other kind costs as much."""
         rng, day, usage_log = Random(gateway.name), day_of(time.time()), new_usage_log(gateway.name)
         entries = []
         for number in range(requests):

@@ -115,7 +115,7 @@ class HollowCluster:
         return serving, len({node.name for node in status.nodes if node.role in ("stage", "spare")})
 
     def lapses(self) -> int:
-        """Of workers' and cores' leases, so far."""
+        """Of workers' and coordinators' leases, so far."""
         logs = [folder.with_suffix(".log") for folder in self.hosts]
         logs += [each.folder.logs / "gateway.log" for each in self.gateways]
         return sum(log.read_text().count("lease lapsed") for log in logs)

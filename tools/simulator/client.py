@@ -58,7 +58,7 @@ class Stream:
 
     @property
     def _reach(self) -> int:
-        """The longest that its text can be on a ring, with tokens on trial."""
+        """The longest that its text can be on a ring, with tentative tokens."""
         grammar = self.job.sampling.grammar
         return self.length + (MAX_TRIAL_TOKENS if grammar and grammar.form else 0)
 

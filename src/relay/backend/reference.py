@@ -48,7 +48,7 @@ def decode(
 ) -> list[int]:
     """Generate `max_tokens` tokens, one at a time, ignoring end-of-text.
 
-    There are fewer only if the context ends while some are on trial. Raises GrammarError, except that
+    There are fewer only if the context ends while some are tentative. Raises GrammarError, except that
     `to_dead_end` gives the tokens that a client would have before `invalid_output`.
     """
     start = engines_of(model.checkpoint).start(sampling.grammar) if sampling.grammar else None

@@ -20,7 +20,7 @@ from relay.grammar.guards import InAnswer
 from relay.grammar.schema import Schema
 from relay.grammar.states import GrammarError, State, literal
 
-# Schemas travel without their descriptions, so this is a thousand canonical tools.
+# Schemas travel without their descriptions, so this is a thousand usual tools.
 MAX_FORM_BYTES = 512 * 2**10
 
 # "optional" calls may come anywhere in free text. Those "for_answer" may replace a constrained answer.

@@ -67,10 +67,8 @@ class BeforeFirstValue(_Guard):
 class InCall(_Guard):
     """From a call's first value to where the output could end.
 
-    Nothing is taken back, so nothing is tentative.
-
-    No canonical text leads past the first place, so no replacement reaches in. From later ones it gives
-    drafts.
+    Nothing is taken back, so nothing is tentative. No canonical text leads past the first place, so no
+    replacement reaches in. From later ones it gives drafts.
     """
 
     __slots__ = ("_is_first",)

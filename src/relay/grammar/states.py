@@ -37,9 +37,8 @@ class State:
     def step(self, byte: int, canonical: bool) -> "State | None":
         """None if the byte is refused.
 
-        With `canonical`, it is also refused if no model should be driven to it.
-
-        `canonical` only refuses more: a byte that passes leads to the same state either way.
+        With `canonical`, it is also refused if no model should be driven to it. That only refuses more: a
+        byte that passes leads to the same state either way.
         """
         raise NotImplementedError
 

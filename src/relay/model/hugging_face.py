@@ -77,11 +77,11 @@ def _generation_in_config(fields: Fields) -> Fields:
 
 
 def _all_tensors(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
-    ledger = TrackedEntries(listing)
-    tensors = find_all(ledger, architecture, config)
+    tracked = TrackedEntries(listing)
+    tensors = find_all(tracked, architecture, config)
     heads = [int(match[1]) for name in listing if (match := MTP_LAYER.fullmatch(name))]
     of_heads = harmless(*(f"model.layers.{layer}.*" for layer in heads if layer >= config.layers))
-    if unused := ledger.unaccounted(of_heads, FOLDER_TENSORS):
+    if unused := tracked.unaccounted(of_heads, FOLDER_TENSORS):
         raise unsupported(f"a model with the tensor {unused[0]!r}")
     return tensors
 

@@ -1,4 +1,4 @@
-"""The fields and tensors that no reader looks at, and why each changes nothing. See `ledger`.
+"""The fields and tensors that no reader looks at, and why each changes nothing. See `entries`.
 
 These hold for every architecture. Each may add its own, as `Architecture.known`.
 """

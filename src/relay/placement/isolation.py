@@ -257,7 +257,7 @@ class Isolation:
 
 
 def _exposed_since_s(record: Record) -> float:
-    """Tokens on trial are made again after each failure, so like a long prompt they are all one exposure."""
+    """Tentative tokens are made again after each failure, so like a long prompt they are all one exposure."""
     since_s = record.deadline.from_s if record.has_tentative_tokens else record.advanced_s
     return max([since_s, *(placement.placed_s for placement in record.placements)])
 

@@ -97,7 +97,7 @@ class Placements:
             record.rings.append(ring.number)
             ring.owed_s[placement.lane].pop(placement, None)
         record.has_tentative_tokens = not commit.tokens
-        if not commit.tokens:  # They are on trial. It is not stalled, but its reader has nothing new.
+        if not commit.tokens:  # They are tentative. It is not stalled, but its reader has nothing new.
             record.advanced_s = now_s
             return []
         if record.is_complete or record.length >= ring.slots:  # If only the second, a larger ring may go on.

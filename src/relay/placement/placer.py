@@ -1,4 +1,4 @@
-"""A gateway's coordinator: takes requests, plans, messages and the time, and places records on rings.
+"""The heart of a coordinator: takes requests, plans, messages and the time, and places records on rings.
 
 Whatever goes wrong with a placement, the remedy is to place the request again, from its committed tokens.
 

@@ -5,7 +5,7 @@ new epoch; the next window then tells every stage to roll back. The drafts thems
 `relay.speculation.tree`.
 
 What must always hold: either the newest committed token is in flight, as the root of the draft tree, or
-committed rows are waiting to be sent. Tokens tentative count as committed here: see `trial`.
+committed rows are waiting to be sent. Tentative tokens count as committed here: see `trial`.
 """
 
 from array import array

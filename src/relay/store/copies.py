@@ -1,6 +1,6 @@
 """Keeps a stage's *partner*, which is the worker that would take its streams over, supplied with its pages.
 
-A page is sent as it is cached. Each text's keys are also sent, as it opens and then in turn. That keeps its
+A page is sent once it is cached. Each text's keys are also sent, as it opens and then in turn. That keeps its
 pages from being evicted over there, and the partner's *receipt* says which it lacks. So a new partner, a lost
 message and an eviction are all fixed in one way, and what the partner holds is known rather than guessed.
 Texts that ended before the partner came are offered too, or their next turns would be computed from nothing.

@@ -55,7 +55,7 @@ class Terminal:
         self.console.print(f"{self._said_s - self._began_s:7.1f} s  {news}", markup=False, soft_wrap=True)
 
     def warn(self, notice: str) -> None:
-        """ClusterUpdate that the operator must act on, and so must see even if the rest is only logged."""
+        """News that the operator must act on, and so must see even if the rest is only logged."""
         self.say(notice)
 
     def wait(self, what: str | None, done_bytes: int = 0, total_bytes: int = 0) -> None:

@@ -24,7 +24,7 @@ def billed_alone(rng) -> dict:
 
 
 async def usage(run: Run) -> None:
-    """Gateways lose coordinators, links, power and books. Each is asked for the usage after every fault."""
+    """Gateways lose coordinators, links, power and usage logs. Each is asked for the usage after every fault."""
     run.is_metered = True
     options = {"gateways": ["melbourne", "brisbane"], "joiners": ["perth", "perth", "sydney"], "node_flags": COST}
     async with run.cluster(Machines, **options) as cluster:
@@ -106,9 +106,7 @@ async def weights(run: Run) -> None:
 
 
 async def limits(run: Run) -> None:
-    """Two tenants press on their limits at three gateways, while coordinators fail and the limits fall under open
-    streams.
-    """
+    """Two tenants press on their limits at three gateways, while coordinators fail and limits fall mid-stream."""
     run.is_metered = True
     pressing = {"retries": False, "think_s": 0.5, "is_never_cut_by": "P114"}
     async with run.cluster(Up, gateways=3) as up:

@@ -50,7 +50,7 @@ class _Named(Alias):
 class Filler(State):
     """What the parser passes over after a name, such as the model's own id for the call.
 
-    It is over at its `end`, or else at the brace that opens the arguments. Only the `canonical` is settled.
+    It is over at its `end`, or else at the brace that opens the arguments. Only `canonical` is settled.
     """
 
     __slots__ = ("_canonical", "_end", "_pattern", "_then", "_written", "is_settled")

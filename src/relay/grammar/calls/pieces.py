@@ -1,6 +1,4 @@
-"""The states that formats are put together from: white space, choices, and spellings that are
-not canonical.
-"""
+"""The states that formats are put together from: white space, choices, and rare spellings."""
 
 import math
 import re
@@ -66,7 +64,7 @@ class Decided(Alias):
 
 
 class Gap(State):
-    """Any white space, or none. The `canonical` is what remains of the canonical."""
+    """Any white space, or none. `canonical` is what remains of the canonical spelling."""
 
     __slots__ = ("_canonical", "_count", "_then", "is_settled")
 

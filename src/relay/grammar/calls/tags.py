@@ -34,7 +34,7 @@ class TagList:
         self._opening, between, after, self._between_tags = marks.parameter
         self._between, self._has_own_line = between.rstrip("\n"), between.endswith("\n")
         self.name_ends = b"\n<" + between[:1].encode()
-        self.ends = tuple(dict.fromkeys([after.encode(), after.strip().encode()]))  # The canonical is first.
+        self.ends = tuple(dict.fromkeys([after.encode(), after.strip().encode()]))  # Canonical first.
 
     def at(self, members: Members) -> State:
         """Before a parameter, or the end of the list."""

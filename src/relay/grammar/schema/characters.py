@@ -69,7 +69,7 @@ def of_utf8(written: bytes) -> int | Ranges:
 
 
 def first_bytes(ranges: Ranges) -> set[int]:
-    """Those with which JSON's canonical spellings of these characters begin, and maybe a few more."""
+    """Those with which JSON's usual spellings of these characters begin, and maybe a few more."""
     found = {BACKSLASH} if common(ranges, MUST_ESCAPE) else set()
     for first, last in ranges:
         found.update(range(chr(first).encode()[0], chr(last).encode()[0] + 1))

@@ -7,7 +7,7 @@ _NEGLIGIBLE_PRICE = 0.05  # A draft that is less likely than this adds next to n
 
 
 def largest_part_of_price(budget: TokenBudget, waiting_s: float, charge: float, now_s: float) -> DraftLimit:
-    """When committed rows must wait `waiting_s`, and the floor adds its `charge`."""
+    """When committed rows must wait `waiting_s`, and the slowdown guard adds its `charge`."""
     if budget.is_taking_over(now_s):
         return "takeover"
     base = budget.price(0, now_s)  # For the bottleneck's load, and the queue before it.

@@ -1,5 +1,4 @@
-"""The slowdown guard under the slowest streams: none may run much slower than with speculation off, for
-others' gain.
+"""The slowdown guard: no stream may run much slower than with speculation off, for others' gain.
 
 Drafts lengthen every stream's trip, and a stream whose own are wrong gets nothing for it. So each stream has
 a *lead*: the time that its tokens would have taken with speculation off, and a little more, less the time

@@ -1,17 +1,16 @@
-"""The speculation budget: what speculation has really saved the streams, less what it has cost them, in
-seconds.
+"""The speculation budget: the seconds that speculation has really saved the streams, less those it cost.
 
-The price chooses drafts by what they should gain. The speculation budget stops speculation when that proves
-wrong.
+The price chooses drafts by what they should gain. This budget stops speculation when that proves wrong.
 
 - A right draft *saves* its stream the time by which it left before the verdict that confirmed it.
 - All of speculation's work *costs* every stream the time by which it holds them up: rows that off would not
   have sent, steps that carry nothing else, the drafter's passes, its taps, and the tending of the trees.
 - Each stream brings an *allowance*, a small share of its life, with which speculation may be tried.
 
-What must always hold: once the average stream's *funds* are spent, speculation *rests*, and does no work.
-The funds never exceed the floor's *reserve*, so what some streams save cannot put another under the floor.
-Accounts end with their streams, so no stream pays for what an earlier one gained. See journal/ledger.md.
+What must always hold: once the average stream's *funds* are spent, speculation *pauses*, and does no work.
+The funds never exceed the slowdown guard's *reserve*, so what some streams save cannot put another under the
+floor. Accounts end with their streams, so no stream pays for what an earlier one gained.
+See journal/ledger.md.
 """
 
 import math
@@ -56,19 +55,19 @@ class Passes(NamedTuple):
 @dataclass(slots=True)
 class _Account:
     opened_s: float
-    cost_before_s: float  # The speculation budget's total as it opened.
+    cost_before_s: float  # The budget's total as it opened.
     saved_s: float = 0.0
 
 
 class SpeculationBudget:
-    """With no accounts it never rests, so a fixed depth opens none."""
+    """With no accounts it never pauses, so a fixed depth opens none."""
 
     def __init__(self, budget: TokenBudget, own_cost: Cost, layers: int, stopwatch: Stopwatch) -> None:
         """The first stage has this many `layers`, and costs `own_cost` until it has been measured."""
         self.timer = Timer(stopwatch)  # For all of speculation's work on this stage.
         self.drafter: Drafter | None = None
         self.is_paused = False
-        self.is_asleep = False  # It has rested so long that no draft is left. Counting would only cost time.
+        self.is_asleep = False  # It has paused so long that no draft is left. Counting would only cost time.
         self._budget, self._own_cost, self._layers = budget, own_cost, layers
         self._accounts: dict[Sequence, _Account] = {}
         self._funds_s = 0.0
@@ -76,7 +75,7 @@ class SpeculationBudget:
         self._reading = Rate(_READING_SPAN_S)  # Seconds of it.
         self._read_s = self._pass_s = 0.0  # The last trip's reading, and the last pass's fixed cost.
         self._cost_s = 0.0  # In all, to a stream that had always been there.
-        self._most_cost_s = math.inf  # That total, once the floor's reserve is spent.
+        self._most_cost_s = math.inf  # That total, once the slowdown guard's reserve is spent.
         self._past: deque[tuple[float, float]] = deque()  # The times and totals of the last trip's reviews.
         self._review_s = self._worked_s = -math.inf
 
@@ -99,7 +98,7 @@ class SpeculationBudget:
     ) -> None:
         """Decide whether to rest. `answer_tokens` is the usual length of an answer.
 
-        The floor's charge does not reach reading. So while `is_any_behind`, the poorest funds bound that. If
+        The guard's charge does not reach reading. So while `is_any_behind`, the poorest funds bound that. If
         the drafter has `promise`, the median's do, since the poorest stream is one that it has yet to read.
         """
         if not self._accounts:
@@ -116,7 +115,7 @@ class SpeculationBudget:
                 life_s = now_s - account.opened_s + trip_s * sequence.tokens_to_come(answer_tokens)
                 funds_s.append(allowance * life_s + account.saved_s - (self._cost_s - account.cost_before_s))
             self._funds_s = min(sum(funds_s) / len(funds_s), left_s := reserve_s(answer_tokens))
-            self._most_cost_s = self._past[0][1] + left_s  # The floor has yet to see the last trip's cost.
+            self._most_cost_s = self._past[0][1] + left_s  # The guard has yet to see the last trip's cost.
             self._review_s = now_s + max(_REVIEW_S, len(funds_s) / _REVIEWED_A_SECOND)
             poor_s = median_low(funds_s) if promise else min(funds_s)
             self._short_s = is_any_behind * max(self._funds_s - poor_s, 0)

@@ -151,7 +151,7 @@ class Forest:
             self._limits[sequence][0] = slots
 
     def let_catch_up(self, sequence: int, is_catching_up: bool) -> None:
-        """Say whether the sequence's drafts are spared the floor's charge."""
+        """Say whether the sequence's drafts are spared the slowdown guard's charge."""
         if sequence in self:
             _let_catch_up(self._trees, sequence, is_catching_up)
 

@@ -74,7 +74,7 @@ _STATE = np.dtype(
         ("limit_slots", "i8"),
         ("tenant", "i8"),
         ("weight", "f8"),  # Its tenant's.
-        ("is_catching_up", "u1"),  # Its drafts do not pay the floor's charge.
+        ("is_catching_up", "u1"),  # Its drafts do not pay the slowdown guard's charge.
         ("has_root", "u1"),
         ("root", "i8"),
         ("fresh", "i8"),  # Slots from here on belong to the step that is being decided.

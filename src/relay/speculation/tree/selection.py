@@ -62,7 +62,7 @@ class Terms(NamedTuple):
     fixed_rows: float = 0.0  # A step's fixed cost, in rows.
     has_drafter: bool = False  # The drafter will probably be run on this step's rows.
     rules: Rules = Rules()
-    # The share of the price that is the floor's charge: see `relay.ring.drafting.slowdown_guard`.
+    # The share of the price that is the charge of `relay.ring.drafting.slowdown_guard`.
     floor_share: float = 0.0
     mean_weight: float = 1.0  # Of the streams' tenants, counting each stream.
 
@@ -139,7 +139,7 @@ def _fairness_boost(tree: Tree, terms: Terms) -> float:
 
     It protects the slowest streams when rows are scarce, and keeps predictable streams from taking all
     drafts. It does not apply against the part of the price that is due to waiting prompts. A stream that is
-    catching up is spared the floor's charge.
+    catching up is spared the slowdown guard's charge.
     """
     relative = speed(tree, terms.mean_speed, terms.now_s) / terms.mean_speed if terms.mean_speed else 1.0
     relative = min(max(relative, 1 / terms.rules.max_boost), 1)
@@ -151,7 +151,7 @@ def _fairness_boost(tree: Tree, terms: Terms) -> float:
 
 @inline
 def _weight_boost(tree: Tree, terms: Terms) -> float:
-    """It counts only against the load, and never the floor's charge, so it puts no stream under the floor."""
+    """It counts only against the load, and never the guard's charge, so it puts no stream under the floor."""
     weight, rules = float(tree.state[0].weight / terms.mean_weight), terms.rules
     if weight > 1:
         return min(float(weight**rules.weight_power), rules.max_weight_boost)
