@@ -13,12 +13,13 @@ from contextlib import ExitStack, closing
 from dataclasses import dataclass
 
 import httpx
+import msgspec
 import psutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from relay.accounts.database import Database
-from relay.accounts.totals import Scope
+from relay.accounts.totals import Row, Scope
 from relay.cluster.keys.keyring import digest_of, id_of
 from tests.agent.machines import is_whole, list_each_other, power_off, status_for
 from tests.processes import has_ended
@@ -167,7 +168,8 @@ def test_a_resume_is_billed_by_itself_as_its_usage_says(billed):
 
     def lines(gateway: Machine) -> list:
         with closing(Database(gateway.folder.accounts)) as database:
-            found = database.subtotal(database.versions(), Scope()).lines
+            batches = database.subtotal(database.versions(), Scope()).lines
+        found = (row for batch in batches for row in msgspec.msgpack.decode(batch, type=list[Row]))
         return [row for row in found if row.heading.tenant == "resumer"]
 
     billed.machines.wait_until(lambda: not any(map(lines, billed.gateways)))  # Both have joined the sums.
