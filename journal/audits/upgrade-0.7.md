@@ -22,7 +22,7 @@ The stop of a reboot with an early GGUF file was not caught by the test that cam
 
 ## The audit
 
-With the seed 1487, on seven cores of a Xeon Ice Lake at 2.8 GHz, `limits` and `resumes` broke no promise.
+With the seed 1487, on seven cores of a Xeon Ice Lake at 2.8 GHz, `limits`, `resumes`, `from-03` and `from-04` broke no promise.
 
 An earlier run of `limits` on three cores had broken P4 and P114: a stream had 580 of its 600 tokens when its client's 180 s ran out. **The cause was the full processor, and not the pace:** tenants with no limit were as slow.
 
@@ -30,3 +30,14 @@ An earlier run of `limits` on three cores had broken P4 and P114: a stream had 5
 |---|---|---|---|---|
 | 3 | 97% | 4.1 | 4.2 | 180 s |
 | 7, shared with other tests | 89% | 8.6 | 10.3 | 91 s |
+
+## On the real programs, from 0.6
+
+| trial | result |
+|---|---|
+| One of three gateways is upgraded early | It waits and says why. The others gave 274 of 274 answers, and changed keys. |
+| Kills in the first 0.1 s of a conversion | The next start finished it, with the same keys and totals. |
+| One backup of 0.6 is restored, and then all three | As the manual says. |
+| A short key is stored | It gets a 401, and can be revoked. An admin key can be made on a gateway's machine. |
+| An early GGUF file is stored, beside another model | The other serves, after about 50 s. The refused one's pool kept its machine, even once its fields were written. That is mended for `relay serve`. `relay model replace` still wants a spare. |
+| A folder with an adapter, or a Hub cache with no listing, is stored | **It is still served as it was.** The terminal says so for the model of `relay serve`, but not for an added folder. |

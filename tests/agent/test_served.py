@@ -1,8 +1,10 @@
 """What a start of `relay serve` changes, and what it leaves as a command chose."""
 
+import json
 import math
 import shutil
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -255,18 +257,37 @@ def test_a_model_that_is_lost_does_not_stop_another(site: Site) -> None:
     assert site.start() and "relay model remove" in site.said
 
 
-@on_one_gateway
-@pytest.mark.parametrize("has_another", [False, True])
-def test_an_early_gguf_file_that_0_6_served_stops_the_start_only_if_there_is_no_other_model(
-    site: Site, has_another: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    changes = {"tokenizer.ggml.pre": "kimi-k2", "deepseek2.rope.scaling.yarn_beta_fast": None}
-    early = copy_gguf(CONVERTED / "deepseek_v3.gguf", site.path / "early.gguf", PLAIN_TOKENIZER | changes)
-    with monkeypatch.context() as under_0_6:
-        under_0_6.setattr("relay.model.gguf_file.refuse_missing", lambda *_: None)
+BETA = "deepseek2.rope.scaling.yarn_beta_fast"
+
+
+def serve_an_early_gguf_file(site: Site, *, has_another: bool = False) -> None:
+    """As Relay 0.6 did."""
+    changes = PLAIN_TOKENIZER | {"tokenizer.ggml.pre": "kimi-k2", BETA: None}
+    early = copy_gguf(CONVERTED / "deepseek_v3.gguf", site.path / "early.gguf", changes)
+    with patch("relay.model.gguf_file.refuse_missing"):
         site.serve(model=early)
         if has_another:
             add_small(site)
+
+
+@on_one_gateway
+def test_once_its_fields_are_supplied_the_pool_that_lacks_them_gives_up_its_machines(site: Site) -> None:
+    serve_an_early_gguf_file(site)
+    (before,) = site.sealed.catalog.live
+    (site.path / "early.fields.json").write_text(json.dumps({BETA: 1}))
+
+    assert site.start()
+
+    (after,) = site.sealed.catalog.live.values()
+    assert after.id != before and after.phase is Phase.OPEN
+
+
+@on_one_gateway
+@pytest.mark.parametrize("has_another", [False, True])
+def test_an_early_gguf_file_that_0_6_served_stops_the_start_only_if_there_is_no_other_model(
+    site: Site, has_another: bool
+) -> None:
+    serve_an_early_gguf_file(site, has_another=has_another)
 
     if has_another:
         assert site.start() and "Only the other models" in site.said and "early.fields.json" in site.said

@@ -211,6 +211,8 @@ class Planner:
 
     def _is_worth_keeping(self, pool: Pool, successor: Pool, roster: Roster) -> bool:
         """Until its successor serves. A lone machine's has stopped, and its earlier flags bring it back."""
+        if self._lacks_fields(pool):  # Its workers cannot start, so they would never be handed over.
+            return False
         is_alone = len(roster.machines.keys() - roster.removed) <= 1
         is_by_flags = pool.is_from_serve and not precedence.has_commands(pool.lineage, roster.catalog)
         may_go = is_alone and is_by_flags and _has_machines(successor, roster, self._folder)
@@ -220,6 +222,15 @@ class Planner:
         """If not, its early GGUF file would fail on every node."""
         held = self._folder.replica_of(pool.spec)
         return bool(held and any(name.endswith(SUFFIX) for name in held.spec.files))
+
+    def _lacks_fields(self, pool: Pool) -> bool:
+        held = self._folder.replica_of(pool.spec)
+        try:
+            if held:
+                held.open()
+        except CheckpointError as error:
+            return isinstance(error, MissingFieldsError)
+        return False
 
     def _has_files(self, pool: Pool, roster: Roster) -> bool:
         return len(roster.current_gateways) > 1 or bool(at_hand(self._folder, pool.spec, roster.catalog))
