@@ -273,12 +273,12 @@ def serve_an_early_gguf_file(site: Site, *, has_another: bool = False) -> None:
 @on_one_gateway
 def test_once_its_fields_are_supplied_the_pool_that_lacks_them_gives_up_its_machines(site: Site) -> None:
     serve_an_early_gguf_file(site)
-    (before,) = site.sealed.catalog.live
+    (before,) = site.encrypted.catalog.live
     (site.path / "early.fields.json").write_text(json.dumps({BETA: 1}))
 
     assert site.start()
 
-    (after,) = site.sealed.catalog.live.values()
+    (after,) = site.encrypted.catalog.live.values()
     assert after.id != before and after.phase is Phase.OPEN
 
 
