@@ -68,6 +68,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [L1052](l1052-removed-front-loses-its-last-usage.md) | `relay remove` of a running front lost its last usage | mended | yes |
 | [L1200](l1200-a-fast-clock-closed-today.md) | After a gateway's clock was ahead, usage was dropped | mended | yes |
 | [L1460](l1460-long-hung-front-was-removed.md) | A front that had hung for ten seconds was removed without `--force` | mended | yes |
+| [L1500](l1500-one-force-removed-three-holders.md) | After one removal by force, the last copies of some usage were removed with no warning | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |

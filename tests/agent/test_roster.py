@@ -17,6 +17,7 @@ rosters = st.builds(
     stamps,
     st.booleans(),
     successors=st.dictionaries(words, st.builds(Gateway, stamps, words, words)),
+    lost_together=st.frozensets(st.tuples(words, words, stamps)),
 )
 
 

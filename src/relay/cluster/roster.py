@@ -49,6 +49,8 @@ class Roster(Struct, frozen=True, omit_defaults=True):
     fronts: dict[str, str] = {}  # As `machines`, for those that run only a front. They witness nothing.
     catalog: Catalog = Catalog()
     editions: frozenset[int] = frozenset()  # That its gateways have had.
+    # A gateway that was removed by force, another that was down then, and the stamp of that one's record.
+    lost_together: frozenset[tuple[str, str, int]] = frozenset()
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -65,6 +67,7 @@ class Roster(Struct, frozen=True, omit_defaults=True):
             fronts=greatest(self.fronts, other.fronts),
             catalog=self.catalog.merge(other.catalog),
             editions=self.editions | other.editions,
+            lost_together=self.lost_together | other.lost_together,
         )
 
     def digest(self) -> bytes:
@@ -100,6 +103,11 @@ class Roster(Struct, frozen=True, omit_defaults=True):
         """Whether these include most of the gateways."""
         gateways = self.current_gateways.keys()
         return 2 * len(gateways & names) > len(gateways)
+
+    def lost_with(self, name: str) -> set[str]:
+        """Those that were removed by force while this gateway was down, unless it has started since."""
+        stamp = self.gateways[name].stamp
+        return {gone for gone, other, then in self.lost_together if (other, then) == (name, stamp)}
 
     def _is_succeeded(self, name: str) -> bool:
         """If it was only down, its next record undoes this."""

@@ -15,7 +15,7 @@ from relay.agent.roster.gossip import Gossiper
 from relay.agent.roster.operator_actions import removal_of
 from relay.agent.usage.accountant import Accountant
 from relay.agent.usage.front_removal import FrontStopper
-from relay.cluster.roster import machine_of
+from relay.cluster.roster import Roster, machine_of
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 
@@ -35,6 +35,8 @@ async def remove(
     if (name := machine_of(node)) not in gossiper.roster.everyone:
         await commands.sync()
     change = removal_of(node, gossiper.roster)
+    if guard is None and name in gossiper.roster.current_gateways:
+        change = change.merge(_note_of_lost_holders(gossiper, name))
     is_running_gateway = guard is not None and await gossiper.answers(name)
     if guard and name in gossiper.roster.current_gateways and not is_running_gateway:
         with _as_refusal():
@@ -54,9 +56,23 @@ async def _check_silent_gateway(guard: UsageGuard, gossiper: Gossiper, name: str
     if await guard.drains.has_a_coordinator(name):
         why = f"{name} still serves, but its agent does not answer, so its latest usage would be lost"
         raise ApiError(503, "not_confirmed", f"{why}; stop it first")
-    if may_be_all_holders(silent := gossiper.silent, gossiper.roster):
-        why = f"{len(silent)} gateways do not answer, and some usage may have no copy on any other"
+    if lost := _lost_holders(gossiper, name):
+        why = f"{len(lost)} gateways have been down together, and some usage may have no copy on any other"
         raise ApiError(503, "not_confirmed", f"{why}; start them again first, if you can")
+
+
+def _lost_holders(gossiper: Gossiper, name: str) -> set[str]:
+    """This gateway and those that are lost with it, if some usage may be on no other.
+
+    Removing one of them makes no new copy, so it still counts.
+    """
+    lost = {name, *gossiper.silent, *gossiper.roster.lost_with(name)}
+    return lost if may_be_all_holders(lost, gossiper.roster) else set()
+
+
+def _note_of_lost_holders(gossiper: Gossiper, name: str) -> Roster:
+    gateways, others = gossiper.roster.gateways, _lost_holders(gossiper, name) - {name}
+    return Roster(lost_together=frozenset((name, other, gateways[other].stamp) for other in others))
 
 
 @contextmanager

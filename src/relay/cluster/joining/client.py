@@ -199,8 +199,16 @@ def _content_of(address: str, response: httpx.Response) -> bytes:
         raise OtherVersionError(OTHER_VERSION.format(address))
     if not response.is_success:
         kind = NotFoundError if response.status_code == httpx.codes.NOT_FOUND else NoAnswerError
-        raise kind(f"{address}: {response.text[:200]}")
+        raise kind(f"{address}: {_reason_in(response)}")
     return response.content
+
+
+def _reason_in(response: httpx.Response) -> str:
+    """The routes that serve commands give the API's error object, and the rest give text."""
+    try:
+        return str(response.json()["error"]["message"])
+    except (ValueError, LookupError, TypeError):
+        return response.text[:200]
 
 
 def _decoded(address: str, content: bytes, reply: type[Reply]) -> Reply:
