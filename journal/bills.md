@@ -36,6 +36,27 @@ A request keeps a line if it was carried, if one core refused it and another ser
 
 Pages still carry every open row. Sending only the changed ones would gain nothing, since a stream's row changes twice a second and a page leaves every two.
 
+## Speed
+
+**These runs do not show that speed is unchanged.** The new version's two best are 4 to 5% below 0.6's best, and the host was too unsteady to say whether that is real.
+They compare whole versions, so they include the pacing of the accounts' threads, the new accept queue and every other change.
+
+    relay bench --workload steady.jsonl.gz --speculation adaptive
+
+That is 300 streams on a fresh cluster, on 32 cores of a virtual AMD EPYC at 2.4 GHz. The versions ran in turn, and all 1,800 outputs were complete and exact. Speeds are tokens a second.
+
+| run, in order | median | slowest 1% | total | first token p99, s | processors waited for the host, s |
+|---|---|---|---|---|---|
+| 0.6 (`1dd3a480`) | 3.14 | 2.47 | 786 | 14.30 | 1,888 |
+| new (`e2d1ce13`) | 13.30 | 10.42 | 2,460 | 0.66 | 17 |
+| 0.6 | 10.58 | 8.58 | 2,016 | 0.91 | 121 |
+| new | 9.00 | 7.23 | 1,857 | 1.02 | 146 |
+| 0.6 | 13.92 | 10.81 | 2,546 | 0.69 | 0.4 |
+| new | 13.25 | 10.41 | 2,465 | 0.62 | 27 |
+
+The waits are summed over the processors. The new version's include [a run of `churn`](usage-on-three-gateways.md#three-whole-runs) that followed each, so the benchmark's own share is unknown.
+Speed falls as the wait grows, and only one run had almost none. So the medians of the runs, 13.25 against 0.6's 10.58, are no gain. It needs repeating on a quiet host.
+
 ## Old accounts
 
 Existing totals must not move. Gateways migrate alone, with copies of different ages, and a disk may turn up later. The options were weighed on paper, and only the last was built.

@@ -2,6 +2,7 @@
 
 **A book's three holders follow from its name and the roster. They compare versions every four seconds, and `relay usage` has each book added up where it is.**
 That alone did not save etcd. The agent's threads must also give way to its event loop, and a slow gateway must not be taken for a lost one.
+**It is not enough yet: of [three whole runs](#three-whole-runs), one passed.** Every total was exact, but leases lapsed in two.
 
 ## The problem
 
@@ -23,7 +24,7 @@ On five cores of a Xeon Ice Lake, 2.8 GHz, while other work filled the rest of t
 | And rests, a frozen heap, and patience with pages | **0** | Exact, in 70 to 122 s | 67 | Each on three |
 
 That last run had no lapse, and still failed: the log was emptied only once it had passed the 64 MB that the command allows. It is now emptied at 32 MB. The last row's three changes were not measured apart.
-One run since then had no failed read either, and was stopped before its verdict. **So no whole run has passed yet.** Even with no agent held back, seven such totals at once took about 40 s.
+One run since then had no failed read either, and was stopped before its verdict. Even with no agent held back, seven such totals at once took about 40 s.
 
 The first row is from the script that this command replaced, whose requests had all joined their books' sums. Here each keeps a line, as if it had moved between cores, so adding up is as expensive as it can be.
 
@@ -32,6 +33,23 @@ So such threads now take 100 rows for each pass of the loop, and rest for twice 
 
 **Wrong guess: that a page which misses its two seconds has failed.** A stand-in was then given the whole book, and missed its two seconds too. Soon each gateway had parts of nearly every book.
 Now a page has 15 s, only one goes to a gateway at a time, and a gateway is lost only if it still fails ten seconds after its first failure.
+
+## Three whole runs
+
+**One passed, and the target is three.** These are all the runs at `e2d1ce13`, with the command's defaults, on five cores of a virtual AMD EPYC at 2.4 GHz.
+The machine ran nothing else, but its host had other tenants. The last column is how long its 32 processors together waited for the host's, during the run and [a benchmark just before it](bills.md#speed).
+
+| run | verdict | reads that failed, of 98 | leases that lapsed | wrong totals, of 14 | usage logs not whole on exactly three, of 7 | SQLite's log, MB | largest agent, MB | totals while held back, s | totals afterwards, s | waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1, of 232 s | **failed** | 0 | **12** | 0 | **1** | 47 | 281 | 52 to 129 | 16 to 46 | 17 |
+| 2, of 330 s | **failed** | **2** | **57** | 0 | 0 | 45 | 281 | 124 to 191 | 40 to 69 | 146 |
+| 3, of 196 s | passed | 0 | 0 | 0 | 0 | 45 | 269 | 54 to 87 | 14 to 24 | 27 |
+
+The host does not explain the first failure, since the run that passed waited longer. **The cause was not found, and nothing was changed.** The nodes' logs were not kept.
+
+- The slower the totals, the more leases lapsed. Renewals pass through the agent that is adding up, so that is the first suspect. The command counts lapses only at the end, so we do not know when they came.
+- Both failed reads were in the first look after the usage logs were written.
+- The command does not say whether the misplaced usage log had too many copies or too few.
 
 ## The rule
 
@@ -53,6 +71,7 @@ A core's own writes never wait, since a lone gateway would then hold usage only 
 
 ## What is left
 
+- Leases can still lapse when every gateway is short of processor time and is asked for a large total at once.
 - Three gateways that are lost together may take a book with them. Nothing lists the books, so after a forced removal no total can name it. `relay remove` therefore refuses while the silent gateways could be all of some book's holders.
 - A total reads every line of a request that moved between cores, on the gateway that is asked.
 - The accounts still share the agent's process, and SQLite's file does not shrink when books are dropped: it uses the room again.
