@@ -57,6 +57,9 @@ That is 300 streams on a fresh cluster, on 32 cores of a virtual AMD EPYC at 2.4
 The waits are summed over the processors. The new version's include [a run of `churn`](usage-on-three-gateways.md#three-whole-runs) that followed each, so the benchmark's own share is unknown.
 Speed falls as the wait grows, and only one run had almost none. So the medians of the runs, 13.25 against 0.6's 10.58, are no gain. It needs repeating on a quiet host.
 
+A second try, on 32 virtual cores of a Xeon (Ice Lake, 2.8 GHz), was no steadier. Its host took 13% of the processors' time when we looked.
+In order: 0.6 did not finish in 170 s, the new version made 4.58, 0.6 made 9.61, and the new version 9.98. We stopped there. All 900 finished outputs were exact.
+
 ## Old accounts
 
 Existing totals must not move. Gateways migrate alone, with copies of different ages, and a disk may turn up later. The options were weighed on paper, and only the last was built.
