@@ -126,6 +126,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   one stream without changing its bits.
 - [Attention in 16-bit integers](integer-attention.md). Twice as fast and still exact, with scales that rule out overflow.
 - [Kernels near the limit of their arithmetic](kernels-at-the-limit.md). A tenth more from products and half more from long attention, with the same bits. 73% of the int8 peak is the most that they allow.
+- [A type that lets the integer units run](int8.md). `--quantize int8` rotates 256 inputs onto one scale, with bounds that let AVX2 add in 16 bits.
 - [Rough products for drafters](rough-products.md). With AVX2, sums of 16 bits make a sibling's rows much cheaper. Weights of four bits lost too many hits.
 - [Idle threads sleep, each on its own core, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps over 0.4 of its speed and not a sixth.
 - [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from relay.backend.synthetic import RandomCheckpoint
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Config, DeltaNet, Experts, Latent, Rope, SlidingWindow
-from relay.model.stored import KINDS
+from relay.model.stored import INT8, KINDS
 
 PLAIN = Config(
     layers=2,
@@ -73,5 +73,5 @@ CONFIGS = {
 
 def mixed(config: Config) -> Checkpoint:
     """Its matrices take all the types in turn."""
-    kinds = itertools.cycle(KINDS)
+    kinds = itertools.cycle([*KINDS, INT8])
     return RandomCheckpoint(config, lambda _: next(kinds))

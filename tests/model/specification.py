@@ -105,6 +105,31 @@ def product(x: Floats, kind: str, stored: Bytes) -> Floats:
     return total
 
 
+def rotated_levels(x: Floats, *, of_weights: bool) -> tuple[NDArray[np.int32], Floats]:
+    """One chunk of each row as `INT8`, and its scale."""
+    x = np.pad(x, [(0, 0), (0, -x.shape[1] % 64)])
+    piece = x.shape[1] & -x.shape[1]
+    for apart in 2 ** np.arange(piece.bit_length() - 1):
+        first, second = np.moveaxis(x.reshape(len(x), -1, 2, apart), 2, 0)
+        x = np.stack([first + second, first - second], 2).reshape(x.shape)
+    squares = (x * x).reshape(len(x), -1, 2, 2, 2, 2)  # The strand is the last axis but one.
+    longest = np.sqrt(squares.sum(5).sum(3).sum(2).max((1, 2)))
+    sizes = abs(x if of_weights else np.hstack([x, x[:, ::2] + x[:, 1::2]]))
+    scale = np.maximum(sizes.max(1) / F32(127), longest / F32(196 if of_weights else 164))
+    scale = np.maximum(scale, F32(1e-15))[:, None]
+    return np.rint(x * (1 / scale)).astype(np.int32), scale / F32(piece if of_weights else 1)
+
+
+def rotated_product(x: Floats, kind: str, stored: Bytes) -> Floats:
+    """Likewise with both as `INT8`."""
+    weights, total = to_floats(kind, stored), np.zeros((len(x), len(stored)), F32)
+    for start in range(0, x.shape[1], 256):
+        inputs, input_scales = rotated_levels(x[:, start : start + 256], of_weights=False)
+        levels, scales = rotated_levels(weights[:, start : start + 256], of_weights=True)
+        total = fma((inputs @ levels.T).astype(F32) * scales.T, input_scales, total)
+    return total
+
+
 def norm(x: Floats, gains: Floats, epsilon: float) -> Floats:
     scale = 1 / np.sqrt(lane_sum(x, x).astype(np.float64) / len(gains) + epsilon)
     return np.asarray(x * scale.astype(F32) * gains, F32)
@@ -322,7 +347,8 @@ class Layer:
         name, bias = f"blk.{self._index}.{role}.weight", f"blk.{self._index}.{role}.bias"
         tensor = self._checkpoint.tensors[name]
         own = slice(expert * tensor.shape[-2], (expert + 1) * tensor.shape[-2])
-        out = product(x, tensor.kind, read_rows(self._checkpoint, name)[own])
+        multiply = rotated_product if tensor.rotated else product
+        out = multiply(x, tensor.kind, read_rows(self._checkpoint, name)[own])
         return out + read_floats(self._checkpoint, bias)[own] if bias in self._checkpoint.tensors else out
 
     def _vector(self, name: str) -> Floats:

@@ -1,5 +1,6 @@
 """The kernels give the bits that their NumPy specification states, on every kind of processor."""
 
+import functools
 import platform
 
 import gguf
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 
 from relay.backend.formats import FORMATS, to_floats
 from relay.backend.layers import LayerRange, set_threads
-from relay.backend.matrix import Matrix
+from relay.backend.matrix import Matrix, panels_of
 from relay.backend.synthetic import QUANTIZED, RandomCheckpoint, random_rows
 from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.model.config import Experts
@@ -34,9 +35,9 @@ def processor(request):
     return PROCESSORS[request.param]
 
 
-def multiply(kind, stored, x, processor=NATIVE):
+def multiply(kind, stored, x, processor=NATIVE, *, rotated=False):
     out = np.empty((len(x), len(stored)), np.float32)
-    Matrix.pack(kind, stored, processor).multiply(x, out)
+    Matrix.pack(kind, stored, processor, rotated=rotated).multiply(x, out)
     return out
 
 
@@ -118,6 +119,53 @@ def test_rounding_to_int8_does_not_hide_a_broken_input(kind, broken):
     assert finite[0].all() and not finite[1].any()
 
 
+def hard_to_add(rows, width):
+    """Once rotated, each row has a few equal numbers side by side. Their products overflow the soonest."""
+    hadamard = functools.reduce(np.kron, [np.array([[1, 1], [1, -1]], np.float32)] * 6)
+    rotated = (np.arange(64) < np.arange(1, rows + 1)[:, None]) * np.resize([1, 1, -1], (rows, 1))
+    return np.pad(rotated @ hadamard, [(0, 0), (0, width)])[:, :width].astype(np.float32)
+
+
+@pytest.mark.parametrize("width", [32, 128, 576, 960])
+def test_an_int8_product_has_the_specified_bits_in_any_batch(width, processor):
+    x = np.vstack([awkward_inputs(79, width), hard_to_add(24, width)])
+    x[3:6] *= np.array([[1e-13], [1e-22], [1e12]], np.float32)
+    stored = np.vstack([awkward_inputs(51, width), hard_to_add(24, width)]).view(np.uint8)
+    expected = specification.rotated_product(x, "F32", stored)
+    set_threads(3)
+
+    for rows in (*range(1, 14), 17, 33, 64, 103):
+        assert same_bits(multiply("F32", stored, x[-rows:], processor, rotated=True), expected[-rows:])
+
+
+def test_int8_weights_are_packed_alike_on_every_processor(processor):
+    stored = random_rows("Q4_0", (40, 352), "seed")
+
+    panels = panels_of("Q4_0", stored, rotated=True, processor=processor)
+
+    assert np.array_equal(panels, panels_of("Q4_0", stored, rotated=True))
+
+
+@pytest.mark.parametrize("width", [96, 576, 960, 11008])
+def test_an_int8_product_is_near_the_true_one_despite_outliers(width):
+    stored, x = random_rows("BF16", (64, width), "seed"), awkward_inputs(9, width)[3:]
+    true = x.astype(np.float64) @ to_floats("BF16", stored).T
+
+    error = np.linalg.norm(multiply("BF16", stored, x, rotated=True) - true) / np.linalg.norm(true)
+
+    assert error < 0.012
+
+
+@pytest.mark.parametrize("broken", [np.nan, np.inf, 1e30])
+def test_rotation_does_not_hide_a_broken_input_or_weight(broken, processor):
+    x = np.ones((2, 320), np.float32)
+    x[1, 300] = broken
+
+    finite = np.isfinite(multiply("F32", x.view(np.uint8), x, processor, rotated=True))
+
+    assert finite.tolist() == [[True, False], [False, False]]
+
+
 def specified(checkpoint, states):
     for layer in range(checkpoint.config.layers):
         states = specification.Layer(checkpoint, layer)(states)
@@ -145,7 +193,20 @@ def test_layers_of_mixed_types_have_the_specified_bits(example, processor):
     assert same_bits(run(checkpoint, states, processor), expected)
 
 
-def test_the_toys_layers_have_the_specified_bits(toy):
+@pytest.mark.long
+@pytest.mark.untimed
+@pytest.mark.parametrize("name", ["sinks", "hybrid", "latent"])
+def test_layers_in_int8_have_the_specified_bits(name):
+    checkpoint = mixed(CONFIGS[name]).quantized("int8")
+    states = np.random.default_rng(0).standard_normal((40, 256), np.float32)
+    set_threads(3)
+
+    assert same_bits(run(checkpoint, states), specified(checkpoint, states))
+
+
+@pytest.mark.parametrize("quantize", [None, "int8"])
+def test_the_toys_layers_have_the_specified_bits(toy, quantize):
+    toy = toy.quantized(quantize)
     model, tokens = LayerRange(toy, range(1), 64), some_tokens(40, vocabulary=4096)
 
     states = feed(model, model.open(40, [])[0], 0, tokens)

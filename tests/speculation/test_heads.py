@@ -256,7 +256,7 @@ def test_large_matrices_of_floats_are_run_in_eight_bits_and_draft_the_same(tmp_p
 
     drafter = TrainedDrafter(draft, model, 256)
 
-    assert draft.checkpoint.tensors["blk.0.ffn_up.weight"].kind == "Q8_0"
+    assert draft.checkpoint.tensors["blk.0.ffn_up.weight"].packed_kind == "INT8"
     texts = [text[:length] for length in range(10, 30)]
     assert sum(chain(drafter, each, 1) == decode(whole_model(model), each, GREEDY, 1) for each in texts) >= 17
 

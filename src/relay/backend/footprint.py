@@ -201,4 +201,4 @@ def packed_bytes(checkpoint: Checkpoint, name: str) -> int:
     if len(tensor.shape) == 1:
         return 4 * tensor.shape[0]
     *experts, outputs, inputs = tensor.shape
-    return math.prod(experts) * -(-outputs // PANEL) * panel_bytes(tensor.kind, inputs)
+    return math.prod(experts) * -(-outputs // PANEL) * panel_bytes(tensor.packed_kind, inputs)

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.interface import Floats
-from relay.model.stored import KINDS
+from relay.model.stored import INT8, KINDS
 
 Bytes = NDArray[np.uint8]
 
@@ -20,6 +20,10 @@ BLOCK = 32  # Inputs that share a scale.
 PANEL = 32  # Outputs that are stored together: one in each lane of a vector.
 WORD = 4  # The inputs that one lane multiplies at once.
 BLOCK_WORDS = BLOCK // WORD
+CHUNK = (
+    8 * BLOCK
+)  # Inputs that a tile takes at once: a group of the K types, and what `INT8` rotates together.
+ROTATED_MULTIPLE = 64  # `INT8` pads a row to a multiple of this: what AMX multiplies at once.
 WIDENED_AT_ONCE_BYTES = 2**20
 HALF_POWER = "E8M0"  # A byte that stands for half of the float32 with that exponent.
 
@@ -237,6 +241,8 @@ def to_q8_0(floats: Floats) -> Bytes:
 
 
 def panel_bytes(kind: str, inputs: int) -> int:
+    if kind == INT8:  # For each chunk, a vector of scales and then one for each word.
+        return PANEL * (4 * -(-inputs // CHUNK) + inputs + -inputs % ROTATED_MULTIPLE)
     each = FORMATS[kind].group_bytes if kind in FORMATS else PANEL * KINDS[kind].size_bytes
     return inputs // KINDS[kind].weights * each
 

@@ -1,4 +1,4 @@
-"""A weight matrix, packed for the kernels and still in the type that it was stored in."""
+"""A weight matrix, packed for the kernels: in the type that it was stored in, or as `INT8`."""
 
 from collections.abc import Iterator
 
@@ -6,17 +6,19 @@ import numpy as np
 
 from relay.backend import weight_cache
 from relay.backend.footprint import packed_bytes
-from relay.backend.formats import FORMATS, PANEL, Bytes, pack, panel_bytes
+from relay.backend.formats import CHUNK, FORMATS, PANEL, WORD, Bytes, pack, panel_bytes, to_floats
 from relay.backend.interface import Floats
-from relay.backend.kernels.products import MATRIX, multiply_plain
+from relay.backend.kernels.products import MATRIX, multiply_plain, plain_routes, rotate
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.memory import reserve
 from relay.backend.tensors import read_by_expert, read_floats, rows_key
 from relay.backend.tiles.compiler import NATIVE, Processor
-from relay.backend.tiles.products import product_tile
+from relay.backend.tiles.int8 import int8_tile
+from relay.backend.tiles.products import Tile, product_tile
+from relay.backend.tiles.rotation import OFFSET, SCALE, rounded_bytes, rounder
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import bias_of
-from relay.model.stored import KINDS
+from relay.model.stored import INT8, KINDS
 
 PACKED_AT_ONCE_BYTES = 2**18  # Packing makes several copies, which should stay in the processor's cache.
 
@@ -33,7 +35,7 @@ class Matrix:
     ) -> None:
         """`packed` may hold several experts' panels, one after another. `biases` has as many."""
         self.packed, self._biases = packed, biases  # Kept alive here: `record` holds only their addresses.
-        tile = product_tile(kind, processor)
+        tile = tile_for(kind, processor)
         fields = (
             tile.address,
             tile.rows,
@@ -42,18 +44,24 @@ class Matrix:
             panel_bytes(kind, inputs),
             kind in FORMATS,
             tile.is_rough,
+            tile.rounder,
+            rounded_bytes(processor),
             0 if biases is None else biases.ctypes.data,
         )
         self.record, self._inputs = np.array([fields], MATRIX), inputs
 
     @staticmethod
-    def pack(kind: str, stored: Bytes, processor: Processor = NATIVE) -> "Matrix":
+    def pack(kind: str, stored: Bytes, processor: Processor = NATIVE, *, rotated: bool = False) -> "Matrix":
         """Pack a matrix, given the stored bytes of each of its outputs."""
-        panels, block = pack(kind, stored), KINDS[kind]
+        panels, block = panels_of(kind, stored, rotated=rotated), KINDS[kind]
         packed = reserve(panels.shape, np.uint8)  # Vectors must not straddle cache lines.
         packed[:] = panels
         return Matrix(
-            kind, len(stored), stored.shape[1] // block.size_bytes * block.weights, packed, processor
+            INT8 if rotated else kind,
+            len(stored),
+            stored.shape[1] // block.size_bytes * block.weights,
+            packed,
+            processor,
         )
 
     @staticmethod
@@ -67,7 +75,7 @@ class Matrix:
             biases = np.pad(
                 read_floats(checkpoint, bias_of(name)).reshape(-1, outputs), [(0, 0), (0, -outputs % PANEL)]
             )
-        return Matrix(tensor.kind, outputs, inputs, packed, processor, biases)
+        return Matrix(tensor.packed_kind, outputs, inputs, packed, processor, biases)
 
     def multiply(self, x: Floats, out: Floats) -> None:
         """`out = x @ weights.T`. Its rows may be padded with zeros to whole panels."""
@@ -75,6 +83,31 @@ class Matrix:
         assert x.shape == (len(out), self._inputs), (x.shape, out.shape)
         assert out.shape[1] in (outputs, outputs + -outputs % PANEL), out.shape
         multiply_plain(self.record, np.require(x, np.float32, ["C", "W"]), out, threads())
+
+
+def tile_for(kind: str, processor: Processor) -> Tile:
+    return int8_tile(processor._replace(is_rough=False)) if kind == INT8 else product_tile(kind, processor)
+
+
+def panels_of(kind: str, stored: Bytes, *, rotated: bool = False, processor: Processor = NATIVE) -> Bytes:
+    """`[panel, its bytes]`. They are the same whichever processor makes them."""
+    if not rotated:
+        return pack(kind, stored)
+    floats = to_floats(kind, np.pad(stored, [(0, -len(stored) % PANEL), (0, 0)]))
+    chunks = rotate(
+        rounder(processor, of_weights=True),
+        rounded_bytes(processor),
+        floats,
+        plain_routes(len(floats)).sources,
+        1,
+    )
+    words = chunks.view(np.uint32).reshape(len(chunks), len(floats) // PANEL, PANEL, -1)
+    panels = np.empty((words.shape[1], len(chunks), 1 + CHUNK // WORD, PANEL), np.uint32)
+    panels[:, :, 0] = words[..., SCALE // WORD].swapaxes(0, 1)
+    panels[:, :, 1:] = words[..., : CHUNK // WORD].transpose(1, 0, 3, 2)
+    panels[:, :, 1:] ^= np.uint32(OFFSET * 0x01010101)
+    whole = panels.reshape(len(panels), -1).view(np.uint8)
+    return np.ascontiguousarray(whole[:, : panel_bytes(INT8, floats.shape[1])])
 
 
 def is_packed(checkpoint: Checkpoint, name: str) -> bool:
@@ -92,4 +125,4 @@ def _panels(checkpoint: Checkpoint, name: str) -> Iterator[Bytes]:
         step = PANEL * max(1, PACKED_AT_ONCE_BYTES // (PANEL * rows.shape[1]))
         for matrix in rows.reshape(-1, tensor.shape[-2], rows.shape[1]):
             for start in range(0, len(matrix), step):
-                yield pack(tensor.kind, matrix[start : start + step])
+                yield panels_of(tensor.kind, matrix[start : start + step], rotated=tensor.rotated)

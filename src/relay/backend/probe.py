@@ -19,7 +19,7 @@ from relay.backend.synthetic import RandomCheckpoint
 from relay.backend.weights import SEGMENT_POSITIONS
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.config import Config, Latent
-from relay.model.stored import KINDS
+from relay.model.stored import INT8, KINDS
 
 ROWS = 50
 SAMPLING = Sampling(seed=1, temperature=0.9, top_p=0.9, top_k=30, min_p=0.001, logprobs=2)
@@ -47,13 +47,15 @@ def warm() -> None:
 
 def probe_arithmetic(checkpoint: Checkpoint) -> str:
     """The hash, for a model of this one's architecture and types. No real weights are read."""
-    kinds = sorted({tensor.kind for tensor in checkpoint.tensors.values() if len(tensor.shape) > 1})
+    kinds = sorted({tensor.packed_kind for tensor in checkpoint.tensors.values() if len(tensor.shape) > 1})
     return _probe(shrink(checkpoint.config, kinds), kinds)
 
 
 def shrink(config: Config, kinds: list[str]) -> Config:
     """A tiny model with every option of this one, and a width that each of its types allows."""
-    width = 256 if is_16_bit(config) or any(KINDS[kind].weights == 256 for kind in kinds) else 32
+    width = (
+        256 if is_16_bit(config) or any(KINDS[kind].weights == 256 for kind in kinds if kind != INT8) else 32
+    )
     head_width = config.head_width + (width - config.value_width) * bool(config.latent)
     heads = width // math.gcd(width, head_width)
     experts, net = config.experts, config.delta_net

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from relay.backend.formats import Bytes
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Config
-from relay.model.stored import KINDS, Extent, Source, StoredTensor
+from relay.model.stored import INT8, KINDS, Extent, Source, StoredTensor
 
 MAX_FRESH_BYTES = 2**21  # A larger tensor repeats itself.
 MAX_TIMED_WEIGHTS = 10**9  # A larger layer is timed with only some of its experts.
@@ -68,8 +68,9 @@ class RandomCheckpoint(Checkpoint):
         tensors = {}
         for name, shape in config.shapes.items():
             kind = kind_of(name) if len(shape) > 1 else "F32"
+            kind, rotated = "BF16" if kind == INT8 else kind, kind == INT8
             size_bytes = math.prod(shape) // KINDS[kind].weights * KINDS[kind].size_bytes
-            tensors[name] = StoredTensor(kind, shape, (Extent(Path(), 0, size_bytes),))
+            tensors[name] = StoredTensor(kind, shape, (Extent(Path(), 0, size_bytes),), rotated=rotated)
         recipe = hashlib.sha256(Path(__file__).read_bytes()).hexdigest()
         digests = {name: f"{recipe} {name} {tensor}" for name, tensor in tensors.items()}
         super().__init__(Path("random"), Source(config, tensors, (), _no_tokenizer, {}, {}), digests)
@@ -85,7 +86,7 @@ def like_middle_layer(checkpoint: Checkpoint) -> Checkpoint:
 
     def kind_of(name: str) -> str:
         own = name.replace("blk.1.", f"blk.{config.layers // 2}.")
-        return checkpoint.tensors[own].kind if name.startswith("blk.1.") else "F32"
+        return checkpoint.tensors[own].packed_kind if name.startswith("blk.1.") else "F32"
 
     recurrent = (1,) if config.is_recurrent(config.layers // 2) else ()
     if (experts := config.experts) and config.layer_weights > MAX_TIMED_WEIGHTS:

@@ -50,9 +50,8 @@ def rows_key(checkpoint: Checkpoint, name: str) -> object:
 @functools.cache
 def _source_digest() -> str:
     """So that no version of Relay maps what another restored, rounded or packed differently."""
-    sources = (
-        Path(__file__).with_name(name).read_bytes() for name in ("tensors.py", "formats.py", "matrix.py")
-    )
+    names = "tensors.py", "formats.py", "matrix.py", "tiles/rotation.py"
+    sources = ((Path(__file__).parent / name).read_bytes() for name in names)
     return hashlib.sha256(b"".join(sources)).hexdigest()
 
 

@@ -28,12 +28,11 @@ from relay.backend.kernels.forward import (
 )
 from relay.backend.kernels.products import MATRIX
 from relay.backend.kernels.self_attention import AttentionWeights
-from relay.backend.matrix import Matrix, is_packed
+from relay.backend.matrix import Matrix, is_packed, tile_for
 from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats
 from relay.backend.tiles.attention import attention_tiles
 from relay.backend.tiles.compiler import Processor
-from relay.backend.tiles.products import product_tile
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Activation, Config, DeltaNet, Experts
 from relay.model.stored import Extent
@@ -179,7 +178,7 @@ def _load_matrices(checkpoint: Checkpoint, names: list[str], processor: Processo
     # Both are cached. Compute them now, or every thread would.
     checkpoint.digests()
     for name in names:
-        product_tile(checkpoint.tensors[name].kind, how[name])
+        tile_for(checkpoint.tensors[name].packed_kind, how[name])
     with ThreadPoolExecutor(min(cores(), MAX_LOADING_THREADS)) as pool:
         loaded = pool.map(lambda name: Matrix.load(checkpoint, name, how[name]), names)
         matrices: list[Matrix] = []

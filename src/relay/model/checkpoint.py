@@ -17,7 +17,7 @@ from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.gguf_file import model_name, only_gguf_in, read_gguf
 from relay.model.hugging_face import read_folder, shards_of
-from relay.model.quantization import in_eight_bits
+from relay.model.quantization import QUANTIZATIONS
 from relay.model.stored import KINDS, Extent, Source
 
 __all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint"]
@@ -54,7 +54,7 @@ class Checkpoint:
 
     def quantized(self, quantization: str | None) -> "Checkpoint":
         """As `--quantize` serves it. With nothing to round, it is the same model."""
-        rounded = in_eight_bits(self.tensors) if quantization else {}
+        rounded = QUANTIZATIONS[quantization](self.tensors) if quantization else {}
         if not rounded:
             return self
         other = copy.copy(self)

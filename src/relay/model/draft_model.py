@@ -5,6 +5,7 @@ served model's state at the token before. That state is the output of the layers
 that lacks an embedding or an output matrix uses the served model's.
 """
 
+import math
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -21,8 +22,8 @@ from relay.model.config import EMBEDDING, OUTPUT, OUTPUT_NORM, Config, Shapes
 from relay.model.entries import harmless
 from relay.model.errors import CONVERT_A_HEAD
 from relay.model.fused import Tensors, unfuse
-from relay.model.quantization import in_eight_bits
-from relay.model.stored import TOKEN_IDS, Source
+from relay.model.quantization import as_int8
+from relay.model.stored import FLOAT_KINDS, TOKEN_IDS, Source
 from relay.options import NO_DRAFT_MODEL, ServingOptions
 from relay.system.user_files import read_json
 
@@ -243,8 +244,9 @@ def _in_eight_bits(tensors: Tensors) -> Tensors:
 
     A pass's time goes on reading them.
     """
-    layers = {name: each for name, each in tensors.items() if name not in (EMBEDDING, OUTPUT)}
-    return in_eight_bits(layers, MIN_ROUNDED_WEIGHTS)
+    large = {name: each for name, each in tensors.items() if math.prod(each.shape) >= MIN_ROUNDED_WEIGHTS}
+    floats = {name: each for name, each in large.items() if each.kind in FLOAT_KINDS}
+    return as_int8({name: each for name, each in floats.items() if name not in (EMBEDDING, OUTPUT)})
 
 
 def _require(condition: bool, complaint: str) -> None:

@@ -1,6 +1,5 @@
-"""Which of a checkpoint's matrices of floats are rounded to Q8_0 as they load. `backend.tensors` does it."""
+"""Which of a checkpoint's matrices are rounded to eight bits as they load. The backend does it."""
 
-import math
 from collections.abc import Mapping
 
 from relay.model.stored import FLOAT_KINDS, KINDS, WIDENED_TO, StoredTensor
@@ -9,16 +8,25 @@ from relay.model.stored import FLOAT_KINDS, KINDS, WIDENED_TO, StoredTensor
 _ROUTER = ".ffn_gate_inp.weight"
 
 
-def in_eight_bits(tensors: Mapping[str, StoredTensor], min_weights: int = 0) -> dict[str, StoredTensor]:
-    """Only the tensors that change."""
+def as_q8_0(tensors: Mapping[str, StoredTensor]) -> dict[str, StoredTensor]:
+    """Only the tensors that change: those of floats."""
     return {
         name: tensor._replace(kind=WIDENED_TO, widened_from=tensor.kind)
         for name, tensor in tensors.items()
-        if _is_blocks_of_floats(tensor) and not name.endswith(_ROUTER)
-        if math.prod(tensor.shape) >= min_weights
+        if _may_round(name, tensor) and tensor.kind in FLOAT_KINDS
     }
 
 
-def _is_blocks_of_floats(tensor: StoredTensor) -> bool:
+def as_int8(tensors: Mapping[str, StoredTensor]) -> dict[str, StoredTensor]:
+    """Likewise, of any type."""
+    return {
+        name: tensor._replace(rotated=True) for name, tensor in tensors.items() if _may_round(name, tensor)
+    }
+
+
+QUANTIZATIONS = {"q8_0": as_q8_0, "int8": as_int8}
+
+
+def _may_round(name: str, tensor: StoredTensor) -> bool:
     has_whole_blocks = len(tensor.shape) > 1 and tensor.shape[-1] % KINDS[WIDENED_TO].weights == 0
-    return tensor.kind in FLOAT_KINDS and has_whole_blocks
+    return has_whole_blocks and not name.endswith(_ROUTER)

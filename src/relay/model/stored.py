@@ -42,6 +42,7 @@ KINDS = {
 FLOAT_KINDS = ("F32", "F16", "BF16")
 BYTE_KINDS = dict.fromkeys(("U8", "F8_E4M3"), Block(1, 1))  # Of folders. They mean nothing without `Scales`.
 WIDENED_TO = "Q8_0"  # What any other type becomes as it is read, if the `gguf` library can decode it.
+INT8 = "INT8"  # No file has this type. A matrix of any kind may be rotated and rounded to it as it is packed.
 
 
 class Extent(NamedTuple):
@@ -92,6 +93,7 @@ class StoredTensor(NamedTuple):
     scales: Scales | None = None
     cut: Cut | None = None
     transposed: bool = False  # Once it is cut, each of its matrices is `(inputs, outputs)`.
+    rotated: bool = False  # Products use it as `INT8`. A row that is looked up is still of its `kind`.
 
     def read(self, piece_bytes: int) -> Iterator[memoryview]:
         """Its bytes, in pieces that overwrite each other. Raises OSError."""
@@ -112,6 +114,10 @@ class StoredTensor(NamedTuple):
     def size_bytes(self) -> int:
         """In the file."""
         return sum(extent.stop - extent.start for extent in self.extents)
+
+    @property
+    def packed_kind(self) -> str:
+        return INT8 if self.rotated else self.kind
 
     @property
     def loaded_bytes(self) -> int:

@@ -6,6 +6,7 @@ from dataclasses import fields
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
+from relay.backend.footprint import is_16_bit, model_bytes
 from relay.coordinator.keys.keys_file import read_keys
 from relay.errors import UserError
 from relay.front.prompt.chat_template import ChatTemplate
@@ -13,7 +14,7 @@ from relay.gateway.sampling_defaults import Defaults, generation_defaults
 from relay.model.chat_templates import templates_in
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model, usable_draft_model
-from relay.model.stored import WIDENED_TO
+from relay.model.stored import FLOAT_KINDS, WIDENED_TO
 from relay.model.token_bytes import token_bytes_of
 from relay.options import ApiOptions, ServingOptions
 from relay.speculation.config import SpeculationConfig
@@ -24,6 +25,10 @@ if TYPE_CHECKING:
     from relay.model.hub import HubId
 
 _WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculation."
+_IN_EIGHT_BITS = (
+    "--quantize int8 would halve the weights' memory and multiply about five times as many rows a second. "
+    "It changes tokens, by about as much as Q8_0 does."
+)
 # Which drafter a ring does use is told once it serves.
 _IF_IT_FITS = (
     "A draft model or a head is used only if the first stage has memory to spare beside its KV cache."
@@ -120,8 +125,17 @@ def _tell_conversions(checkpoint: Checkpoint, quantize: str | None, tell: Callab
         kinds = ", ".join(sorted({str(tensor.widened_from) for tensor in widened}))
         more_gb = sum(tensor.loaded_bytes - tensor.size_bytes for tensor in widened) / 1e9
         tell(f"With no kernel for {kinds}, Relay widens it to {WIDENED_TO}: {more_gb:.2f} GB more memory.")
-    if quantize and not checkpoint.quantized(quantize).quantization:
+    loaded = checkpoint.quantized(quantize)
+    if quantize and not loaded.quantization:
         tell(f"{checkpoint.name} has no floats to round, so --quantize changes nothing.")
+    if (more_gb := (model_bytes(loaded) - model_bytes(checkpoint)) / 1e9) >= 0.01:
+        tell(f"--quantize {quantize} widens this model's weights: {more_gb:.2f} GB more memory.")
+    if not quantize and is_16_bit(checkpoint.config) and _is_all_floats(checkpoint):
+        tell(_IN_EIGHT_BITS)
+
+
+def _is_all_floats(checkpoint: Checkpoint) -> bool:
+    return all(tensor.kind in FLOAT_KINDS for tensor in checkpoint.tensors.values())
 
 
 def _check_template(checkpoint: Checkpoint, file: Path | None) -> None:

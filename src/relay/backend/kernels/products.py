@@ -1,7 +1,8 @@
 """Matrix products, with weights of any stored type: rounds the inputs, and shares the tiles out to threads.
 
-For quantized weights, each block of 32 inputs is rounded to int8 on a scale of its own. That looks at no
-other row, and a tile computes each output alone, so rows, tiles and threads may be cut anywhere.
+For quantized weights, each block of 32 inputs is rounded to int8 on a scale of its own. For `INT8`, each
+chunk is rotated first. That looks at no other row, and a tile computes each output alone, so rows, tiles and
+threads may be cut anywhere.
 """
 
 from typing import NamedTuple
@@ -9,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.backend.formats import BLOCK, PANEL, Bytes
+from relay.backend.formats import BLOCK, CHUNK, PANEL, Bytes
 from relay.backend.interface import Floats, Ints
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import ROUNDER
@@ -33,8 +34,8 @@ from relay.backend.kernels.simd import (
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_ticket, take_tickets, together
 from relay.backend.tiles.compiler import CACHE_LINE_BYTES
 from relay.backend.tiles.dots import MAX_INPUT, MAX_ROUGH_INPUT, MAX_ROUGH_SUM
+from relay.backend.tiles.int8 import AMX_ROWS
 from relay.backend.tiles.products import (
-    CHUNK,
     FLOAT_CHUNK,
     HALF_OFFSET,
     HALF_STARTS,
@@ -49,7 +50,10 @@ from relay.backend.tiles.products import (
 MATRIX = np.dtype(
     [
         (name, "i8")
-        for name in ("tile", "tile_rows", "panels", "outputs", "panel_bytes", "quantized", "rough", "biases")
+        for name in (
+            *("tile", "tile_rows", "panels", "outputs", "panel_bytes"),
+            *("quantized", "rough", "rounder", "rounded_bytes", "biases"),
+        )
     ]
 )
 Matrices = NDArray[np.void]
@@ -59,6 +63,7 @@ SMALLEST_TOP_BITS = int(np.float32(1e-30).view(np.int32))
 CLAIMS, MAX_CLAIM_BYTES = 4, 2**21  # A thread claims this part of what is left of a stretch, up to that size.
 # Below this many multiply-adds, waking threads costs more than it saves.
 THREADED_PRODUCTS = 4_000_000
+THREADED_ROTATIONS = 16_384  # In floats.
 FETCH_ROWS = 16  # Fetching a weight from memory takes about as long as using it on this many rows.
 
 
@@ -67,6 +72,14 @@ class Routes(NamedTuple):
 
     sources: Ints  # For each row of the output, its row of the input.
     runs: Ints  # [run, (expert, start, stop)], over the output's rows. None is longer than `RUN_ROWS`.
+
+
+class Inputs(NamedTuple):
+    """In each form that a matrix may take them. One that none takes has no rows."""
+
+    floats: Floats
+    rounded: Bytes
+    rotated: Bytes  # These are in the order of the output's rows.
 
 
 @kernel
@@ -126,6 +139,28 @@ def _quantize(row: int, x: Floats, is_rough: bool, out: Bytes) -> None:
         store(out, to + SUM, np.float32(total))
 
 
+@for_each
+def _rotate(row: int, rounder: int, x: Floats, sources: Ints, out: Bytes) -> None:
+    source = address(x, sources[row] * x.shape[1])
+    call_tile(rounder, (source, x.shape[1], address(out, row * out.shape[2]), out.strides[0]))
+
+
+@kernel
+def rotate(rounder: int, rounded_bytes: int, x: Floats, sources: Ints, threads: int) -> Bytes:
+    """`[chunk, row, its bytes]`. AMX reads whole tiles of rows, so there is room for one after the last."""
+    chunks = -(-x.shape[1] // CHUNK)
+    size = chunks * len(sources) * rounded_bytes
+    out = np.empty(size + AMX_ROWS * rounded_bytes, np.uint8)[:size].reshape(
+        chunks, len(sources), rounded_bytes
+    )
+    _rotate(
+        threads if len(sources) * x.shape[1] >= THREADED_ROTATIONS else 1,
+        len(sources),
+        (rounder, x, sources, out),
+    )
+    return out
+
+
 @inner
 def _count_panels(matrices: Matrices) -> int:
     count = 0
@@ -151,8 +186,7 @@ def _find_panel(matrices: Matrices, routes: Routes, panels: int, ticket: int) ->
 @inline
 def _multiply_panel(
     matrices: Matrices,
-    x: Floats,
-    rounded: Bytes,
+    given: Inputs,
     routes: Routes,
     panels: int,
     ticket: int,
@@ -161,9 +195,12 @@ def _multiply_panel(
 ) -> None:
     index, column, panel, weights = _find_panel(matrices, routes, panels, ticket)
     matrix, start, stop = matrices[index], routes.runs[ticket // panels, 1], routes.runs[ticket // panels, 2]
+    x, rounded, rotated = given
     inputs = address(x, 0), x.strides[0], FLOAT_CHUNK * x.strides[1]
     if matrix["quantized"]:
         inputs = address(rounded, 0), rounded.strides[1], rounded.strides[0]
+    if matrix["rounder"]:
+        inputs = address(rotated, start * rotated.shape[2]), rotated.strides[1], rotated.strides[0]
     # A tile writes whole panels. A matrix's last one may not fit, and then goes by way of `spill`.
     room = (matrix["outputs"] if index + 1 < len(matrices) else out.shape[1] - column) - panel * PANEL
     column += panel * PANEL
@@ -178,7 +215,7 @@ def _multiply_panel(
 
 @together
 def _multiply_tasks(
-    matrices: Matrices, x: Floats, rounded: Bytes, routes: Routes, out: Floats, counters: Tickets
+    matrices: Matrices, given: Inputs, routes: Routes, out: Floats, counters: Tickets
 ) -> None:
     """A ticket is one panel for one run. They are cut into a stretch for each thread, with its own counter.
 
@@ -197,26 +234,31 @@ def _multiply_tasks(
             first = start + take_tickets(counters[stretch], count)
             reached = min(first + count, stop)
             for ticket in range(first, reached):
-                _multiply_panel(matrices, x, rounded, routes, panels, ticket, out, spill)
+                _multiply_panel(matrices, given, routes, panels, ticket, out, spill)
 
 
 @kernel
 def multiply(matrices: Matrices, x: Floats, routes: Routes, out: Floats, threads: int) -> None:
     """Each row of `out` gets its source's products with all the matrices, side by side.
 
-    They share its rounding, so either all of them are rough or none is.
+    They share its rounding, so either all the quantized ones are rough or none is.
     """
-    quantized = False
+    quantized, rough, rounder, rounded_bytes = False, False, 0, 0
     for index in range(len(matrices)):
         quantized |= matrices[index]["quantized"] != 0
+        rough |= matrices[index]["rough"] != 0
+        if matrices[index]["rounder"]:
+            rounder, rounded_bytes = matrices[index]["rounder"], matrices[index]["rounded_bytes"]
     rounded = np.empty(
         (-(-x.shape[1] // CHUNK), len(x) * quantized, CHUNK // BLOCK * INPUT_BLOCK_BYTES), np.uint8
     )
-    _quantize(row_threads(x, threads), rounded.shape[1], (x, matrices[0]["rough"] != 0, rounded))
+    if quantized:
+        _quantize(row_threads(x, threads), len(x), (x, rough, rounded))
+    rotated = rotate(rounder, rounded_bytes, x, routes.sources, threads) if rounder else rounded[:0]
     products = (len(out) + FETCH_ROWS * len(routes.runs)) * x.shape[1] * out.shape[1]
     threads = threads if products >= THREADED_PRODUCTS else 1
     counters = np.zeros((threads + 1, CACHE_LINE_BYTES // 8), np.int64)
-    _multiply_tasks(threads, (matrices, x, rounded, routes, out, counters))
+    _multiply_tasks(threads, (matrices, Inputs(x, rounded, rotated), routes, out, counters))
 
 
 @kernel

@@ -30,6 +30,12 @@ class Processor(NamedTuple):
     name: str
     features: str
     is_rough: bool = False  # Products may lose their exact bits, where that makes them much faster.
+    amx: Any = None  # A class to take the place of `amx.Amx`. Tests emulate the instructions with one.
+
+    @property
+    def adds_in_16_bits(self) -> bool:
+        """AVX2 does. Other processors sum bytes' products straight into 32 bits."""
+        return self.has("avx2") and not self.has("avx512vnni")
 
     def has(self, feature: str) -> bool:
         return f"+{feature}" in self.features.split(",")
@@ -105,6 +111,9 @@ class Code(ir.IRBuilder):  # type: ignore[misc]
 
     def least(self, a: Value, b: Value) -> Value:
         return self.select(self.icmp_signed("<", a, b), a, b)
+
+    def divide_up(self, a: Value, b: Value) -> Value:
+        return self.udiv(self.sub(self.add(a, b), I64(1)), b)
 
     def variable(self, initial: Value) -> Value:
         """A pointer to it. Unless it is indexed at run time, it ends up in registers."""

@@ -1,6 +1,6 @@
 """The integer dot product of a block of weights with a block of inputs, for four kinds of processor.
 
-It is exact, but for `Avx2RoughDot`, so the four cannot differ. Each lane is one output, and holds a word of
+It is exact, so the four cannot differ. Each lane is one output, and holds a word of
 four unsigned levels. The matching word of four signed inputs is the same in every lane. Nothing is summed
 across lanes.
 """
@@ -91,10 +91,11 @@ class Avx2Dot(PortableDot):
         return self._sums
 
 
-class Avx2RoughDot(Avx2Dot):
-    """For drafters: a whole block is summed in 16 bits, which wrap round. See journal/rough-products.md.
+class Avx2WrappingDot(Avx2Dot):
+    """Several words are summed in 16 bits, which wrap round.
 
-    Inputs are rounded more coarsely, so that no pair overflows, and no sum once the levels' offset is off.
+    No pair may overflow, and no sum once the levels' offset is off. `INT8` is defined so. For other types,
+    a drafter's inputs are rounded more coarsely (journal/rough-products.md).
     """
 
     def __init__(self, code: Code, start: Value, bits: int) -> None:

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from enum import Enum, auto
 from typing import NamedTuple
 
-from relay.backend.formats import BLOCK, BLOCK_WORDS, FORMATS, PANEL, WORD, Format, panel_bytes
+from relay.backend.formats import BLOCK, BLOCK_WORDS, CHUNK, FORMATS, PANEL, WORD, Format, panel_bytes
 from relay.backend.tiles.compiler import (
     CACHE_LINE_BYTES,
     F32,
@@ -25,7 +25,7 @@ from relay.backend.tiles.compiler import (
     Vector,
     compile_tile,
 )
-from relay.backend.tiles.dots import Avx2Dot, Avx2RoughDot, Avx2SignedDot, NeonDot, PortableDot, VnniDot
+from relay.backend.tiles.dots import Avx2Dot, Avx2SignedDot, Avx2WrappingDot, NeonDot, PortableDot, VnniDot
 from relay.model.stored import KINDS
 
 # A block of a quantized row is its 32 inputs as int8, and then these, at these bytes.
@@ -35,7 +35,7 @@ HALF_STARTS = BLOCK + 12  # Two more: each half's sum times `-HALF_OFFSET`.
 INPUT_BLOCK_BYTES = BLOCK + 20
 OFFSET, HALF_OFFSET = 128, 32  # Those of Q8_0 and Q6_K, whose tiles can then use the starts as they are.
 
-CHUNK, FLOAT_CHUNK = 8 * BLOCK, 128  # In inputs. The first is a group of the K types.
+FLOAT_CHUNK = 128  # In inputs.
 RUN_ROWS = 96  # Their inputs stay in a core's cache while the panels stream past.
 READ_AHEAD_BYTES = 4096  # Beyond the next chunk.
 
@@ -51,12 +51,13 @@ _SHUFFLES = {  # The instruction that looks bytes up in a table of 16, and how m
 
 
 class Tile(NamedTuple):
-    address: int  # Takes the fields of a `_Call`.
+    address: int  # Takes the fields of a `Call`.
     rows: int  # How many it has in registers at once.
-    is_rough: bool  # Its inputs must be rounded for `Avx2RoughDot`.
+    is_rough: bool = False  # Its inputs must be rounded for `Avx2WrappingDot`.
+    rounder: int = 0  # For `INT8`: see `rotation.rounder`.
 
 
-class _Call(NamedTuple):
+class Call(NamedTuple):
     panel: Value
     inputs: Value  # In a row.
     x: Value
@@ -109,15 +110,15 @@ def product_tile(kind: str, processor: Processor) -> Tile:
     shape = _shape(kind, processor)
 
     def emit(code: Code, *arguments: Value) -> None:
-        _multiply(code, kind, shape, _Call(*arguments))
-        _add_biases(code, _Call(*arguments))
+        _multiply(code, kind, shape, Call(*arguments))
+        add_biases(code, Call(*arguments))
 
-    return Tile(compile_tile(emit, len(_Call._fields), processor), shape.rows, _is_rough(processor))
+    return Tile(compile_tile(emit, len(Call._fields), processor), shape.rows, _is_rough(processor))
 
 
 def _is_rough(processor: Processor) -> bool:
-    """Only AVX2 gains by it. Other processors sum bytes' products straight into 32 bits."""
-    return processor.is_rough and processor.has("avx2") and not processor.has("avx512vnni")
+    """No other processor would gain by it."""
+    return processor.is_rough and processor.adds_in_16_bits
 
 
 def _shape(kind: str, processor: Processor) -> _Shape:
@@ -127,12 +128,12 @@ def _shape(kind: str, processor: Processor) -> _Shape:
         return _Shape(5, PANEL, VnniDot, lone_rows=1, fewest_first=2)
     if processor.has("avx2"):
         exact = Avx2SignedDot if FORMATS[kind].level_bits == 8 else Avx2Dot
-        dot = Avx2RoughDot if _is_rough(processor) and FORMATS[kind].parts == 1 else exact
+        dot = Avx2WrappingDot if _is_rough(processor) and FORMATS[kind].parts == 1 else exact
         return _Shape(4, 16, dot, lone_rows=4, fewest_first=2)
     return _Shape(4, 16, NeonDot) if processor.has("dotprod") else _Shape(2, 8)
 
 
-def _multiply(code: Code, kind: str, shape: _Shape, call: _Call) -> None:
+def _multiply(code: Code, kind: str, shape: _Shape, call: Call) -> None:
     length = CHUNK if kind in FORMATS else FLOAT_CHUNK
     chunk_bytes = panel_bytes(kind, length)
     is_lone = code.icmp_signed("<=", call.rows, I64(shape.lone_rows))
@@ -168,7 +169,7 @@ def _multiply(code: Code, kind: str, shape: _Shape, call: _Call) -> None:
 
 def _run_pass(
     code: Code,
-    call: _Call,
+    call: Call,
     chunk: _Chunk,
     x: Value,
     source: tuple[Value, Value],
@@ -207,7 +208,7 @@ def _reading_ahead(code: Code, chunk: _Chunk, this: _Pass, inputs: int, size_byt
         yield index
 
 
-def _add_biases(code: Code, call: _Call) -> None:
+def add_biases(code: Code, call: Call) -> None:
     with code.if_then(code.icmp_signed("!=", call.biases, I64(0))), code.loop(0, call.rows) as row:
         own = code.step(code.pointer(call.out), row, call.out_row_bytes)
         biases = code.read(code.pointer(call.biases), 0, _OUTPUTS)
@@ -292,7 +293,7 @@ def _block_values(code: Code, how: Format, shape: _Shape, block: _Block, xs: lis
     """For each row, its int8 inputs times one block of weights."""
 
     def dots(part: int) -> list[Value]:
-        if shape.dot is Avx2RoughDot:
+        if shape.dot is Avx2WrappingDot:
             starts = [_rough_start(code, how, x, shape.lanes) for x in xs]
         else:
             starts = [code.splat(_start(code, how, x, part), shape.lanes) for x in xs]

@@ -23,7 +23,7 @@ class ServeModel(NameModel, frozen=True, kw_only=True):
     stages: Annotated[int, Meta(ge=1, le=MAX_STAGES)] | None = None
     draft_model: Place | None = None
     chat_template: Place | None = None
-    quantize: Literal["q8_0"] | None = None
+    quantize: Literal["q8_0", "int8"] | None = None
     max_model_len: Annotated[int, Meta(ge=2)] | None = None
     allow_downtime: bool = False
 
