@@ -8,11 +8,15 @@ from the end of the longest gap until the fault ends, over what they got before 
 """
 
 import argparse
+import itertools
 import os
+import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from fnmatch import fnmatchcase
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,11 +28,13 @@ from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.promises import Judge
 from relay.testbed.traffic.synthetic import find_workload
+from relay.testbed.wan.carrier import CITY_ADDRESSES_APART
 from relay.testbed.wan.network import Wan, packet_cluster
 from tools.chaos.findings import examine
 
 RAMP_S, BEFORE_S, AFTER_S = 15.0, 15.0, 8.0
-STALL_S = 1.5
+STALL_S, FLAP_S = 1.5, 5.0
+HOP, HOP_MS = (("melbourne", "perth"), ("perth", "melbourne")), 50
 
 
 @contextmanager
@@ -56,6 +62,69 @@ def cut_off(cluster: LocalCluster, wan: Wan) -> Iterator[None]:
     _set_loss(wan, [("perth", None), (None, "perth")], 0)
 
 
+@contextmanager
+def cut_link(directions: Sequence[tuple[str, str]], cluster: LocalCluster, wan: Wan) -> Iterator[None]:
+    _set_loss(wan, directions, 100)
+    yield
+    _set_loss(wan, directions, 0)
+
+
+@contextmanager
+def flap(cluster: LocalCluster, wan: Wan) -> Iterator[None]:
+    """A hop is cut for five seconds in every ten."""
+    ended = threading.Event()
+
+    def keep_flapping() -> None:
+        for percent in itertools.cycle((100, 0)):
+            _set_loss(wan, HOP, percent)
+            if ended.wait(FLAP_S):
+                return _set_loss(wan, HOP, 0)
+
+    (thread := threading.Thread(target=keep_flapping, daemon=True)).start()
+    yield
+    ended.set()
+    thread.join()
+
+
+@contextmanager
+def slow_link(cluster: LocalCluster, wan: Wan) -> Iterator[None]:
+    """A hop takes a route that is six times as long."""
+    for source, target in HOP:
+        wan.set(source, target, delay_ms=6 * HOP_MS)
+    yield
+    for source, target in HOP:
+        wan.set(source, target, delay_ms=HOP_MS)
+
+
+@contextmanager
+def move(cluster: LocalCluster, wan: Wan) -> Iterator[None]:
+    """A city's machine gets another address, and the old one leads nowhere."""
+    start, _, number = (old := wan.places.address("perth")).rpartition(".")
+    new = f"{start}.{int(number) + CITY_ADDRESSES_APART}"
+    _in_city(wan, "perth", f"ip address del {old}/24 dev wan0", f"ip address add {new}/24 dev wan0")
+    yield
+    _in_city(wan, "perth", f"ip address del {new}/24 dev wan0", f"ip address add {old}/24 dev wan0")
+
+
+@contextmanager
+def dial_only(cluster: LocalCluster, wan: Wan) -> Iterator[None]:
+    """Nothing reaches two neighbours' ports, from any city. It needs nftables, and is meant for --spares."""
+    nodes = [node for node in cluster.status() if node["role"] == "stage" and node["site"] in HOP[0]]
+    for node in nodes:
+        chain = "nft add chain ip nat_like input { type filter hook input priority 0 ; }"
+        drop = f"nft add rule ip nat_like input th dport {node['address'].rpartition(':')[2]} drop"
+        _in_city(wan, node["site"], "nft add table ip nat_like", chain, drop)
+    yield
+    for node in nodes:
+        _in_city(wan, node["site"], "nft delete table ip nat_like")
+
+
+def _in_city(wan: Wan, site: str, *commands: str) -> None:
+    with wan.entered(site):
+        for command in commands:
+            subprocess.run(command.split(), check=True)
+
+
 def _set_loss(wan: Wan, directions: Sequence[tuple[str | None, str | None]], percent: float) -> None:
     for source, target in directions:
         wan.set(source, target, loss_percent=percent)
@@ -71,6 +140,13 @@ FAULTS = {
     "machine": Fault(lose_machine, 20),
     "city": Fault(lose_city, 20),
     "city-cut-off": Fault(cut_off, 20),
+    "link-cut": Fault(partial(cut_link, HOP), 3),
+    "link-cut-one-way": Fault(partial(cut_link, HOP[:1]), 3),
+    "link-cut-at-gateway": Fault(partial(cut_link, [("sydney", "melbourne"), ("melbourne", "sydney")]), 3),
+    "link-flaps": Fault(flap, 3),
+    "link-slow": Fault(slow_link, 3),
+    "address": Fault(move, 5),
+    "dial-only": Fault(dial_only, 3, 0.8),
 }
 
 
@@ -125,13 +201,14 @@ def main() -> None:
     parser.add_argument("faults", nargs="+", help=f"patterns for: {', '.join(FAULTS)}")
     parser.add_argument("--streams", type=int)
     parser.add_argument("--hold-s", type=float, default=45)
+    parser.add_argument("--spares", type=int, default=0, help="in each city")
     parser.add_argument("--keep", type=Path, help="a folder for the machines' state and logs")
     ask = parser.parse_args()
     names = [name for pattern in ask.faults for name in FAULTS if fnmatchcase(name, pattern)]
     requests = find_workload("steady", 0, ask.streams, None)
     oracle, load = prepared_oracle(None, requests), Load(requests, len(requests), repeat_for_s=float("inf"))
     with (
-        packet_cluster(Options(spares=0, threads=1, state_dir=ask.keep)) as (cluster, wan),
+        packet_cluster(Options(spares=ask.spares, threads=1, state_dir=ask.keep)) as (cluster, wan),
         start_traffic(Gateways((cluster.url,)), load) as traffic,
     ):
         time.sleep(RAMP_S)

@@ -186,7 +186,10 @@ class NodeOptions:
         Option(callback=check_site, help="Its city or data centre.", show_default="its host's name"),
     ] = None
     advertise: Annotated[
-        str | None, Option(help="The name or address that other machines reach it by.", show_default="found")
+        str | None,
+        Option(
+            metavar="HOST[:PORT]", help="Where other machines reach it, if any can.", show_default="found"
+        ),
     ] = None
     node_port: Annotated[
         int,

@@ -22,10 +22,12 @@ class HollowHost(RealHost):
         super().__init__(credentials, [], datagrams=False, listen_at=split_address(listen), pool=pool)
         self._servers, self._accepted = list[Closable](), set[Connection]()
 
-    def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
+    def dial(
+        self, address: str, name: str | None = None, *, datagrams: bool, **callbacks: Unpack[Callbacks]
+    ) -> Redialer:
         on_open = callbacks["on_open"]
         callbacks["on_open"] = lambda connection: on_open(_thinned(connection))
-        return super().dial(address, datagrams=datagrams, **callbacks)
+        return super().dial(address, name, datagrams=datagrams, **callbacks)
 
     async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
         def heard(connection: Connection, frame: bytes) -> None:

@@ -46,6 +46,7 @@ class End:
     other: "End"
     stats = LinkStats(0, 0, 0, 0, 0, 0, 0)  # No packets are counted here, and no link needs warming up.
     has_used_datagrams = False
+    forwarder = None
 
     def __init__(self, network: "Network", side: Listener, number: int) -> None:
         self.process, self.number = side.process, number

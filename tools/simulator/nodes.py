@@ -3,12 +3,12 @@
 import asyncio
 import itertools
 import math
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 from contextlib import AbstractContextManager, AsyncExitStack, nullcontext
 from functools import partial
 from typing import Unpack, cast
 
-from relay.cluster.plan import Member, Peer, View
+from relay.cluster.plan import Member, Peer, Plan, View
 from relay.control.etcd import client, endpoint
 from relay.control.host import Closable
 from relay.control.node_config import NodeConfig, PoolConfig
@@ -65,7 +65,12 @@ class VirtualHost:
     def etcd(self) -> client.Etcd:
         return client.Etcd([ETCD], lambda _: cast(endpoint.Endpoint, Endpoint(self.server, self.process)))
 
-    def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
+    def know(self, workers: Iterable[Peer], plans: Iterable[Plan]) -> None:
+        """The network finds forwarders by itself."""
+
+    def dial(
+        self, address: str, name: str | None = None, *, datagrams: bool, **callbacks: Unpack[Callbacks]
+    ) -> Redialer:
         dial = partial(VirtualDialer, self._network, self.process, self._holder, address, callbacks)
         return self.process.loop.within(dial)
 

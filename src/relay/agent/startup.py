@@ -40,7 +40,7 @@ from relay.system.disk import is_in_a_fetched_model
 from relay.system.processes import LOOPBACK, ProcessGroup
 from relay.system.terminal import Terminal
 from relay.transport.certificates import time_left
-from relay.transport.tcp import is_loopback, join_address, listen_on, split_address
+from relay.transport.tcp import is_loopback, listen_on, split_address
 from relay.transport.tls import Credentials, Role
 
 if TYPE_CHECKING:
@@ -122,7 +122,7 @@ def join(
         )
     with ExitStack() as stack:
         find_host = partial(own_host, split_address(token.addresses[0])[0])
-        listeners = Listeners(node.advertise or find_host(), stack)
+        listeners = Listeners(node.advertise or find_host(), stack, is_gateway=role == "gateway")
         if port:
             hold_api_port(listeners, api.host, port)
         kind = "-".join(filter(None, [role, token.pin.hex()[:8], node.site]))
@@ -133,7 +133,7 @@ def join(
             _await_network(folder, listeners, find_host, terminal)
         worker_port = 0 if role == "front" else _claim_ports(folder, listeners, node.node_port)
         before, was_gateway = folder.identity, bool(folder.roster.gateways)
-        identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, role)
+        identity = _get_admitted(folder, token, node, listeners, worker_port, terminal, role)
         folder.save_port(node.node_port, worker_port)
         spec = _latest_spec(folder, identity, terminal, is_new=identity != before)
         if not (node.advertise or identity.name in folder.roster.gateways):
@@ -233,7 +233,7 @@ def _own_api(api: ApiOptions, port: int, folder: StateFolder) -> HttpApi:
 def _get_admitted(
     folder: StateFolder,
     token: Token,
-    site: str | None,
+    node: NodeOptions,
     listeners: Listeners,
     port: int,
     terminal: Terminal,
@@ -243,14 +243,15 @@ def _get_admitted(
     identity = folder.identity or enrolment.recover_gateway(folder)
     if identity and identity.pin != token.pin:
         raise UserError(f"{folder.path} is of another cluster than this token; choose another --state-dir")
-    _check_site(identity, site, folder)
+    _check_site(identity, node.site, folder)
     if identity and identity.is_front != (role == "front"):
         whose = "a front's" if identity.is_front else "not a front's"
         raise UserError(f"{folder.path} is {whose}; choose another --state-dir")
     if identity is None or (role == "gateway" and not identity.is_gateway):
         with listen_on(listeners.bind, port) if port else nullcontext():
-            address = join_address(listeners.advertise, port)
-            identity = enrolment.enrol(folder, token, site, address, terminal, role)
+            must_answer = role == "gateway" or (role == "worker" and node.advertise)
+            address = listeners.from_outside(port) if must_answer else ""
+            identity = enrolment.enrol(folder, token, node.site, address, terminal, role)
     else:
         addresses = dict.fromkeys([*folder.worker.gateways(), *token.addresses])
         with suppress(OSError):

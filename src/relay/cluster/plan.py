@@ -41,6 +41,14 @@ class Suspicion(Struct, frozen=True):
     suspect: Peer
 
 
+class Forwarded(Struct, frozen=True):
+    """A link that goes through a third node, since its direct path is cut or slow, or never was."""
+
+    to: Peer
+    via: Name
+    round_trip_ms: Count
+
+
 class Member(Struct, frozen=True):
     """What a node says of itself, under its lease."""
 
@@ -53,6 +61,10 @@ class Member(Struct, frozen=True):
     memory_bytes: Id = 0  # What it may use for weights and KV cache.
     round_trips_ms: RoundTrips = field(default_factory=dict)  # Measured, by site.
     suspicions: Annotated[tuple[Suspicion, ...], Meta(max_length=MAX_STAGES)] = ()
+    forwarded: Annotated[
+        tuple[Forwarded, ...], Meta(max_length=MAX_STAGES)
+    ] = ()  # Of the links that it dials.
+    clock_ahead_s: Annotated[int, Meta(gt=-(10**13), lt=10**13)] = 0  # Of its gateway's, if by over a minute.
     draining: bool = False
     can_stay: bool = False  # It is draining at `relay drain`'s request, and has not been told to stop.
     has_streams: bool = False  # A gateway says so only while it is draining, or the pool is unnamed.
@@ -73,6 +85,12 @@ class Member(Struct, frozen=True):
     def __post_init__(self) -> None:
         if max(*astuple(self.layer_cost), self.rated_layer_s) > MAX_LAYER_S:
             raise ValueError(f"no layer takes more than {MAX_LAYER_S:g} s")
+
+    @property
+    def present_round_trips_ms(self) -> dict[str, float]:
+        """By site, and by the paths that are in use now."""
+        elsewhere = (each for each in self.forwarded if each.to.site != self.peer.site)
+        return self.round_trips_ms | {each.to.site: each.round_trip_ms for each in elsewhere}
 
 
 # Why a worker lost its stage. A `silent` one was reported by those who listen to it, and may yet be alive.

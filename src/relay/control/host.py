@@ -4,16 +4,19 @@ Nodes reach these through a `Host` and in no other way, so the simulator can run
 """
 
 import time
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from functools import partial
 from typing import Protocol, Unpack
 
+from relay.cluster.plan import Peer, Plan
 from relay.cluster.protocols import EDITION
 from relay.control.etcd.client import Etcd
 from relay.control.etcd.endpoint import Endpoint
 from relay.errors import UserError
-from relay.transport.connection import Callbacks, Dialer, OnChange, OnFrame, Redialer, listen
+from relay.transport.connection import Callbacks, OnChange, OnFrame, Redialer
 from relay.transport.datagrams import parity
+from relay.transport.paths.switch import Switch
+from relay.transport.paths.trunks import Node, Pool, in_order
 from relay.transport.tls import Credentials
 
 
@@ -29,8 +32,13 @@ class Host(Protocol):
 
     def etcd(self) -> Etcd: ...
 
-    def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
-        """`datagrams` allows them, where they get through."""
+    def know(self, workers: Iterable[Peer], plans: Iterable[Plan]) -> None:
+        """The pool's workers, among which are its forwarders. We forward for the plans' stages unpaced."""
+
+    def dial(
+        self, address: str, name: str | None = None, *, datagrams: bool, **callbacks: Unpack[Callbacks]
+    ) -> Redialer:
+        """`datagrams` allows them, where they get through. With the peer's `name`, any path will do."""
 
     async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
         """Raises UserError."""
@@ -50,16 +58,25 @@ class RealHost:
         datagrams: bool = True,
         listen_at: tuple[str, int] | None = None,
         pool: str | None = None,
+        switch: Switch | None = None,
     ) -> None:
         self.credentials, self.removed = credentials, credentials.removed
         self._etcd_urls, self._proxy = etcd_urls, proxy
         self._datagrams, self._listen_at = datagrams, listen_at
+        self._switch = switch or Switch(credentials, proxy)
         if datagrams:
             parity.load()
         self._route = f"/pools/{pool}/{EDITION}" if pool else ""  # By default, our machine's pool.
 
     def in_pool(self, pool: str, *, datagrams: bool) -> "RealHost":
-        return RealHost(self.credentials, self._etcd_urls, self._proxy, datagrams=datagrams, pool=pool)
+        return RealHost(
+            self.credentials,
+            self._etcd_urls,
+            self._proxy,
+            datagrams=datagrams,
+            pool=pool,
+            switch=self._switch,
+        )
 
     def _control_server_urls(self) -> list[str]:
         return [url + self._route for url in self.credentials.control_server_urls()]
@@ -68,16 +85,23 @@ class RealHost:
         connect = partial(Endpoint, ssl_context=self.credentials.control_server_context(), proxy=self._proxy)
         return Etcd(self._etcd_urls or self._control_server_urls, connect)
 
-    def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
-        datagrams &= self._datagrams
-        return Dialer(address, self.credentials, self._proxy, datagrams=datagrams, **callbacks)
+    def know(self, workers: Iterable[Peer], plans: Iterable[Plan]) -> None:
+        nodes = in_order(Node(peer.name, peer.site, peer.address) for peer in workers)
+        staged = {spec.worker.name for plan in plans for spec in plan.stages}
+        self._switch.trunks.know(self._route, Pool(nodes, staged, self._datagrams))
+
+    def dial(
+        self, address: str, name: str | None = None, *, datagrams: bool, **callbacks: Unpack[Callbacks]
+    ) -> Redialer:
+        return self._switch.dial(address, name, datagrams=datagrams and self._datagrams, **callbacks)
 
     async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
         assert self._listen_at
         host, port = self._listen_at
         try:
-            return await listen(host, port, self.credentials, on_frame, on_close, trusting=False)
+            await self._switch.listen(host, port, on_frame, on_close)
         except OSError as error:
             raise UserError(
                 f"cannot listen on port {port} ({error.strerror}): choose another --listen"
             ) from None
+        return self._switch

@@ -6,13 +6,15 @@ generation before it sees any message of it, however far behind its own watch on
 
 from collections.abc import Callable, Container
 from functools import partial
+from itertools import islice
 from typing import NamedTuple
 
 import structlog
 
-from relay.cluster.plan import Member, Peer, Plan
+from relay.cluster.plan import Forwarded, Member, Peer, Plan
 from relay.control import wire
 from relay.control.host import Host
+from relay.fields import MAX_STAGES
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import LinkReport, ProtocolError, Verdicts
 from relay.store.copies import Pages
@@ -121,6 +123,16 @@ class Links:
             return LinkReport(*stats, why_tcp=None if stats.packet_bytes else "unanswered")
         return LinkReport(why_tcp="unavailable" if dialer.wants_datagrams else "unwanted")
 
+    @property
+    def forwarded(self) -> tuple[Forwarded, ...]:
+        """The links that are working through a third node."""
+        found = (
+            Forwarded(peer, via, round(stats.round_trip_s * 1000))
+            for peer, (connection, *_) in self._open.items()
+            if (via := connection.forwarder) and (stats := connection.stats) and self.hears(peer)
+        )
+        return tuple(islice(found, MAX_STAGES))
+
     def heartbeat(self, now_s: float) -> None:
         for peer, link in self._open.items():
             if is_dead(link.connection, link.timer.tick(now_s)) or peer.name in self._host.removed():
@@ -135,6 +147,7 @@ class Links:
         has_room = sum(each.wants_datagrams for each in self._dialers.values()) < self._datagram_links
         return self._host.dial(
             peer.address,
+            peer.name,
             on_open=partial(self._opened, peer),
             on_frame=partial(self._received, peer),
             on_close=partial(self._closed, peer),

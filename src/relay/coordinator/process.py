@@ -58,7 +58,8 @@ async def run_coordinator(
 
     def status(pool: str) -> Status | None:
         found = describe_all(pools.open, pool)
-        return replace(found, notices=key_notices.lines() + accounts.usage_log.notices) if found else None
+        notices = key_notices.lines() + accounts.usage_log.notices
+        return replace(found, notices=notices + found.notices) if found else None
 
     def authorizer_for(pool: OpenPool) -> ClusterAuthorizer:
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)

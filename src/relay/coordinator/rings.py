@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 
 import structlog
 
-from relay.cluster.plan import MAX_IDLE_RINGS, Member, Peer, View
+from relay.cluster.plan import MAX_IDLE_RINGS, Forwarded, Member, Peer, View
 from relay.control import wire
 from relay.control.election import Candidacy, dissent, run_planner
 from relay.control.host import Host
@@ -141,6 +141,7 @@ class Rings:
                     task.cancel()
         finally:
             self._links.keep({})
+            self._host.know((), ())
             await self.membership.leave()
 
     def _gone(self) -> Container[str]:
@@ -217,6 +218,10 @@ class Rings:
     @property
     def queued(self) -> int:
         return len(self._placer.admission)
+
+    @property
+    def forwarded(self) -> Sequence[Forwarded]:
+        return self._links.forwarded
 
     def link_to(self, worker: Peer) -> LinkReport | None:
         return self._links.report(worker)
@@ -334,6 +339,8 @@ class Rings:
         self._dissent = dissent(self.membership.member, view)
         self._placer.monitor.watch(view, now_s := self._now_s())
         effects = self._placer.on_plans((plan for plan in view.plans.values() if not flaw(plan)), now_s)
+        workers = (member.peer for member in view.members.values() if member.role == "worker")
+        self._host.know(workers, view.plans.values())
         self._links.keep(self._placer.monitor.links)
         self._perform(effects)
 

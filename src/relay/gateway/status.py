@@ -80,7 +80,7 @@ class Status(Struct, frozen=True):
     is_stuck: bool = False  # Waiting will not end the problem.
     queued: int = 0  # Requests that wait at this gateway to begin.
     next_ring: str | None = None  # Why spares that could be another ring are not.
-    notices: list[str] = []  # What its operator should put right about its API keys.
+    notices: list[str] = []  # What its operator should put right: keys, disks, paths and clocks.
     pools: list[PoolSummary] = []  # Those that it describes.
     all_pools: list[str] = []  # The ids of the cluster's.
     hung_fronts: list[str] = []  # They fell silent with requests open, so they may hold usage.
@@ -109,5 +109,6 @@ def merged(parts: Sequence[Status]) -> Status:
         rings=[ring for part in parts for ring in part.rings],
         links=[link for part in parts for link in part.links],
         pools=pools,
+        notices=[notice for part in parts for notice in part.notices],
         hung_fronts=sorted({name for part in parts for name in part.hung_fronts}),
     )

@@ -60,6 +60,7 @@ class Connection(asyncio.Protocol):
 
     def __init__(
         self,
+        credentials: Credentials,
         on_open: OnChange,
         on_frame: OnFrame,
         on_close: OnChange,
@@ -67,7 +68,7 @@ class Connection(asyncio.Protocol):
         allowances: Mapping[str, Allowance],
     ) -> None:
         """`allowances` are by name, and outlast connections."""
-        self._route, self._allowances = route, allowances
+        self._credentials, self._route, self._allowances = credentials, route, allowances
         self._unread = b""  # It waits for the peer's allowance.
         self._shell: LinkShell | None = None
         self._may_be_offered = not (route and route.peer)
@@ -92,7 +93,16 @@ class Connection(asyncio.Protocol):
 
     @property
     def stats(self) -> LinkStats | None:
-        return self._shell.link.stats if self._shell else None
+        return self._shell.stats if self._shell else None
+
+    @property
+    def shell(self) -> LinkShell | None:
+        return self._shell
+
+    @property
+    def forwarder(self) -> str | None:
+        """The node through which it sends just now, if it does through any."""
+        return self._shell.other_ways.forwarder if self._shell and self._shell.other_ways else None
 
     @property
     def has_used_datagrams(self) -> bool:
@@ -102,6 +112,13 @@ class Connection(asyncio.Protocol):
     def holder(self) -> Holder:
         """To whom the peer's certificate was issued."""
         return holder_of(self._transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
+
+    def hand_over(self, on_frame: OnFrame, on_close: OnChange) -> None:
+        self._on_frame, self._on_close = on_frame, on_close
+
+    def end_when_unanswered(self) -> None:
+        """For one that has no heartbeats."""
+        tcp.end_when_unanswered(self._transport.get_extra_info("socket"))
 
     def send(self, frame: bytes, priority: Priority = Priority.NORMAL) -> None:
         """Never blocks: a peer that has stopped reading loses its connection instead."""
@@ -143,23 +160,40 @@ class Connection(asyncio.Protocol):
             self._shell.close()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
+        transport = cast(asyncio.Transport, transport)
+        if self._credentials.has_expired(
+            transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        ):
+            self.hand_over(lambda *_: None, lambda _: None)
+            return transport.abort()
         tcp.tune(transport.get_extra_info("socket"))
-        self._allowance = self._allowances[self.holder.name]
-        self.is_open = True
+        self._open(transport)
         if not self._may_be_offered:
             offer = Offer.draw()
             self.send(offer.encode())
-            self._become_link(offer)
+            self._become_link(offer, is_dialer=True)
         self._on_open(self)
 
-    def _become_link(self, offer: Offer) -> None:
-        self._shell = LinkShell(offer, self._route, self._transport, self._deliver, self.refuse, self._pace)
+    def open_with_keys(self, transport: asyncio.Transport, offer: Offer, *, is_dialer: bool) -> None:
+        """For a link whose handshake was made elsewhere. `on_open` is not called."""
+        self._route = None
+        self._open(transport)
+        self._become_link(offer, is_dialer=is_dialer)
+
+    def _open(self, transport: asyncio.Transport) -> None:
+        self._transport, self.is_open = transport, True
+        self._allowance = self._allowances[self.holder.name]
+
+    def _become_link(self, offer: Offer, *, is_dialer: bool) -> None:
+        callbacks = self._deliver, self.refuse, self._pace
+        self._shell = LinkShell(offer, self._route, self._transport, *callbacks, is_dialer=is_dialer)
 
     def _pace(self) -> Allowance | None:
         return self._allowance if self.is_paced() else None
 
     def data_received(self, data: bytes) -> None:
+        if not self.is_open:
+            return
         if self._unread:
             self._unread += data
         elif self.is_paced():
@@ -190,7 +224,7 @@ class Connection(asyncio.Protocol):
             if frames and self._may_be_offered and self.is_open:
                 self._may_be_offered = False
                 if offer := Offer.decode(frames[0]):
-                    self._become_link(offer)
+                    self._become_link(offer, is_dialer=False)
                     del frames[0]
             if self._shell:
                 self._shell.on_records(frames)
@@ -238,14 +272,22 @@ class Connection(asyncio.Protocol):
 class Listener:
     """A TCP port, and the UDP port of the same number."""
 
-    def __init__(self, sock: socket.socket, door: Door) -> None:
-        self.sockets, self._door = [sock], door
+    def __init__(self, sock: socket.socket, door: Door, credentials: Credentials, *, trusting: bool) -> None:
+        self.sockets, self._door, self._credentials = [sock], door, credentials
+        self._trusting, self._allowances = trusting, allowances()
         self.route: UdpPath | None = None
         try:
             if udp.IS_AVAILABLE:
                 self.route = UdpPath(Port(self.sockets[0].family, self.sockets[0].getsockname()), None)
         except OSError as error:
             _log.warning("no UDP port, so links to this node will use TCP", reason=error.strerror)
+
+    def connection(self, on_frame: OnFrame, on_close: OnChange) -> Connection:
+        connection = Connection(
+            self._credentials, lambda _: None, on_frame, on_close, self.route, self._allowances
+        )
+        connection.is_trusted, connection.is_paced = lambda: self._trusting, lambda: not self._trusting
+        return connection
 
     def close(self) -> None:
         self._door.close()
@@ -264,20 +306,16 @@ async def listen(
 ) -> Listener:
     """Unless `trusting`, no caller is trusted, and each is paced, until its connection is told otherwise."""
 
-    allowances = _allowances()
+    def accept() -> Connection:
+        return listener.connection(on_frame, on_close)
 
-    def connect() -> Connection:
-        connection = Connection(lambda _: None, on_frame, on_close, listener.route, allowances)
-        connection.is_trusted, connection.is_paced = lambda: trusting, lambda: not trusting
-        return connection
-
-    sock, context = tcp.listen_on(host, port), credentials.server_context()
-    door = Door(sock, context, connect, LINKS_PER_NODE, credentials.removed, WORKERS_PORT)
-    listener: Listener = Listener(sock, door)
+    sock, context = tcp.listen_on(host, port), credentials.links_server_context
+    door = Door(sock, context, accept, LINKS_PER_NODE, credentials.removed, WORKERS_PORT)
+    listener: Listener = Listener(sock, door, credentials, trusting=trusting)
     return listener
 
 
-def _allowances() -> Mapping[str, Allowance]:
+def allowances() -> Mapping[str, Allowance]:
     return defaultdict(partial(Allowance, PACED_SHARE))
 
 
@@ -289,6 +327,33 @@ def _route_beside(stream: tcp.Dialed) -> UdpPath | None:
             peer = udp.pack_address(family, (host, stream.datagram_port, *more))
             return UdpPath(Port(family, ("", 0)), peer)
     return None
+
+
+async def connect(
+    address: str,
+    credentials: Credentials,
+    proxy: str | None,
+    make: Callable[[UdpPath | None], Connection],
+    *,
+    datagrams: bool,
+) -> None:
+    """Try once. Whoever depends on this peer notices a failure by its silence."""
+    route = None
+    try:
+        with suppress(OSError, ValueError):
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                stream = await tcp.connect(address, proxy)
+                route = _route_beside(stream) if datagrams else None
+                await asyncio.get_running_loop().create_connection(
+                    partial(make, route),
+                    sock=stream.socket,
+                    ssl=credentials.links_context,
+                    server_hostname="",
+                    ssl_shutdown_timeout=CLOSE_TIMEOUT_S,
+                )
+    finally:
+        if route and not route.port.links:  # Otherwise it is its link's to close.
+            route.port.socket.close()
 
 
 class Callbacks(TypedDict):
@@ -349,7 +414,8 @@ class Redialer(ABC):
         while not self._closed:
             began_s = loop.time()
             self._lost.clear()
-            await self._connect()
+            if self._connection is None:
+                await self._connect()
             if self._connection is not None:
                 await self._lost.wait()
             # Opening proves little: under TLS 1.3 a refused client learns so only afterwards.
@@ -391,24 +457,21 @@ class Dialer(Redialer):
         **callbacks: Unpack[Callbacks],
     ) -> None:
         self.address, self._proxy, self.wants_datagrams = address, proxy, datagrams
-        self._context, self._allowances = credentials.links_context, _allowances()
+        self._credentials, self._allowances = credentials, allowances()
+        self.is_shaking_hands = False  # Something has answered at the address.
         super().__init__(**callbacks)
 
+    def connection(self, route: UdpPath | None) -> Connection:
+        return Connection(
+            self._credentials, self._opened, self._on_frame, self._ended, route, self._allowances
+        )
+
     async def _connect(self) -> None:
-        route = None
-        try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                stream = await tcp.connect(self.address, self._proxy)
-                route = _route_beside(stream) if self.wants_datagrams else None
-                await asyncio.get_running_loop().create_connection(
-                    lambda: Connection(self._opened, self._on_frame, self._ended, route, self._allowances),
-                    sock=stream.socket,
-                    ssl=self._context,
-                    server_hostname="",
-                    ssl_shutdown_timeout=CLOSE_TIMEOUT_S,
-                )
-        except (OSError, ValueError):  # Whoever depends on this peer notices its silence.
-            self.reset()
-        finally:
-            if route and not route.port.links:  # Otherwise it is its link's to close.
-                route.port.socket.close()
+        def on_answered(route: UdpPath | None) -> Connection:
+            self.is_shaking_hands = True
+            return self.connection(route)
+
+        await connect(
+            self.address, self._credentials, self._proxy, on_answered, datagrams=self.wants_datagrams
+        )
+        self.is_shaking_hands = False

@@ -12,6 +12,7 @@ MAX_PROXY_REPLY_BYTES = 4096
 MAX_OPEN_FILES = 65536
 MAX_PORT = 65535
 CONNECT_AGAIN_S, MAX_CONNECT_TRIES = 0.25, 16
+KEEPALIVE_IDLE_S, UNANSWERED_S = 2, 5
 # What the kernel may hold unsent. The rest waits with us, where it can be counted.
 MAX_UNSENT_BYTES = 128 << 10
 # A proxy that will pass datagrams to the same peer says where, as the link emulator does.
@@ -43,6 +44,14 @@ def tune(sock: socket.socket) -> None:
     ask_for_bbr(sock)
     with suppress(OSError, AttributeError):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+
+
+def end_when_unanswered(sock: socket.socket) -> None:
+    """Have the kernel probe an idle connection, and end one that has been silent for a few seconds."""
+    with suppress(OSError, AttributeError):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNANSWERED_S * 1000)
 
 
 def allow_many_connections() -> None:

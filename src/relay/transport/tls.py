@@ -5,10 +5,15 @@ nodes move and are reached through proxies, and that authority signs nothing els
 in it say which node the peer is, and so what it may send.
 
 On a machine that has joined a cluster, the agent keeps the folder up to date while the node runs.
+
+A machine whose date is far ahead would find every certificate expired, and OpenSSL can be given no other
+date. So links check that themselves, by the gateways' date. A control server's is not checked at all: whoever
+has had one has had the authority's key too.
 """
 
 import asyncio
 import ssl
+import time
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from functools import cached_property, lru_cache
@@ -28,6 +33,8 @@ PROBE_S = 4.0
 MAX_REMEMBERED_HOLDERS = 4096  # A control server asks at every call.
 WARN_EVERY = timedelta(hours=1)
 WARN_AT_SHARE = 0.9  # Of the life that a certificate came with. It should have been renewed long before.
+
+_NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME.
 
 Role = Literal["worker", "gateway", "front"]
 
@@ -63,6 +70,7 @@ class Credentials:
         self.gateways_file = directory / "gateways"
         self.gateways = Watched(self.gateways_file, str.split)  # The addresses of their control servers.
         self.removed = Names(directory / "removed")  # Of nodes.
+        self.clock_ahead_s = Watched(directory / "clock-ahead", _seconds)  # Of its gateway's.
         self._contexts: WeakSet[ssl.SSLContext] = WeakSet()
 
     @classmethod
@@ -76,12 +84,14 @@ class Credentials:
                 f"{tls_dir} holds no usable ca.pem, node.pem and node-key.pem ({error.strerror}); "
                 "`relay join` makes such a folder"
             ) from None
-        issued_to = (
-            holder_of(ssl.PEM_cert_to_DER_cert(credentials.certificate.read_text())).name if name else None
-        )
+        issued_to = credentials.holder.name if name else None
         if name != issued_to:
             raise CredentialsError(f"the certificate in {tls_dir} is {issued_to}'s: give {name} its own")
         return credentials
+
+    @property
+    def holder(self) -> Holder:
+        return holder_of(ssl.PEM_cert_to_DER_cert(self.certificate.read_text()))
 
     def client_context(self) -> ssl.SSLContext:
         return self._show_certificate(trusting(self.authority.read_bytes()))
@@ -89,14 +99,23 @@ class Credentials:
     @cached_property
     def links_context(self) -> ssl.SSLContext:
         """One for all the links that a node dials. Each takes a millisecond to make."""
-        return self.client_context()
+        return at_any_date(self.client_context())
+
+    @cached_property
+    def links_server_context(self) -> ssl.SSLContext:
+        return at_any_date(self.server_context())
+
+    def has_expired(self, certificate_der: bytes) -> bool:
+        """Ask after a link's handshake. A date that is behind is kept, in case the gateway's is wrong."""
+        ends = x509.load_der_x509_certificate(certificate_der).not_valid_after_utc
+        return ends.timestamp() < time.time() - max(self.clock_ahead_s(), 0)
 
     def control_server_context(self) -> ssl.SSLContext:
         """Control servers have an authority of their own, so that no worker can pose as one."""
         authority = (
             self.control_server_authority if self.control_server_authority.exists() else self.authority
         )
-        return self._show_certificate(trusting(authority.read_bytes()))
+        return self._show_certificate(at_any_date(trusting(authority.read_bytes())))
 
     def control_server_urls(self) -> list[str]:
         return [f"https://{address}" for address in self.gateways()]
@@ -142,6 +161,18 @@ class Credentials:
         context.load_cert_chain(self.certificate, self.key)
         self._contexts.add(context)
         return context
+
+
+def _seconds(text: str) -> int:
+    try:
+        return int(text[:13])
+    except ValueError:
+        return 0
+
+
+def at_any_date(context: ssl.SSLContext) -> ssl.SSLContext:
+    context.verify_flags |= _NO_CHECK_TIME
+    return context
 
 
 def trusting(authority: bytes) -> ssl.SSLContext:

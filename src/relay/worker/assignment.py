@@ -101,6 +101,10 @@ class Assignments:
         grammar_bytes = footprint.left_for_grammars(self._memory_bytes or math.inf, layers, pages)
         return stage.shard._replace(capacity_pages=pages, grammar_bytes=grammar_bytes)
 
+    @property
+    def plans(self) -> list[Plan]:
+        return list(self._plans.values())
+
     def is_in_ring(self, peer: Peer, ring: int) -> bool:
         """By the latest plan that we hold."""
         return ring in self._plans and any(spec.worker == peer for spec in self._plans[ring].stages)

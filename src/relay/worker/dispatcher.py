@@ -47,7 +47,7 @@ class Dispatcher:
         on_assigned: Callable[[Assignment | None, Shard | None], None],
     ) -> None:
         """`on_assigned` hears of a new place or new layers, once the links and the engine have been told."""
-        self._now_s, self._me, self._config = host.now_s, me, config
+        self._host, self._now_s, self._me, self._config = host, host.now_s, me, config
         self._assignments, self._runner, self._on_assigned = assignments, runner, on_assigned
         self.callers: Callers = Callers(
             host, me, self._may_send, self._is_our_spare, self._on_message, self._on_caller_lost
@@ -73,6 +73,7 @@ class Dispatcher:
 
     def on_workers(self, workers: Sequence[Peer]) -> None:
         self._assignments.workers = workers
+        self._host.know(workers, self._assignments.plans)
         self._keep_links()
 
     def _on_message(self, hello: wire.Hello, caller: int, message: wire.Message) -> None:
@@ -209,6 +210,7 @@ class Dispatcher:
     def _learn(self, plans: Sequence[Plan], now_s: float) -> None:
         partners = self._assignments.partners
         moves, held = [self._assignments.learn(plan, now_s) for plan in plans], self._shard
+        self._host.know(self._assignments.workers, self._assignments.plans)
         self._shard = self._assignments.shard_to_hold(held)
         if any(moves) or self._shard != held or partners != self._assignments.partners:
             self._keep_links()

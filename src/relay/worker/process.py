@@ -21,7 +21,7 @@ from relay.backend import weight_cache
 from relay.backend.cores import cores
 from relay.backend.layers import set_threads
 from relay.cluster.joining.replica import open_replica
-from relay.cluster.plan import Member, Peer
+from relay.cluster.plan import Forwarded, Member, Peer
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
 from relay.control.membership import Membership
@@ -38,6 +38,7 @@ from relay.ring.messages import Cost
 from relay.ring.meters.timer import Stopwatch, timeless
 from relay.speculation.config import SpeculationConfig
 from relay.system.logs import pulse, report
+from relay.transport.tls import LOOK_EVERY_S, Credentials
 from relay.worker.assignment import Assignment, Assignments, Footprints, Shard
 from relay.worker.departure import Departure
 from relay.worker.dispatcher import Dispatcher, StartDisk
@@ -124,8 +125,9 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     start_own_disk = partial(start_disk, settings.kv_cache)
     worker = Worker(host, member, checkpoint.config, footprints, runner, timing, start_own_disk)
     timing.adopt(node_config().settings if node_config else serving)
-    following = [partial(_follow, node_config, timing, worker.membership)] if node_config else []
+    following: list[Chore] = [partial(_follow, node_config, timing, worker.membership)] if node_config else []
     pulsing = partial(_keep_pulsing, worker.engine, timing)
+    following.append(partial(_report_clock, credentials, worker.membership))
     watching = partial(watch.run, worker.engine.change_drafter)
     try:
         await worker.run(watching, credentials.keep_fresh, pulsing, _keep_weights, *following)
@@ -157,6 +159,12 @@ async def _follow(file: NodeConfigFile, timing: Timing, membership: Membership) 
         membership.publish(fetched_spec=node_config.fetched_spec)
 
 
+async def _report_clock(credentials: Credentials, membership: Membership) -> None:
+    while True:
+        membership.publish(clock_ahead_s=credentials.clock_ahead_s())
+        await asyncio.sleep(LOOK_EVERY_S)
+
+
 async def _keep_weights() -> None:
     """Not at once: a worker that has just started has yet to map the files that it needs."""
     while True:
@@ -170,6 +178,11 @@ async def _keep_pulsing(engine: Engine, timing: Timing) -> None:
         limit_s = max(MIN_HANG_S, timing.suspect_s)
         pulse(LOADING_LIMIT_S if (task := engine.task) and task.is_loading else limit_s)
         await asyncio.sleep(HEARTBEAT_S)
+
+
+def _ways(forwarded: tuple[Forwarded, ...]) -> list[tuple[Peer, str]]:
+    """Without their round trips, which change all the time."""
+    return [(each.to, each.via) for each in forwarded]
 
 
 class Worker:
@@ -247,6 +260,8 @@ class Worker:
             if suspicions != self.membership.member.suspicions:
                 log.warning("neighbours", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
+            if _ways(forwarded := self.links.forwarded) != _ways(self.membership.member.forwarded):
+                self.membership.publish(forwarded=forwarded)
             await asyncio.sleep(HEARTBEAT_S)
 
     def _on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:

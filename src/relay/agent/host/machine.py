@@ -62,7 +62,7 @@ class Machine:
             pool=pool,
             kv_cache=self.folder.kv_cache,
             listen=join_address(self.listeners.bind, self.worker_port),
-            advertise=self.address(self.worker_port),
+            advertise=self.listeners.from_outside(self.worker_port),
         )
         return [*RELAY, "worker", *own, *arguments(compute), *self._common, *self._serving(replica)]
 

@@ -11,7 +11,7 @@ import psutil
 
 from relay.errors import UserError
 from relay.system.processes import LOOPBACK, POLL_S
-from relay.transport.tcp import is_loopback, join_address, listen_on
+from relay.transport.tcp import is_loopback, join_address, listen_on, split_address
 
 MAX_PORTS_TRIED = 500
 RELEASE_S = 1.5  # After a quick restart, our own last processes may still be dying.
@@ -60,25 +60,40 @@ def own_site() -> str:
     return re.sub(r"[^A-Za-z0-9]+", "-", socket.gethostname().partition(".")[0]).strip("-")[:32] or "site"
 
 
+def _host_and_port(advertise: str) -> tuple[str, int | None]:
+    host, port = advertise.strip("[]"), None
+    with suppress(ValueError):
+        if advertise.count(":") == 1 or "]:" in advertise:
+            host, port = "", 0
+            host, port = split_address(advertise)
+    if port == 0 or host in ("", "0.0.0.0", "::"):
+        raise UserError("--advertise takes the HOST or HOST:PORT that others reach this machine by")
+    return host, port
+
+
 class Listeners:
     """Finds free ports, and keeps other agents on this host from finding the same before they are bound."""
 
-    def __init__(self, advertise: str, stack: ExitStack) -> None:
-        self._stack = stack
+    def __init__(self, advertise: str, stack: ExitStack, *, is_gateway: bool = True) -> None:
+        self._stack, self._is_gateway = stack, is_gateway
         self._kept: set[int] = set()  # Held, until a claim asks for them by number.
         self.offer(advertise)
 
     def offer(self, advertise: str) -> None:
-        self.advertise = advertise.strip("[]")
-        if self.advertise.count(":") == 1 or self.advertise in ("0.0.0.0", "::"):
+        self.advertise, self._outer_port = _host_and_port(advertise)
+        if self._outer_port and self._is_gateway:
             raise UserError(
-                "--advertise takes the name or address that others reach this machine by, with no port"
+                "a gateway's four ports must keep their numbers through NAT; "
+                "give --advertise with no port, and choose the first with --node-port"
             )
         everywhere = "::" if ":" in self.advertise else "0.0.0.0"
         # Behind a NAT the advertised address is not one of ours, so it cannot be the one that we bind.
         self.bind = (
             self.advertise.replace("localhost", LOOPBACK) if is_loopback(self.advertise) else everywhere
         )
+
+    def from_outside(self, worker_port: int) -> str:
+        return join_address(self.advertise, self._outer_port or worker_port)
 
     def from_here(self, port: int) -> str:
         """How this machine reaches itself, which may not be as others do."""

@@ -24,7 +24,7 @@ from relay.system.disk import inside, write_whole
 from relay.system.terminal import Terminal
 from relay.transport import certificates
 from relay.transport.certificates import Authority
-from relay.transport.tls import Credentials, CredentialsError, Role, trusting
+from relay.transport.tls import Credentials, CredentialsError, Role, at_any_date, trusting
 
 ADMISSION_TIMEOUT_S = 60.0  # For a gateway that may be starting at the same moment.
 RETRY_S = 0.5
@@ -61,13 +61,13 @@ def recover_gateway(folder: StateFolder) -> Identity | None:
 def enrol(
     folder: StateFolder, token: Token, site: str | None, address: str, terminal: Terminal, role: Role
 ) -> Identity:
-    """Any machine but a front must be listening at `address`. Raises UserError."""
+    """If it gives an `address`, it must be listening there. Raises UserError."""
     key = _own_key(folder)
     authority, reached = _retrying(lambda: _find_cluster(token.addresses, token.pin), terminal)
     join_request = JoinRequest(
         certificates.signing_request(key), str(token), role, site, own_site(), address, SPOKEN
     )
-    with closing(ControlServers(trusting(authority), TIMEOUT_S)) as control_servers:
+    with closing(ControlServers(at_any_date(trusting(authority)), TIMEOUT_S)) as control_servers:
         addresses = [reached, *token.addresses]
         response = _retrying(
             lambda: control_servers.ask_any(addresses, "enrol", JoinResponse, join_request), terminal
@@ -90,7 +90,7 @@ def renew(credentials: Credentials) -> None:
     """Renew the certificate by proving that we hold its key, so this works even after it has expired."""
     request = certificates.signing_request(certificates.read_key(credentials.key))
     join_request = JoinRequest(request, protocols=SPOKEN, certificate=_bytes_in(credentials.certificate))
-    context = trusting(credentials.control_server_authority.read_bytes())
+    context = at_any_date(trusting(credentials.control_server_authority.read_bytes()))
     with closing(ControlServers(context)) as control_servers:
         response = control_servers.ask_any(credentials.gateways(), "enrol", JoinResponse, join_request)
     write_whole(credentials.authority, response.authority)

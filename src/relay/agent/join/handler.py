@@ -69,7 +69,7 @@ class JoinHandler:
             proof, is_all=role != "front"
         )  # A front knows nothing, so is no company.
         await self._check(join_request, key)
-        if join_request.token is not None and role != "front":  # Nobody calls a front.
+        if join_request.token is not None and (role == "gateway" or join_request.address):
             await _call_back(join_request.address)
             await self._check(join_request, key)  # The caller chooses how long that takes.
         roster = self._gossiper.roster
@@ -169,7 +169,7 @@ def _vacant_site(sites: Sequence[str], roster: Roster) -> str | None:
 
 
 async def _call_back(address: str) -> None:
-    """Check that the joiner can be reached. If it could not, it would break the ring that it was put in."""
+    """Others must be able to dial a gateway. A worker gives an address only if its operator did."""
     try:
         async with asyncio.timeout(CALL_BACK_TIMEOUT_S):
             (await tcp.connect(address, None)).socket.close()

@@ -24,6 +24,7 @@ from relay.transport.certificates import is_due
 
 EVERY_S = 0.5
 TIMEOUT_S = 3.0
+LEAST_SKEW_S = 60.0
 # Of a certificate's life. By a clock that is far ahead of a gateway's, even a new one is due.
 LEAST_SHARE_BETWEEN_RENEWALS = 0.01
 OTHER_EDITION = (
@@ -60,6 +61,7 @@ class UpdatePoller:
                 try:
                     as_of_s = max(0, time.time() - self._lag_s())
                     self._take(*await self._ask(source), as_of_s)
+                    self._note_clock(source.clock_ahead_s)
                 except NoAnswerError as error:
                     self._printer.on_update(f"no gateway answers this machine ({error})")
                     if self._witness:
@@ -74,6 +76,12 @@ class UpdatePoller:
         told = {"has_stopped": str(self._pause.has_stopped)} if self._machine.identity.is_front else {}
         # A gateway's own control server comes first, and knows best whether that gateway serves.
         return await source.next(addresses[:1] if self._is_gateway else addresses, hold_s, **told)
+
+    def _note_clock(self, ahead_s: float) -> None:
+        ahead_s = ahead_s if abs(ahead_s) > LEAST_SKEW_S else 0
+        if abs(ahead_s - (noted := self._credentials.clock_ahead_s)()) > LEAST_SKEW_S / 2:
+            with suppress(OSError):
+                noted.publish(str(round(ahead_s)))
 
     async def _keep_renewed(self) -> None:
         while True:

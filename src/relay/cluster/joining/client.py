@@ -7,7 +7,8 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from email.utils import parsedate_to_datetime
 from typing import TypeVar
 
 import httpx
@@ -157,6 +158,7 @@ class UpdateSource:
         self._http = AsyncClient(verify=credentials.control_server_context(), trust_env=False)
         self._http.headers[PROTOCOLS_HEADER] = str(SPOKEN)
         self._timeout_s, self._last_tag = timeout_s, ""
+        self.clock_ahead_s = 0.0  # Of that of the last gateway to answer.
         self._failed_s: dict[str, float] = {}
 
     async def next(self, addresses: Iterable[str], hold_s: float, **told: str) -> tuple[str, ClusterUpdate]:
@@ -170,6 +172,10 @@ class UpdateSource:
                     timeout_s = self._timeout_s + hold_s * bool(query["last"])
                     response = await self._http.get(url, params=query, timeout=timeout_s)
                 self._last_tag = response.headers.get("ETag", "")
+                with suppress(KeyError, ValueError):
+                    self.clock_ahead_s = (
+                        time.time() - parsedate_to_datetime(response.headers["Date"]).timestamp()
+                    )
                 return address, _decoded(address, _content_of(address, response), ClusterUpdate)
             except NoAnswerError as error:
                 self._failed_s[address] = time.time()

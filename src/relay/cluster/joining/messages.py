@@ -37,7 +37,7 @@ class JoinRequest(Struct, frozen=True):
     role: Role = "worker"  # With a token. A renewal is of the role that it had.
     site: Annotated[str, Meta(pattern=SITE_PATTERN)] | None = None
     hostname: Annotated[str, Meta(pattern=SITE_PATTERN)] = "site"  # The site, if there is no better.
-    address: str = ""  # Where it is listening, to be called back.
+    address: str = ""  # Where it is listening, if it is to be called back.
     protocols: Protocols = UNSTATED
     certificate: bytes = b""  # Its last, even if that has expired, for a gateway that has forgotten it.
 

@@ -6,6 +6,7 @@ from msgspec.structs import asdict, replace
 
 from relay.cluster.plan import Member, Peer, Plan, Suspicion, View
 from relay.coordinator.monitoring.links import list_links
+from relay.coordinator.monitoring.path_notices import path_notices
 from relay.coordinator.rings import Rings
 from relay.gateway.protocol.messages import Hello
 from relay.gateway.status import Health, Node, RingSummary, Shown, Status
@@ -20,7 +21,8 @@ def describe(cluster: Rings, model_name: str, fronts: Mapping[str, Hello]) -> St
     nodes += [_front(name, hello) for name, hello in sorted(fronts.items())]
     links, fingerprint = list(list_links(cluster)), cluster.membership.member.fingerprint
     status = Status(model_name, cluster.ready, recoveries, nodes, rings, links, cluster.emulated, fingerprint)
-    status = replace(status, queued=cluster.queued, next_ring=cluster.next_ring)
+    notices = path_notices(cluster.view, cluster.membership.member.peer, cluster.forwarded, cluster.unheard)
+    status = replace(status, queued=cluster.queued, next_ring=cluster.next_ring, notices=notices)
     if problem := cluster.problem:
         return replace(status, problem=problem.told(to_operator=True), is_stuck=problem.is_final)
     return status

@@ -23,6 +23,7 @@ _MAX_READS = 64  # Then the packets that are due get their turn.
 _MAX_PACKET_BYTES = 2048
 _REFRESH_S = 0.02
 _LAST_ADDRESS_BYTE = 19  # Of an IPv4 header. It numbers the city, from one.
+CITY_ADDRESSES_APART = 100  # A city has other addresses, to move to.
 
 
 class LineConditions(NamedTuple):
@@ -86,7 +87,7 @@ class Carrier:
         with suppress(BlockingIOError):
             for _ in range(_MAX_READS):
                 packet = os.read(self._devices[self._source], _MAX_PACKET_BYTES)
-                target = packet[_LAST_ADDRESS_BYTE] - 1
+                target = packet[_LAST_ADDRESS_BYTE] % CITY_ADDRESSES_APART - 1
                 if packet[0] >> 4 == 4 and 0 <= target < len(self._lines):
                     line = self._lines[target]
                     if line.has_room(now_s) and not line.loses():

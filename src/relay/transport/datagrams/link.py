@@ -2,7 +2,7 @@
 
 Every block is kept until the other end has delivered it. When the link switches between UDP and TLS, the kept
 blocks are sent again by the new route, and the receiver drops duplicates. So a frame is lost only with the
-whole connection.
+whole connection. The same holds when the shell moves it to a trunk, which takes records as the stream does.
 
 The shell calls `poll` after every other call, and at `wake_s`.
 """
@@ -61,6 +61,29 @@ class Link:
         self._next_block = 0  # ...and from this one on, they have yet to go by the present way.
         self._owes_delivered = False
         self._stream_round_trip_s = 0.0
+        self.is_by_trunk = False
+
+    @property
+    def delivered(self) -> int:
+        return self._delivered
+
+    @property
+    def oldest_s(self) -> float:
+        """When the oldest block that is not known to be delivered was first sent."""
+        return self._kept[self._delivered].cut_s if self._kept else math.inf
+
+    @property
+    def undelivered_bytes(self) -> int:
+        """Of those that have gone by the present way."""
+        return sum(len(self._kept[number].data) for number in range(self._delivered, self._next_block))
+
+    @property
+    def round_trip_s(self) -> float:
+        return self._sender.congestion.round_trip_s if self._sends_shards else self._stream_round_trip_s
+
+    @property
+    def _sends_shards(self) -> bool:
+        return self._prober.packet_bytes > 0 and not self.is_by_trunk
 
     @property
     def waiting_bytes(self) -> int:
@@ -78,9 +101,8 @@ class Link:
     @property
     def stats(self) -> LinkStats:
         sender, totals, packet_bytes = self._sender, self._sender.totals, self._prober.packet_bytes
-        round_trip_s = sender.congestion.round_trip_s if packet_bytes else self._stream_round_trip_s
         counts = totals.data_packets, totals.parity_packets, totals.lost_packets, totals.resent_blocks
-        return LinkStats(packet_bytes, round_trip_s, sender.loss.share if packet_bytes else 0, *counts)
+        return LinkStats(packet_bytes, self.round_trip_s, sender.loss.share if packet_bytes else 0, *counts)
 
     @property
     def wake_s(self) -> float:
@@ -92,6 +114,17 @@ class Link:
 
     def send(self, frame: bytes, priority: Priority) -> None:
         self._outbox.put(frame, priority)
+
+    def resend(self, now_s: float, *, by_trunk: bool) -> None:
+        """Send all that is kept again, and from now on that way."""
+        if self._sends_shards:
+            self._sender.forget(now_s)
+        self.is_by_trunk, self._next_block = by_trunk, self._delivered
+
+    def take_receipt(self) -> bytes | None:
+        """The record that answers those that have come, if one is owed."""
+        is_owed, self._owes_delivered = self._owes_delivered, False
+        return formats.encode_record(Delivered(self._receiver.next_block)) if is_owed else None
 
     def on_record(self, data: bytes, now_s: float, max_chunks: float = math.inf) -> list[bytes]:
         """Returns the frames that it completes. Raises FrameError."""
@@ -128,7 +161,7 @@ class Link:
         self._sender.on_ack(ack, now_s)
         was_up = self._prober.packet_bytes
         self._prober.on_answer(ack.probe_bytes, now_s)
-        if self._prober.packet_bytes and not was_up:
+        if self._sends_shards and not was_up:
             self._next_block = self._delivered
 
     def _release(self, next_block: int) -> None:
@@ -144,10 +177,9 @@ class Link:
         output = Output()
         if now_s >= self._sender.stalled_s:
             self._give_up_datagrams(now_s)
-        if self._owes_delivered:
-            self._owes_delivered = False
-            output.records.append(formats.encode_record(Delivered(self._receiver.next_block)))
-        if self._prober.packet_bytes:
+        if receipt := self.take_receipt():
+            output.records.append(receipt)
+        if self._sends_shards:
             self._send_shards(output, now_s)
         else:
             self._send_records(output, stream_room_bytes, now_s)
@@ -162,7 +194,7 @@ class Link:
     def last_records(self, now_s: float) -> list[bytes]:
         """What the other end may lack, for the stream to carry as it closes."""
         output = Output()
-        if self._prober.packet_bytes:
+        if self._prober.packet_bytes or self.is_by_trunk:
             self._give_up_datagrams(now_s)
         self._send_records(output, math.inf, now_s)
         return output.records
@@ -191,7 +223,7 @@ class Link:
     @property
     def _has_burst(self) -> bool:
         sender = self._sender
-        has_room = self._prober.packet_bytes > 0 and sender.flying_bytes < sender.congestion.window_bytes
+        has_room = self._sends_shards and sender.flying_bytes < sender.congestion.window_bytes
         return has_room and (sender.has_shards_due or self._has_block(self._open_lanes))
 
     @property

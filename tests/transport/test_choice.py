@@ -1,0 +1,119 @@
+"""Which way a link sends by, in virtual time."""
+
+import math
+from collections import deque
+
+from relay.transport.paths.choice import FIRST_HOLD_S, OWN, Action, Backlog, Chooser, Way
+
+STEP_S = 0.01
+CUT = math.inf
+
+
+class Sender:
+    """It sends a block at every step. Each way has a round trip, which holds for whatever is sent then."""
+
+    def __init__(self, **round_trips_s: float) -> None:
+        self.chooser, self.now_s, self.probes = Chooser("peer", OWN), 0.0, 0
+        self.round_trips_s = {OWN: 0.1, **round_trips_s}
+        self.moves: list[tuple[float, Way]] = []
+        self._delivered, self._blocks = 0, deque[tuple[float, float]]()  # When each was sent, and is acked.
+        self._echoes: list[tuple[float, Way, int]] = []
+
+    @property
+    def ways(self) -> list[Way]:
+        return [way for _, way in self.moves]
+
+    @property
+    def _backlog(self) -> Backlog:
+        return Backlog(self._delivered, self._blocks[0][0] if self._blocks else math.inf, 0.1)
+
+    def run(self, for_s: float, own_s: float = 0.1, *, is_paused: bool = False) -> None:
+        self.round_trips_s[OWN] = own_s
+        for _ in range(round(for_s / STEP_S)):
+            self.now_s += STEP_S
+            self._blocks.append((self.now_s, self.now_s + self.round_trips_s[self.chooser.way]))
+            if not is_paused:
+                self._hear()
+            self._perform(self.chooser.poll(self._backlog, self.now_s))
+
+    def _hear(self) -> None:
+        while self._blocks and self._blocks[0][1] <= self.now_s:
+            self._blocks.popleft()
+            self._delivered += 1
+        for echo in [each for each in self._echoes if each[0] <= self.now_s]:
+            self._echoes.remove(echo)
+            self._perform(self.chooser.on_echo(*echo[1:], self._backlog, self.now_s))
+
+    def _perform(self, action: Action | None) -> None:
+        if action is Action.PROBE:
+            self.probes += 1
+            self._echoes += [
+                (self.now_s + s, way, self.chooser.round) for way, s in self.round_trips_s.items()
+            ]
+        elif action is Action.RESEND:
+            self.moves.append((self.now_s, self.chooser.way))
+            acked_s = self.now_s + self.round_trips_s[self.chooser.way]
+            self._blocks = deque((sent_s, acked_s) for sent_s, _ in self._blocks)
+
+
+def test_a_sound_link_probes_nothing() -> None:
+    (sender := Sender(near=0.02)).run(30)
+
+    assert sender.probes == 0
+
+
+def test_a_cut_link_takes_the_quickest_way_before_its_peer_is_suspected() -> None:
+    (sender := Sender(far=0.24, near=0.16)).run(1)
+    sender.run(5, CUT)
+
+    assert sender.ways == ["near"]
+    assert sender.moves[0][0] + 0.08 < 1 + 0.8
+
+
+def test_a_link_goes_back_once_its_own_path_has_been_sound_for_a_while() -> None:
+    (sender := Sender(near=0.16)).run(5, CUT)
+    sender.run(FIRST_HOLD_S + 5)
+
+    assert sender.ways == ["near", OWN]
+    assert sender.moves[1][0] > 5 + FIRST_HOLD_S
+
+
+def test_a_flapping_link_moves_once() -> None:
+    sender = Sender(near=0.16)
+    for _ in range(10):
+        sender.run(5, CUT)
+        sender.run(5)
+
+    assert sender.ways == ["near"]
+
+
+def test_a_link_that_keeps_failing_is_shunned_for_longer_each_time() -> None:
+    sender = Sender(near=0.16)
+    for _ in range(8):
+        sender.run(3, CUT)
+        sender.run(30)
+
+    assert sender.ways == ["near", OWN, "near", OWN, "near"]
+
+
+def test_only_a_far_slower_path_is_left() -> None:
+    (slower := Sender(near=0.3)).run(20, 0.4)
+    (far_slower := Sender(near=0.16)).run(20, 0.4)
+
+    assert (slower.ways, far_slower.ways) == ([], ["near"])
+
+
+def test_a_paused_peer_moves_nothing() -> None:
+    sender = Sender(near=0.16)
+    for pause_s in (0.3, 0.7, 1.1, 4):
+        sender.run(2)
+        sender.run(pause_s, is_paused=True)
+    sender.run(5)
+
+    assert sender.ways == []
+
+
+def test_a_trunk_straight_to_the_peer_is_preferred_to_a_forwarder() -> None:
+    (sender := Sender(near=0.09, peer=0.1)).run(20, CUT)
+
+    assert sender.ways == ["peer"]
