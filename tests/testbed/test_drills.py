@@ -9,6 +9,7 @@ from relay.testbed.traffic.load import Load
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.workload import Request
 from tools.chaos.drills import find_drill
+from tools.chaos.findings import Findings
 from tools.chaos.runs import Chaos
 
 pytestmark = pytest.mark.long
@@ -20,16 +21,26 @@ REQUESTS = [
 ]
 
 
-@pytest.mark.parametrize(
-    ("spec", "standby"),
-    [("kill:0", False), ("kill:1", True), ("one-way:0", False), ("no-spare:1", False), ("planner:1", False)],
-)
-def test_streams_end_complete_and_exact(spec: str, standby: bool, tmp_path: Path) -> None:
+def drilled(spec: str, out: Path, *, standby: bool = False) -> Findings:
     options = Options(profile="near", stages=STAGES, gateways=2, standby=standby, spares=0 if standby else 1)
-    chaos = Chaos(Load(REQUESTS), prepared_oracle(None, REQUESTS), tmp_path, print)
+    chaos = Chaos(Load(REQUESTS), prepared_oracle(None, REQUESTS), out, print)
 
     findings = chaos.drill(options, find_drill(spec, STAGES))
 
     assert findings.breaches == []
     assert findings.ends["complete"] == len(REQUESTS)
-    assert findings.replaced
+    return findings
+
+
+@pytest.mark.parametrize(
+    ("spec", "standby"),
+    [("kill:0", False), ("kill:1", True), ("mute:0", False), ("no-spare:1", False), ("planner:1", False)],
+)
+def test_streams_end_complete_and_exact(spec: str, standby: bool, tmp_path: Path) -> None:
+    assert drilled(spec, tmp_path, standby=standby).replaced
+
+
+def test_streams_end_complete_and_exact_through_a_third_node_when_a_hop_is_cut_one_way(
+    tmp_path: Path,
+) -> None:
+    assert drilled("one-way:0", tmp_path).forwarded

@@ -13,7 +13,7 @@ from relay.testbed.cluster.options import ClusterOptions, Options
 
 DRILL_HELP = (
     "NAME or NAME:STAGE, instead of random faults. May be repeated. kill, pause, hang, cut, cut-link, "
-    "one-way, blip, reset, drain, second-fault, kill-twice, etcd-leader, etcd-quorum, no-spare, "
+    "one-way, mute, blip, reset, drain, second-fault, kill-twice, etcd-leader, etcd-quorum, no-spare, "
     "planner or drain-gateway."
 )
 HANG_UP_SHARE = 0.05  # Of the clients, who leave on purpose.

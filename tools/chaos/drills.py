@@ -43,6 +43,7 @@ def drills(index: int, stages: int) -> dict[str, Drill]:
         "cut": Drill([step("cut", stage)]),
         "cut-link": Drill([step("cut", stage, following)]),
         "one-way": Drill([step("mute", stage, following)]),
+        "mute": Drill([step("mute", stage)]),
         "blip": Drill([step("cut", stage, lasts_s=BLIP_S)]),
         "reset": Drill([step("reset", stage)]),
         "drain": Drill([step("drain", stage)]),

@@ -11,6 +11,7 @@ from relay.testbed.bench.figures import Figures, figures
 from relay.testbed.traffic.promises import Breach, Expected, Judge, Promise
 from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request
+from relay.transport.paths.steering import FORWARDED
 from tools.chaos.injector import Fault
 from tools.chaos.stalls import ECHO_S, Miss, Stall
 
@@ -25,6 +26,7 @@ class Findings(Struct):
     figures: Figures
     faults: list[Fault] = field(default_factory=list)
     replaced: list[str] = field(default_factory=list)  # Of the workers that began as stages.
+    forwarded: list[str] = field(default_factory=list)  # The nodes that sent through a third.
     carried: int = 0  # Streams that a front took to another coordinator.
     stall: Stall | None = None
     misses: list[Miss] | None = None  # None if no bound on time applies.
@@ -99,6 +101,10 @@ def held_pages(status: Status | None) -> Iterator[Breach]:
         for holder, pages in (held | {"admission": ring.report["reserved_pages"]}).items():
             if pages:
                 yield Breach(Promise.LEAKED_PAGES, f"ring {ring.ring}", f"{holder} still holds {pages} pages")
+
+
+def forwarding_nodes(logs: Path) -> list[str]:
+    return [log.stem for log in sorted(logs.glob("*.log")) if FORWARDED.encode() in log.read_bytes()]
 
 
 def tracebacks(logs: Path) -> Iterator[Breach]:

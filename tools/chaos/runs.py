@@ -17,7 +17,7 @@ from relay.testbed.traffic.oracle import Oracle
 from relay.testbed.traffic.promises import Breach, Judge, Promise
 from relay.testbed.traffic.record import Record, write_records
 from tools.chaos.drills import Drill
-from tools.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
+from tools.chaos.findings import Findings, examine, forwarding_nodes, held_pages, judge_under, tracebacks
 from tools.chaos.injector import Injector
 from tools.chaos.script import Step
 from tools.chaos.stalls import misses, stall_after
@@ -82,6 +82,7 @@ class Chaos:
             findings.breaches += _aftermath(cluster, gateways, injector)
             findings.carried = round(gateways.total("relay:carried_streams_total"))
             findings.replaced = sorted(name for name, _ in assigned - _assigned(cluster))
+            findings.forwarded = forwarding_nodes(cluster.log("up").parent)
             shutil.copytree(cluster.log("up").parent, self.out / "logs", dirs_exist_ok=True)
         return findings, records
 

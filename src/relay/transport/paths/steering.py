@@ -22,6 +22,7 @@ from relay.transport.paths.choice import OWN, Action, Backlog, Chooser, Way
 from relay.transport.paths.trunks import Trunks
 
 GONE_MARK = b"G"  # Before a link's id, in place of a note: this node has no such link.
+FORWARDED = "link is forwarded"  # In the log.
 WINDOW_BYTES = 4 << 20  # Undelivered, by trunks. It fills a round trip of 0.25 s at 130 Mbit/s.
 
 _RECORD, _PROBE, _ECHO = b"R", b"P", b"E"
@@ -81,7 +82,7 @@ class Steering:
         before = self.forwarder
         self._perform(self._chooser.poll(self._backlog, time.monotonic()))
         if self.forwarder != before:
-            log.warning("link moved", peer=self.peer, by=self.forwarder or "the direct path")
+            log.warning(FORWARDED if self.forwarder else "link is direct", peer=self.peer, via=self.forwarder)
 
     def write(self, records: list[bytes]) -> None:
         for record in records:
