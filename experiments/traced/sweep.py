@@ -28,7 +28,7 @@ RATIOS = ("median", "middle", "slowest", "total", "easy", "hot")
 
 def shipped_shares() -> Shares:
     checkpoint = open_checkpoint()
-    note, draft = read_drafter(checkpoint).shares(checkpoint.config)
+    note, draft = read_drafter(checkpoint).shares(checkpoint)
     return Shares(draft, note)
 
 

@@ -26,7 +26,7 @@ from relay.speculation.drafters.distilled.training.agreement import (
     CROSS_ENTROPY,
     replace_by_gradient,
 )
-from relay.speculation.drafters.distilled.training.corpus import REQUEST, Prompts, read_corpus
+from relay.speculation.drafters.distilled.training.corpus import read_corpus
 from relay.speculation.drafters.distilled.training.muon import Muon
 from relay.speculation.drafters.distilled.training.recipe import choose_shape
 from relay.speculation.drafters.distilled.training.samples import studied_and_held_out
@@ -79,16 +79,6 @@ def test_our_muon_takes_the_steps_that_pytorchs_does(shape: tuple[int, int]) -> 
         their_muon.step()
 
     assert (ours - theirs).norm() < 0.05 * (theirs - start).norm()
-
-
-def test_a_chat_model_is_prompted_both_in_its_template_and_bare() -> None:
-    tokenizer, rng = open_checkpoint().tokenizer(), np.random.default_rng(0)
-    prompts = Prompts(CORPUS, tokenizer, f"<user>{REQUEST}<model>")
-    texts = [tokenizer.decode(prompts.draw(rng, 30)) for _ in range(20)]
-    assert {text.startswith("<user>") and text.endswith("<model>") for text in texts if "fox" in text} == {
-        True,
-        False,
-    }
 
 
 def test_a_corpus_without_text_is_refused(tmp_path: Path) -> None:

@@ -16,10 +16,11 @@ from relay.errors import UserError
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.speculation.drafters.distilled.file import FILE_NAME
 from relay.speculation.drafters.distilled.training.cluster import ClusterTeacher
-from relay.speculation.drafters.distilled.training.samples import ROWS, States
+from relay.speculation.drafters.distilled.training.samples import ROWS, States, Use
 from relay.system.processes import RELAY
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
+from tests.speculation.scripts import in_two_passages
 from tools.random_model import write_random_checkpoint
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("distill")]
@@ -54,16 +55,20 @@ def test_a_cluster_teaches_the_states_that_the_model_had(undistilled: LocalClust
     model, sampling = whole_model(open_checkpoint()), Sampling(seed=3)
     teacher = partial(ClusterTeacher, model.checkpoint, 4, undistilled.url, headers={})
     name = httpx.get(f"{undistilled.url}/status", trust_env=False).json()["model"]
+    first = decode(model, PROMPT, sampling, 8)
+    text = PROMPT + first[: first.index(first[-1]) + 1] + [9, 8, 7]
+    script = partial(in_two_passages, PROMPT, sampling, [9, 8, 7], frozenset(first[-1:]))
     with pytest.raises(UserError, match="404"):
-        teacher("another").write([PROMPT], [sampling])
+        teacher("another").write([script()])
 
-    (sample,) = teacher(name).write([PROMPT], [sampling])
+    (sample,) = teacher(name).write([script()])
 
-    assert sample.tokens.tolist() == PROMPT + decode(model, PROMPT, sampling, ROWS - 1)
+    assert sample.tokens.tolist() == text + decode(model, text, sampling, len(PROMPT) + ROWS - 1 - len(text))
     slots = np.arange(len(sample.tokens), dtype=np.int32)
     rows = Rows(slots * 0 + model.open(len(slots), [])[0], slots, np.ones_like(slots))
     true = States.of(model.run(rows, model.embed(sample.tokens))).floats()
-    assert np.abs(sample.final.floats() - true[-ROWS:]).mean() < 0.02
+    errors = np.abs(sample.final.floats() - true[-ROWS:])[sample.uses != Use.NONE]
+    assert len(errors) == ROWS - 3 and errors.mean() < 0.02
 
 
 @pytest.mark.parametrize("fields", [{}, {"logprobs": 0, "max_tokens": 300, "n": 2}])

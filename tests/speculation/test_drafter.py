@@ -30,7 +30,7 @@ from relay.speculation.drafters.distilled.file import (
 )
 from relay.speculation.drafters.distilled.training.examples import plain_example
 from relay.speculation.drafters.distilled.training.network import TorchDrafter, normed
-from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
+from relay.speculation.drafters.distilled.training.samples import ROWS, Kind, Sample, States
 from relay.speculation.interface import CANDIDATES, Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.speculation.tree import acceptance
@@ -117,7 +117,8 @@ def encode(text: str) -> list[int]:
 def trained(bench: Bench, run: int, skipped: slice) -> tuple[np.ndarray, Candidates]:
     """The states that the twin in PyTorch expects, and its choices."""
     file, model, states = bench.file, bench.layers.checkpoint, States.of(bench.states)
-    example = plain_example(Sample(bench.tokens, states, states, 1), torch.arange(ROWS) % run)._replace(
+    sample = Sample(bench.tokens, states, states, 1, np.ones(ROWS, np.uint8), Kind.CHATS)
+    example = plain_example(sample, torch.arange(ROWS) % run)._replace(
         first=normed(torch.tensor(bench.states)),
         final=torch.tensor(decode_feedback(encode_feedback(bench.final[-ROWS:]), model.config.width)),
     )

@@ -23,6 +23,7 @@ from relay.system.processes import temporary_folder
 if TYPE_CHECKING:
     from relay.model.checkpoint import Checkpoint
     from relay.speculation.drafters.distilled.file import DrafterFile
+    from relay.speculation.drafters.distilled.training.chats import Template
     from relay.speculation.drafters.distilled.training.recipe import Outcome
 
 LINE_EVERY_S = 30.0  # Where there is no terminal to draw a bar on.
@@ -35,7 +36,7 @@ def distill(
     corpus: Annotated[
         list[Path] | None,
         typer.Option(
-            exists=True, help="Files or folders of your own to learn from.", show_default="Python's code"
+            exists=True, help="Files or folders of your own to learn from, besides the model's own chats."
         ),
     ] = None,
     # The cluster samples the text, which for an 8B takes 230 core-hours. For SmolLM2 it gave 1.1 million
@@ -66,7 +67,8 @@ def distill(
     from relay.speculation.drafters.distilled.file import default_path
     from relay.speculation.drafters.distilled.training import recipe
     from relay.speculation.drafters.distilled.training.cluster import ClusterTeacher
-    from relay.speculation.drafters.distilled.training.corpus import Prompts, read_corpus
+    from relay.speculation.drafters.distilled.training.corpus import read_corpus
+    from relay.speculation.drafters.distilled.training.syllabus import Syllabus
     from relay.worker.warm import warm
 
     checkpoint, cores = open_checkpoint(model), cores or all_cores()
@@ -74,8 +76,8 @@ def distill(
     _check_writable(out)
     name, split = _served_at(url, api_key, checkpoint) if url else ("", _default_split(checkpoint, stages))
     shape = recipe.choose_shape(config, first_layers=len(split[0]))
-    chat = _chat_turn(checkpoint) if model else None  # The toy was never trained on conversations.
-    prompts = Prompts(read_corpus(corpus or []), checkpoint.tokenizer(), chat)
+    template = _template(checkpoint) if model else None  # The toy was never trained on conversations.
+    syllabus = Syllabus(checkpoint, read_corpus(corpus or []), template, is_own_corpus=bool(corpus))
     warm()  # Or each process would compile the kernels for itself.
     set_threads(cores)
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
@@ -86,16 +88,23 @@ def distill(
             if url
             else recipe.local_teachers(job, split)
         )
-        outcome = recipe.distill(job, teachers, prompts, report, partial(_rival, checkpoint, out))
-    drafter, untrained, _ = outcome
-    out = _save(outcome, out)
-    weights = shape.weights(config)
+        outcome = recipe.distill(job, teachers, syllabus, report, partial(_rival, checkpoint, out))
+    out, weights = _save(outcome, out), shape.weights(config)
     typer.echo(f"{out}: {weights:,} weights, {weights / config.weights:.1%} of the model's.")
-    typer.echo(f"After {shape.first_layers} layers, its held-out hit rate is {drafter.label.hit_rate:.3f}.")
-    typer.echo(f"Without the file, drafts come by retrieval, at about {untrained:.2f}.")
-    if drafter.label.hit_rate <= untrained:
+    _tell_hit_rates(outcome)
+
+
+def _tell_hit_rates(outcome: "Outcome") -> None:
+    drafter, own, retrieval, _ = outcome
+    layers = drafter.label.shape.first_layers
+    typer.echo(f"After {layers} layers, its hit rate on unseen requests is {own.overall:.3f}.")
+    typer.echo(f"Without the file, drafts come by retrieval, at {retrieval.overall:.2f}.")
+    for kind, rate in own.by_kind.items():
+        name, tokens = kind.name.replace("_", " ").lower(), own.tokens[kind]
+        typer.echo(f"  {name}: {rate:.2f} against {retrieval.by_kind[kind]:.2f}, on {tokens:,} tokens")
+    if own.overall <= retrieval.overall:
         typer.echo(
-            "That is better: take longer, or delete the file and restart any ring that has taken it up."
+            "Retrieval is better: take longer, or delete the file and restart any ring that has taken it up."
         )
 
 
@@ -113,10 +122,10 @@ def _save(outcome: "Outcome", out: Path) -> Path:
     """The better drafter gets the name, and the other is kept beside it. Returns where the new one is."""
     from relay.speculation.drafters.distilled.file import is_drafter, keep_copy, unused_name_beside
 
-    drafter, _, rival_hit_rate = outcome
+    drafter, own, _, rival = outcome
     try:
-        if rival_hit_rate is not None and rival_hit_rate > drafter.label.hit_rate:
-            typer.echo(f"{out} stays, since its hit rate on the same text is {rival_hit_rate:.3f}.")
+        if rival and rival.overall > own.overall:
+            typer.echo(f"{out} stays, since its hit rate on the same text is {rival.overall:.3f}.")
             out = unused_name_beside(out)
         elif out.is_file() and is_drafter(out):
             typer.echo(f"The drafter that was there is now {keep_copy(out)}.")
@@ -133,12 +142,12 @@ def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:
     from relay.control.planner.footprint import footprint_of
     from relay.control.planner.settings import Settings
     from relay.control.planner.sizing import default_split
+    from relay.speculation.drafters.distilled.training.split import as_sampled
 
     if stages > (layers := checkpoint.config.layers):
         raise UserError(f"{layers} layers cannot fill {stages} stages")
-    return default_split(
-        Settings(layers=layers, fingerprint="", stages=stages, footprint=footprint_of(checkpoint, stages))
-    )
+    footprint = footprint_of(as_sampled(checkpoint), stages, is_distilled=True)
+    return default_split(Settings(layers=layers, fingerprint="", stages=stages, footprint=footprint))
 
 
 def _served_at(url: str, api_key: str | None, checkpoint: "Checkpoint") -> tuple[str, list[range]]:
@@ -172,16 +181,27 @@ def _check_writable(out: Path) -> None:
         raise UserError(f"cannot write {out}: {error.strerror}") from None
 
 
-def _chat_turn(checkpoint: "Checkpoint") -> str | None:
-    """A user's request as the model's chat template lays it out, if it has one."""
+def _template(checkpoint: "Checkpoint") -> "Template | None":
+    """Conversations as the front words them, if the model has a chat template."""
     from relay.front.prompt.chat_template import ChatTemplate
-    from relay.model.chat_templates import DEFAULT
-    from relay.speculation.drafters.distilled.training.corpus import REQUEST
+    from relay.front.prompt.rewording import fit
+    from relay.grammar.calls.formats import MARKS, CallFormat
+    from relay.model.chat_templates import DEFAULT, TOOL_USE
+    from relay.speculation.drafters.distilled.training.chats import Json, Template
 
-    if DEFAULT not in checkpoint.chat_templates:
+    if DEFAULT not in (sources := checkpoint.chat_templates):
         return None
-    template = ChatTemplate(checkpoint.chat_templates[DEFAULT], checkpoint.special_tokens)
-    return template.render([{"role": "user", "content": REQUEST}], add_generation_prompt=True)
+    plain, with_tools = (
+        ChatTemplate(sources.get(name, sources[DEFAULT]), checkpoint.special_tokens)
+        for name in (DEFAULT, TOOL_USE)
+    )
+
+    def prompt(turns: list[Json], tools: list[Json]) -> str:
+        variables = {"add_generation_prompt": True}
+        return fit(with_tools if tools else plain, turns, tools, variables).prompt(turns, tools, variables)
+
+    marks = MARKS[with_tools.call_format or CallFormat.TAGGED_JSON]
+    return Template(prompt, marks.begin + marks.call)
 
 
 @contextmanager

@@ -23,7 +23,7 @@ class DistilledDrafter(Drafter):
 
     def __init__(self, file: DrafterFile, layers: LayerRange) -> None:
         model, config = layers.checkpoint, layers.checkpoint.config
-        self.note_share, self.draft_share = file.shares(config)
+        self.note_share, self.draft_share = file.shares(model)
         self.taps, self.description = (config.layers - 1,), file.label.describe(layers.count)
         self.forget = layers.cache.forget_drafter_memory
         self._cache, self._width, self._layout = layers.cache, config.width, memory.Layout.of(config)

@@ -18,11 +18,13 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save
 
 from relay.backend.drafter_slots import HEAD_WIDTH, QUERIES_A_HEAD, attention_heads
+from relay.backend.work import CACHED_BYTE, DRAWN_LOGIT, is_tiny, layer_work
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 from relay.system.durable import replacing
 
 FILE_NAME = "drafter.safetensors"
 WEIGHT_LIMIT = 0.15  # Of the model's weights, tables included.
+READOUT_TOKENS = 16_384
 
 # Attention looks back over a sliding window. Half of a head's key comes from the row, and half from its
 # parent.
@@ -88,9 +90,28 @@ class Shape(Struct, frozen=True):
         """All that the file holds, the list of tokens included."""
         return sum(map(math.prod, self.tensors(config).values())) + self.readout_tokens
 
+    def run_weights(self, config: Config) -> tuple[int, int]:
+        """Those that noting a row runs, and drafting after it. Only one row of a table is run."""
+        shapes = self.tensors(config).items()
+        run = {name: size[-1] if name.startswith("table.") else math.prod(size) for name, size in shapes}
+        inputs = run["input_scale"] + run["token_gain"]  # Both passes run these.
+        return run["note"] + inputs, sum(run.values()) - run["note"]
+
+    def draft_work(self, config: Config) -> float:
+        """In the units of `backend.work`: its weights, its attention, and its readout."""
+        attended_bytes = len(self.mlps) * attention_heads(config) * WINDOW * 4 * HEAD_WIDTH
+        readout = self.readout_tokens * (config.width + DRAWN_LOGIT)
+        return self.run_weights(config)[1] + attended_bytes * CACHED_BYTE + readout
+
+
+def roomy_shape(config: Config, first_layers: int) -> Shape:
+    """For any model that is large enough to keep it within `WEIGHT_LIMIT`."""
+    readout = min(config.vocabulary, READOUT_TOKENS)
+    return Shape(first_layers, (min(2 * config.width, 1536),) * 2, readout, min(readout, 8192), 64, 512)
+
 
 class Shares(NamedTuple):
-    """The drafter's costs, each as a share of one model layer's weights."""
+    """The drafter's costs, each as a share of one model layer's."""
 
     note: float  # To note a row.
     draft: float  # To draft after a row.
@@ -117,11 +138,13 @@ class DrafterFile:
     tokens: NDArray[np.int32]  # Those of the readout, most frequent first. Tables follow this order.
     tensors: Tensors
 
-    def shares(self, config: Config) -> Shares:
-        run = {name: x.shape[-1] if name.startswith("table.") else x.size for name, x in self.tensors.items()}
-        inputs = run["input_scale"] + run["token_gain"]  # Both passes run these.
-        counts = run["note"] + inputs, sum(run.values()) - run["note"]
-        return Shares(*(count / config.layer_weights for count in counts))
+    def shares(self, model: Checkpoint) -> Shares:
+        """A tiny model runs under the testbed's modelled cost, which goes by the layers' weights alone."""
+        config, shape = model.config, self.label.shape
+        note, draft = shape.run_weights(config)
+        if is_tiny(config):
+            return Shares(note / config.layer_weights, draft / config.layer_weights)
+        return Shares(note / layer_work(model), shape.draft_work(config) / layer_work(model))
 
     def save(self, path: Path) -> None:
         """Atomically, since a running worker may be watching the path."""

@@ -14,12 +14,13 @@ import httpx
 import numpy as np
 
 from relay.backend.feedback import decode_feedback
-from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.backend.interface import PAGE_SLOTS
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
-from relay.speculation.drafters.distilled.training.collecting import LONGEST_SAMPLE
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
+from relay.speculation.drafters.distilled.training.scripts import Script
 from relay.speculation.drafters.distilled.training.split import StageRun
+from relay.speculation.drafters.distilled.training.syllabus import LONGEST_SAMPLE
 from relay.transport.http_client import client_for
 
 TENANT = "relay-distill"
@@ -42,28 +43,34 @@ class ClusterTeacher:
         self._lock = threading.Lock()
         self._client = client_for(url, headers=dict(headers), timeout=TIMEOUT_S, limits=httpx.Limits())
 
-    def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
-        (prompt,), (sampling,) = prompts, samplings
-        choice = self._complete(prompt, sampling)["choices"][0]
-        finals = b"".join(map(base64.b64decode, choice["logprobs"]["hidden_states"]))
-        # Each state gave the token after its own row, so the last token has none.
-        text = np.array(prompt + choice["token_ids"][:-1], np.int32)
+    def write(self, scripts: Sequence[Script]) -> list[Sample]:
+        (script,) = scripts
+        finals = np.zeros((ROWS, self._width), np.float32)  # A given token's is not known, nor used.
+        while not script.is_done:
+            choice, row = self._complete(script)["choices"][0], len(script.tokens) + ROWS - script.length
+            written = b"".join(map(base64.b64decode, choice["logprobs"]["hidden_states"]))
+            finals[row : row + len(choice["token_ids"])] = decode_feedback(written, self._width)
+            for token in choice["token_ids"]:
+                script.add(token)
+        text = np.array(script.tokens[:-1], np.int32)
         with self._lock:
             if not self._first_stage:
                 return []
             self._first_stage.begin([len(text)])
-            self._first_stage.extend(np.zeros(1, np.int32), text)
+            self._first_stage.extend(np.array([len(text)], np.int32), text, {})
             (first,) = self._first_stage.states()
-        return [Sample(text, first, States.of(decode_feedback(finals, self._width)), sampling.temperature)]
+        return [script.sample(first, States.of(finals))]
 
     def close(self) -> None:
         self._first_stage = None
         self._client.close()
 
-    def _complete(self, prompt: list[int], sampling: Sampling) -> Any:
+    def _complete(self, script: Script) -> Any:
+        sampling, stops = script.passage.sampling, sorted(script.passage.stops)
         body = {name: getattr(sampling, name) for name in ("seed", "temperature", "top_p", "min_p")}
         body |= {"top_k": sampling.top_k or 0, "repetition_penalty": 1, "presence_penalty": 0}
-        body |= {"prompt": prompt, "max_tokens": ROWS, "ignore_eos": True, "user": TENANT, "logprobs": 0}
+        body |= {"prompt": script.tokens, "max_tokens": script.most_to_write, "stop_token_ids": stops}
+        body |= {"ignore_eos": True, "user": TENANT, "logprobs": 0}
         body |= {"model": self._model, "return_token_ids": True, "return_hidden_states": True}
         for _ in range(ATTEMPTS):
             try:

@@ -1,4 +1,4 @@
-"""Collecting samples: each teacher works through batches of prompts, in a thread of its own."""
+"""Collecting samples: each teacher works through batches of scripts, in a thread of its own."""
 
 import shutil
 import threading
@@ -10,17 +10,10 @@ from typing import Protocol
 
 import numpy as np
 
-from relay.backend.interface import PAGE_SLOTS, Sampling
-from relay.speculation.drafters.distilled.training.corpus import Prompts
-from relay.speculation.drafters.distilled.training.samples import (
-    ROWS,
-    Sample,
-    random_sampling,
-    random_temperature,
-)
+from relay.backend.interface import PAGE_SLOTS
+from relay.speculation.drafters.distilled.training.samples import Sample
+from relay.speculation.drafters.distilled.training.scripts import Script
 
-MEDIAN_PROMPT_TOKENS, PROMPT_SPREAD = 256, 0.8  # Lengths are log-normal, so that a few are very long.
-LONGEST_SAMPLE = 4096
 BATCH_TIME_SHARE = 0.25  # The most that one batch should take. Each is sized by the speed of the last.
 DISK_SHARE = 0.6  # Of the free space.
 TICK_S = 0.5
@@ -31,8 +24,8 @@ class Teacher(Protocol):
     most_samples: int
     first_samples: int  # In its first batch.
 
-    def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
-        """Have the model continue each prompt for `ROWS` tokens."""
+    def write(self, scripts: Sequence[Script]) -> list[Sample]:
+        """Have the model play each to its end."""
 
     def close(self) -> None: ...
 
@@ -40,9 +33,11 @@ class Teacher(Protocol):
 class Collection:
     """It ends when the time is up, when it has `wanted` samples, or when its share of the disk is full."""
 
-    def __init__(self, prompts: Prompts, context: int, folder: Path, wanted: int, seconds: float) -> None:
+    def __init__(
+        self, draw: Callable[[np.random.Generator], Script], folder: Path, wanted: int, seconds: float
+    ) -> None:
         self.samples = self.tokens = 0
-        self._prompts, self._longest, self._folder = prompts, min(context, LONGEST_SAMPLE), folder
+        self._draw, self._folder = draw, folder
         self._wanted, self._seconds, self._began_s = wanted, seconds, time.monotonic()
         self._bytes_left = DISK_SHARE * shutil.disk_usage(folder).free
         self._lock, self._stopped = threading.Lock(), False
@@ -77,19 +72,14 @@ class Collection:
             count = min(max(int(BATCH_TIME_SHARE / each), 1), int((1 - self._done_share) / each))
 
     def _batch(self, teacher: Teacher, count: int, rng: np.random.Generator) -> list[Sample]:
-        prompts: list[list[int]] = []
+        scripts: list[Script] = []
         slots_left = teacher.capacity_slots
-        while len(prompts) < min(count, teacher.most_samples):
-            prompt = self._prompt(rng)
-            if (slots_left := slots_left - len(prompt) - ROWS - PAGE_SLOTS) < 0:
+        while len(scripts) < min(count, teacher.most_samples):
+            script = self._draw(rng)
+            if (slots_left := slots_left - script.length - PAGE_SLOTS) < 0:
                 break
-            prompts.append(prompt)
-        return teacher.write(prompts, [random_sampling(rng, random_temperature(rng)) for _ in prompts])
-
-    def _prompt(self, rng: np.random.Generator) -> list[int]:
-        longest = self._longest - ROWS
-        length = min(int(MEDIAN_PROMPT_TOKENS * rng.lognormal(0, PROMPT_SPREAD)) + 1, longest)
-        return self._prompts.draw(rng, length)[-longest:]
+            scripts.append(script)
+        return teacher.write(scripts)
 
     def _keep(self, samples: Sequence[Sample]) -> None:
         with self._lock:

@@ -1,4 +1,4 @@
-"""Prompts to set the model writing: excerpts of a corpus, as they are or inside a chat turn.
+"""Excerpts of a corpus, for the model to continue or to be asked about.
 
 The corpus only steers the model. What the drafter learns is the model's own opinion of each next token.
 """
@@ -21,8 +21,7 @@ FILES_EACH = 600
 FILE_CHARACTERS = range(200, 40_000)  # Shorter files are skipped, and longer ones cut.
 CHARACTERS_A_TOKEN = 6  # Seldom more.
 
-CHAT_SHARE, TABLE_SHARE = 0.5, 0.03
-REQUEST = "\0"  # Stands for the user's words in a rendered chat template.
+TABLE_SHARE = 0.03
 TASKS = (
     "Explain what this code does.",
     "Complete the following Python code.",
@@ -70,20 +69,19 @@ def _read(file: Path) -> str:
         return stream.read(FILE_CHARACTERS[-1])
 
 
-class Prompts:
-    def __init__(self, corpus: str, tokenizer: Tokenizer, chat: str | None) -> None:
-        """`chat` is the model's template for one turn, rendered around `REQUEST`."""
-        self._corpus, self._tokenizer, self._chat = corpus, tokenizer, chat
+class Excerpts:
+    def __init__(self, corpus: str, tokenizer: Tokenizer) -> None:
+        self._corpus, self._tokenizer = corpus, tokenizer
 
-    def draw(self, rng: np.random.Generator, length: int) -> list[int]:
-        """A prompt made around about `length` tokens of the corpus."""
+    def prompt(self, rng: np.random.Generator, length: int) -> list[int]:
+        """About `length` tokens to continue."""
         if rng.random() < TABLE_SHARE:
             return self._encode(_table(rng, length))[:length]
-        excerpt = self._excerpt(rng, length)
-        if self._chat is None or rng.random() > CHAT_SHARE:
-            return excerpt
-        request = f"{rng.choice(TASKS)}\n\n```python\n{self._tokenizer.decode(excerpt)}\n```"
-        return self._encode(self._chat.replace(REQUEST, request), bare=True)
+        return self._excerpt(rng, length)
+
+    def request(self, rng: np.random.Generator, length: int) -> str:
+        """A user's words, around about `length` tokens."""
+        return f"{rng.choice(TASKS)}\n\n```python\n{self._tokenizer.decode(self._excerpt(rng, length))}\n```"
 
     def _excerpt(self, rng: np.random.Generator, length: int) -> list[int]:
         """Exactly `length` tokens, beginning as the model's prompts do. A short corpus goes round again."""

@@ -13,7 +13,7 @@ import torch
 from torch import Tensor
 
 from relay.speculation.drafters.distilled.file import MATCH_STARTS, WINDOW, match_classes
-from relay.speculation.drafters.distilled.training.samples import ROWS, Sample
+from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, Use
 from relay.speculation.prompt_lookup.ngram import hints_along
 
 MAX_LAG = 32
@@ -32,6 +32,7 @@ class Example(NamedTuple):
     first: Tensor
     noted: Tensor
     final: Tensor
+    studied: Tensor
     known: Tensor  # Whether the drafter ever learns its error there: it was asked, and the feedback came.
     lags: Tensor  # How many rows before this one still await their feedback.
     hinted: Tensor
@@ -44,12 +45,14 @@ def plain_example(sample: Sample, lags: Tensor, earlier: int = 0) -> Example:
     tokens = sample.tokens[: len(sample.tokens) - earlier]
     context = min(len(sample.first.levels) - earlier - ROWS, WINDOW) // CONTEXT_STEP * CONTEXT_STEP
     hinted, lengths = (part[-ROWS:] for part in hints_along(tokens))
+    studied = sample.uses[-earlier - ROWS : -earlier or None] != Use.NONE
     return Example(
         tokens=torch.tensor(tokens[-context - ROWS :]).long(),
         first=torch.from_numpy(sample.first.floats(slice(-earlier - ROWS - context, -earlier or None))),
         noted=torch.ones(context + ROWS, dtype=torch.bool),
         final=torch.from_numpy(sample.final.floats(slice(-earlier - ROWS, -earlier or None))),
-        known=torch.ones(ROWS, dtype=torch.bool),
+        studied=torch.tensor(studied),
+        known=torch.tensor(studied),
         lags=lags,
         hinted=torch.tensor(hinted).long(),
         match=torch.from_numpy(match_classes(lengths)),
@@ -67,7 +70,7 @@ def random_lags(rng: np.random.Generator, hit_rate: float) -> Tensor:
 def random_example(sample: Sample, rng: np.random.Generator) -> Example:
     earlier = int(rng.integers(len(sample.final.levels) - ROWS + 1)) if rng.random() < EARLIER_SHARE else 0
     example = plain_example(sample, random_lags(rng, rng.choice(HIT_RATES)), earlier)
-    example.known.copy_(torch.from_numpy(rng.random(ROWS) < rng.choice(KNOWN_SHARES)))
+    example.known.logical_and_(torch.from_numpy(rng.random(ROWS) < rng.choice(KNOWN_SHARES)))
     if rng.random() < SKIPPED_SHARE:
         example.noted[: rng.integers(len(example.noted) - ROWS + 1)] = False
     return example

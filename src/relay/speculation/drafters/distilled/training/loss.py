@@ -47,7 +47,8 @@ class Loss:
             logits = torch.addmm(log_weights, expected, matrix.T)
             logits[hints] += boosts
             blocks = map(_compare_block, torch.split(logits, BLOCK_ROWS), torch.split(wanted, BLOCK_ROWS))
-            agreement = torch.cat(list(blocks)).mean()
+            agreement = torch.cat(list(blocks))[example.studied].mean().nan_to_num()
+            logits[~example.studied] = 0
         torch.autograd.backward([expected, boosts], [logits @ matrix, logits[hints]])
         return float(agreement)
 

@@ -16,32 +16,29 @@ from relay.backend.interface import PAGE_SLOTS, Floats
 from relay.backend.tensors import Table, output_gains
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, Config
-from relay.speculation.drafters.distilled.file import WEIGHT_LIMIT, DrafterFile, Label, Shape
+from relay.speculation.drafters.distilled.file import WEIGHT_LIMIT, DrafterFile, Label, Shape, roomy_shape
 from relay.speculation.drafters.distilled.training.collecting import (
     BATCH_TIME_SHARE,
-    LONGEST_SAMPLE,
     Collection,
     Teacher,
 )
-from relay.speculation.drafters.distilled.training.corpus import Prompts
-from relay.speculation.drafters.distilled.training.evaluation import hit_rates
+from relay.speculation.drafters.distilled.training.evaluation import HitRate, hit_rates
 from relay.speculation.drafters.distilled.training.network import Weights, initial_weights
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, studied_and_held_out
-from relay.speculation.drafters.distilled.training.split import SplitModel
+from relay.speculation.drafters.distilled.training.split import TINY_MODEL_BYTES, SplitModel, as_sampled
+from relay.speculation.drafters.distilled.training.syllabus import LONGEST_SAMPLE, Syllabus
 from relay.speculation.drafters.distilled.training.training import TrainingSpec, train
 
 COLLECTING_SHARE, EVALUATING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
 ROWS_A_WEIGHT = 64  # More samples than this would not repay their time.
 COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
 SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Making all alike does harm.
-READOUT_TOKENS = 16_384
 # Of the split model, side by side; and the most that one's KV cache holds.
 MAX_COPIES, BATCH_SLOTS = (16, 2**16)
 FULL_BATCH = 32  # Samples. With fewer, a step's time goes on reading the weights.
 SLOW_CORE_RATE = 25e9  # Multiply-adds a second. It sizes the first batch, before any has been timed.
 PROCESS_BYTES = 250 * 2**20  # Besides weights and KV cache.
 MEMORY_SHARE = 0.6
-TINY_MODEL_BYTES = 2**25  # Its rows take longer to pass between stages than to run, so two stages are enough.
 
 Report = Callable[[str], None]  # Hears, from time to time, what is going on.
 
@@ -64,8 +61,8 @@ def choose_shape(config: Config, first_layers: int) -> Shape:
     """Two blocks if the limit allows. If not, one, and a table of the weights left."""
     if config.context < 2 * ROWS:
         raise UserError(f"distilling needs a context of {2 * ROWS} tokens or more")
-    readout, limit = min(config.vocabulary, READOUT_TOKENS), WEIGHT_LIMIT * config.weights
-    roomy = Shape(first_layers, (min(2 * config.width, 1536),) * 2, readout, min(readout, 8192), 64, 512)
+    roomy, limit = roomy_shape(config, first_layers), WEIGHT_LIMIT * config.weights
+    readout = roomy.readout_tokens
     if roomy.weights(config) <= limit:
         return roomy
     tight = Shape(first_layers, (config.width,), readout, min(readout, 4096), 24, wide_tokens=1)
@@ -79,7 +76,7 @@ def local_teachers(job: Distillation, split: Sequence[range]) -> list[Teacher]:
 
     But each reads all the weights for each step, so there are only as many as have time for a full batch.
     """
-    checkpoint = job.checkpoint
+    checkpoint = as_sampled(job.checkpoint)
     cores = job.cores
     memory_bytes = MEMORY_SHARE * psutil.virtual_memory().available
     config = checkpoint.config
@@ -101,38 +98,39 @@ def local_teachers(job: Distillation, split: Sequence[range]) -> list[Teacher]:
 
 
 class Outcome(NamedTuple):
-    """The hit rates are on the text that the drafter's own was measured on."""
+    """The hit rates are all on the same text, which none of them has seen."""
 
     drafter: DrafterFile
-    retrieval_hit_rate: float
-    rival_hit_rate: float | None
+    own: HitRate
+    retrieval: HitRate
+    rival: HitRate | None
 
 
 def distill(
     job: Distillation,
     teachers: Sequence[Teacher],
-    prompts: Prompts,
+    syllabus: Syllabus,
     report: Report,
     find_rival: Callable[[], DrafterFile | None],
 ) -> Outcome:
     """Train a drafter from random weights. Its rival is the drafter that it would replace."""
     model, shape, evaluating_s = job.checkpoint, job.shape, EVALUATING_SHARE * job.seconds
     wanted = ROWS_A_WEIGHT * shape.weights(model.config) // ROWS
-    collection = Collection(prompts, model.config.context, job.folder, wanted, job.collecting_s)
+    collection = Collection(syllabus.draw, job.folder, wanted, job.collecting_s)
     collection.run(teachers, lambda: report(f"sampling the model: {collection.tokens:,} tokens"))
     studied, held_out = studied_and_held_out(job.folder)
-    spec, source = _course(model, shape, studied), f"from {collection.tokens:,} tokens"
+    spec, source = _course(model, shape, studied), f"on the {collection.tokens:,} tokens that it studies"
     seconds = job.end_s - time.monotonic() - evaluating_s
     weights = train(
-        spec, _start(spec), seconds, job.cores, lambda rate: report(f"hit rate {rate:.3f}, {source}")
+        spec, _start(spec), seconds, job.cores, lambda rate: report(f"hit rate {rate:.3f} {source}")
     )
     label = Label(model.digest(), shape, 0, job.seconds / 60)
     tensors = {n: x.detach().numpy() for n, x in weights.items()}
     rival = find_rival()
     files = [DrafterFile(label, spec.tokens, tensors), *filter(None, [rival])]
-    rates = hit_rates(model, files, held_out, evaluating_s)
-    drafter = DrafterFile(replace(label, hit_rate=rates[0]), spec.tokens, tensors)
-    return Outcome(drafter, rates[-1], rates[1] if rival else None)
+    rates = hit_rates(as_sampled(model), files, held_out, evaluating_s)
+    drafter = DrafterFile(replace(label, hit_rate=rates[0].overall), spec.tokens, tensors)
+    return Outcome(drafter, rates[0], rates[-1], rates[1] if rival else None)
 
 
 def _course(checkpoint: Checkpoint, shape: Shape, samples: Sequence[Path]) -> TrainingSpec:

@@ -1,5 +1,6 @@
 """Samples: texts, with the states that the frozen model had along them. Each is kept in a file."""
 
+from enum import IntEnum
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,6 +17,23 @@ FEWEST_JUDGED = 3  # One sample may be so repetitive that any drafter is right o
 LEVELS = 255
 # (share, lowest, highest)
 TEMPERATURES = ((0.74, 0.7, 1.1), (0.07, 0.0, 0.0), (0.10, 0.2, 0.7), (0.09, 1.1, 2.0))
+
+
+class Kind(IntEnum):
+    """Of a text. The hit rate is reported for each."""
+
+    CHATS = 0
+    TOOL_CALLS = 1
+    CHATS_ABOUT_THE_CORPUS = 2
+    CONTINUATIONS_OF_THE_CORPUS = 3
+
+
+class Use(IntEnum):
+    """Of a row."""
+
+    NONE = 0  # A ring would not draft after it, as in a user's turn.
+    STUDIED = 1
+    JUDGED = 2  # It also counts towards the hit rate, if its sample is held out.
 
 
 class States(NamedTuple):
@@ -44,18 +62,22 @@ class Sample(NamedTuple):
     first: States  # The first stage's output.
     final: States  # The last stage's, perhaps for fewer rows.
     temperature: float
+    uses: NDArray[np.uint8]  # Of each row that has a final state.
+    kind: Kind
 
     def save(self, path: Path) -> None:
         states = {
             f"{name}.{at}": x for name in ("first", "final") for at, x in enumerate(getattr(self, name))
         }
-        save_file({"tokens": self.tokens, "temperature": np.array(self.temperature), **states}, path)
+        numbers = {"temperature": np.array(self.temperature), "kind": np.array(self.kind)}
+        save_file({"tokens": self.tokens, "uses": self.uses, **numbers, **states}, path)
 
     @staticmethod
     def load(path: Path) -> "Sample":
         arrays = load_file(path)
         first, final = (States(*(arrays[f"{name}.{at}"] for at in range(3))) for name in ("first", "final"))
-        return Sample(arrays["tokens"], first, final, float(arrays["temperature"]))
+        temperature, kind = float(arrays["temperature"]), Kind(int(arrays["kind"]))
+        return Sample(arrays["tokens"], first, final, temperature, arrays["uses"], kind)
 
 
 def studied_and_held_out(folder: Path) -> tuple[list[Path], list[Path]]:

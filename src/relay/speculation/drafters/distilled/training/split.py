@@ -4,51 +4,60 @@ These are the layers and the sampler that serve, so the drafter learns from what
 """
 
 import multiprocessing
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
 import numpy as np
 
-from relay.backend.footprint import max_sequences
+from relay.backend.footprint import max_sequences, model_bytes
 from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
-from relay.model.checkpoint import open_checkpoint
+from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.speculation.drafters.distilled.training.orphans import deaf_to_ctrl_c, end_with_parent
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
+from relay.speculation.drafters.distilled.training.scripts import Script
+
+ROWS_A_STEP = 64  # Of each text. This bounds what passes between the stages.
+TINY_MODEL_BYTES = 2**25  # Its rows take longer to pass between stages than to run.
 
 Result = TypeVar("Result")
+
+
+def as_sampled(model: Checkpoint) -> Checkpoint:
+    """In its quickest type, however it will be served: a drafter errs far more than rounding does."""
+    return model if model_bytes(model) < TINY_MODEL_BYTES else model.quantized("q8_0")
 
 
 class StageRun:
     """Runs one batch of texts at a time through a range of layers."""
 
     def __init__(self, model: Path, layers: range, capacity_slots: int) -> None:
-        self._layers = LayerRange(open_checkpoint(model), layers, capacity_slots)
+        self._layers = LayerRange(as_sampled(open_checkpoint(model)), layers, capacity_slots)
         self._sequences = self._lengths = np.zeros(0, np.int32)
-        self._samplings: Sequence[Sampling] = ()
 
-    def begin(self, limits: Sequence[int], samplings: Sequence[Sampling] = ()) -> None:
+    def begin(self, limits: Sequence[int]) -> None:
         for sequence in self._sequences.tolist():
             self._layers.close(sequence)
         self._sequences = np.array([self._layers.open(limit, [])[0] for limit in limits], np.int32)
-        self._lengths, self._samplings = np.zeros_like(self._sequences), samplings
+        self._lengths = np.zeros_like(self._sequences)
 
-    def extend(self, texts: Ints, inputs: Any) -> Any:
-        """Add a row to each of `texts`, or several to one.
+    def extend(self, counts: Ints, inputs: Any, samplings: Mapping[int, Sampling]) -> Any:
+        """Add so many rows to each text.
 
-        Stages pass states on, but the first takes tokens, and the last gives each text's next token.
+        Stages pass states on. But the first takes tokens, and the last gives the next token of each text that
+        has one of the `samplings`.
         """
-        slots = self._lengths[texts] + (np.arange(len(inputs), dtype=np.int32) if len(texts) == 1 else 0)
-        self._lengths[texts] += len(inputs) // len(texts)
-        rows = Rows(np.broadcast_to(self._sequences[texts], slots.shape), slots, np.ones_like(slots))
-        layers = self._layers
+        ends, layers = counts.cumsum(), self._layers
+        self._lengths += counts
+        slots = np.arange(len(inputs)) + np.repeat(self._lengths - ends, counts)
+        rows = Rows(np.repeat(self._sequences, counts), slots, np.ones_like(slots))
         states = layers.run(rows, layers.embed(inputs) if layers.layers.start == 0 else inputs)
         if layers.layers.stop < layers.checkpoint.config.layers:
             return states
-        draws = [Draw(self._samplings[text], int(self._lengths[text])) for text in texts]
-        return layers.sample(states[-len(texts) :], draws)[0]
+        draws = [Draw(sampling, int(self._lengths[text])) for text, sampling in samplings.items()]
+        return layers.sample(states[ends[list(samplings)] - 1], draws)[0]
 
     def states(self) -> list[States]:
         texts = zip(self._sequences.tolist(), self._lengths.tolist(), strict=True)
@@ -96,30 +105,33 @@ class SplitModel:
         )
         self._stages = [StageProcess(model, layers, capacity_slots, threads) for layers in split]
 
-    def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
-        texts, everyone = [list(prompt) for prompt in prompts], np.arange(len(prompts), dtype=np.int32)
+    def write(self, scripts: Sequence[Script]) -> list[Sample]:
         for stage in self._stages:
-            stage.call(StageRun.begin, [len(text) + ROWS for text in texts], samplings)
-        drawn = [self._extend(np.array([at]), text)[0] for at, text in enumerate(texts)]
-        for _ in range(ROWS):
-            for text, token in zip(texts, drawn, strict=True):
-                text.append(token)
-            drawn = self._extend(everyone, drawn)
-        return self._samples(texts, samplings)
+            stage.call(StageRun.begin, [script.length for script in scripts])
+        lengths = np.zeros(len(scripts), np.int32)  # Of what has been run.
+        while (counts := self._step(scripts, lengths.tolist())).any():
+            lengths += counts
+        firsts, finals = (stage.call(StageRun.states) for stage in (self._stages[0], self._stages[-1]))
+        return [script.sample(*states) for script, *states in zip(scripts, firsts, finals, strict=True)]
 
     def close(self) -> None:
         for stage in self._stages:
             stage.close()
 
-    def _extend(self, texts: Ints, tokens: list[int]) -> list[int]:
-        rows: Any = np.array(tokens, np.int32)
-        for stage in self._stages:
-            rows = stage.call(StageRun.extend, texts, rows)
-        return list(rows)
-
-    def _samples(self, texts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
-        firsts, finals = (stage.call(StageRun.states) for stage in (self._stages[0], self._stages[-1]))
-        return [
-            Sample(np.array(text, np.int32), first, final, sampling.temperature)
-            for text, first, final, sampling in zip(texts, firsts, finals, samplings, strict=True)
-        ]
+    def _step(self, scripts: Sequence[Script], lengths: list[int]) -> Ints:
+        """Run each text's next rows, and write a token of those that have no more. Returns their counts."""
+        tokens, counts, samplings = list[int](), np.zeros(len(scripts), np.int32), dict[int, Sampling]()
+        for text, (script, length) in enumerate(zip(scripts, lengths, strict=True)):
+            tokens += (new := script.tokens[length : min(length + ROWS_A_STEP, script.length - 1)])
+            counts[text] = len(new)
+            if length + len(new) == len(script.tokens):
+                samplings[text] = script.passage.sampling
+        if tokens:
+            rows: Any = np.array(tokens, np.int32)
+            for stage in self._stages:
+                rows = stage.call(
+                    StageRun.extend, counts, rows, samplings if stage is self._stages[-1] else {}
+                )
+            for text, token in zip(samplings, rows, strict=True):
+                scripts[text].add(token)
+        return counts
