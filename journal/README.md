@@ -102,6 +102,9 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   and not 0.741. More evidence gave nothing.
 - [Distilling a model that needs splitting](distilling.md). Distil through the split model, on one machine or as a
   client of a running cluster.
+- [A drafter learns from the model's chats with itself](self-chat.md). Python's library taught it little about chat.
+- [Splitting layers by what the ends really cost](split-by-costs.md). The output matrix was counted at a third of its time. Also: a named
+  draft model's memory, and spares that could be twins.
 - [One readout and one calibration](one-readout.md). The distilled drafter's calibration network gained nothing over a
   softmax that the ring corrects, so it is read out as a head is.
 - [Drafting with the heads that models ship with](heads.md). MTP, EAGLE-3 and siblings run on the ordinary layers, and

@@ -15,7 +15,11 @@ pytestmark = pytest.mark.long
     ("memory_gb", "drafter"),
     [
         (2, "the draft model sibling"),
-        (0.45, "retrieval, untrained. For more speed, run `relay distill --model MODEL --minutes 20`"),
+        (
+            0.425,
+            "retrieval, untrained, after passing over the draft model sibling: the KV cache needs this "
+            "machine's memory. Give it more --memory-gb, or use more --stages or fewer --kv-cache-tokens",
+        ),
     ],
 )
 def test_it_names_the_drafter_that_the_ring_has_memory_for(tmp_path, memory_gb, drafter):
@@ -27,4 +31,4 @@ def test_it_names_the_drafter_that_the_ring_has_memory_for(tmp_path, memory_gb, 
 
         said = [line.partition(" s  ")[2] for line in first.log.read_text().splitlines() if "Drafter" in line]
         assert said == probes.status(first.url).about_drafters() == [f"Drafter: {drafter}."]
-        assert first.has_said("only if the first stage has memory to spare")
+        assert first.has_said("gets its memory before the KV cache")

@@ -11,6 +11,7 @@ from relay.backend.interface import PAGE_SLOTS, Rows
 from relay.cluster.plan import Member, Peer
 from relay.control.planner.footprint import (
     AMPLE_CAPACITY_PAGES,
+    LEAST_PAGES,
     ROOMY_CAPACITY_PAGES,
     DrafterMemory,
     End,
@@ -20,6 +21,7 @@ from relay.control.planner.footprint import (
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import affordable_pages, default_split, split, split_with_drafting_machine
 from relay.model.checkpoint import open_checkpoint
+from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
 from relay.speculation.drafters.distilled.drafter import DistilledDrafter
 from relay.speculation.drafters.distilled.file import fitted_layers, read_drafter
@@ -70,7 +72,7 @@ def test_no_memory_is_kept_for_a_drafter_that_is_not_there(tmp_path, left_mb):
         st.integers(0, 2000),
         st.frozensets(st.integers(0, 29), max_size=3),
         st.integers(0, 500),
-        st.sampled_from([ROOMY_CAPACITY_PAGES, AMPLE_CAPACITY_PAGES]),
+        st.sampled_from([LEAST_PAGES, ROOMY_CAPACITY_PAGES, AMPLE_CAPACITY_PAGES]),
     ),
 )
 def test_whatever_the_drafter_a_ring_keeps_its_pace_and_the_cache_that_it_needs(
@@ -104,6 +106,30 @@ def test_a_drafter_gets_its_memory_once_the_cache_is_roomy():
     assert pages_and_room(32) == (2000, False)
     assert pages_and_room(200) == (ROOMY_CAPACITY_PAGES, False)
     assert pages_and_room(260) == (5000, True)
+
+
+@pytest.mark.parametrize(("choice", "is_kept"), [(None, True), ("found", False)])
+def test_a_draft_model_that_was_named_comes_before_a_roomy_cache(tmp_path, choice, is_kept):
+    model = open_checkpoint(write_random_checkpoint(tmp_path / "model", layers=8, width=128))
+    serving = ServingOptions(
+        draft_model=write_random_checkpoint(tmp_path / "draft", layers=3), draft_choice=choice
+    )
+    footprint = footprint_of(model, 2, draft_model=usable_draft_model(serving, model, pytest.fail))
+    machine = worker(footprint.with_grammars().needed_bytes(range(4), ROOMY_CAPACITY_PAGES // 2))
+    asked = Settings(layers=8, fingerprint="", stages=2, footprint=footprint)
+
+    ranges = split([machine] * 2, asked)
+
+    pages = min(affordable_pages(machine, layers, asked) for layers in ranges)
+    assert footprint.has_room_for_drafter(machine.memory_bytes, ranges[0], pages) == is_kept
+
+
+def test_a_small_worker_gives_up_a_layer_for_a_named_draft_model_though_that_shrinks_the_cache():
+    drafter = DrafterMemory(100 * MB, after_pages=LEAST_PAGES)
+    footprint = Footprint((100 * MB,) * 5, (1000,) * 5, drafter=drafter)
+    asked = Settings(layers=5, fingerprint="", stages=2, footprint=footprint)
+
+    assert split([worker(420 * MB), worker(380 * MB)], asked) == [range(2), range(2, 5)]
 
 
 @pytest.mark.parametrize(("memory_mb", "is_used"), [(110, False), (200, False), (900, True)])
@@ -149,3 +175,7 @@ def test_stages_with_no_room_for_a_head_neither_load_it_nor_keep_its_taps(tmp_pa
 
     assert roomy.drafter and roomy.layers.taps
     assert isinstance(tight.drafter, RetrievalDrafter) and not tight.layers.taps
+    assert (
+        "passing over the EAGLE-3 head" in tight.drafter.description
+        and "--memory-gb" in tight.drafter.description
+    )

@@ -146,7 +146,9 @@ def test_a_head_that_drafts_tokens_outside_the_vocabulary_is_passed_over(tmp_pat
     tensors = load_file(head / "model.safetensors")
     save_file(tensors | {"d2t": tensors["d2t"] + 10}, head / "model.safetensors")
 
-    assert load(open_checkpoint(model), None, range(2), 64, ServingOptions(draft_model=head)).drafter is None
+    drafter = load(open_checkpoint(model), None, range(2), 64, ServingOptions(draft_model=head)).drafter
+
+    assert drafter.description.startswith("retrieval") and "tokens that model lacks" in drafter.description
 
 
 def test_a_rare_token_can_be_drafted_once_it_has_been_seen_and_until_many_others_have():

@@ -9,7 +9,7 @@ import math
 import re
 from collections.abc import Callable
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -69,7 +69,8 @@ class DraftModel(NamedTuple):
     norms_residual: bool = False  # EAGLE-3's `norm_before_residual`.
     norms_output: bool = False  # Its `norm_output`: the next level takes the state that the readout does.
     ids_are_offsets: bool = False  # In a folder, `TOKEN_IDS` holds each token less its index.
-    is_unasked: bool = False  # Relay found it, so it may take none of the longest context's memory.
+    # The model's own, named by the operator, or found by Relay. That decides its claim on memory.
+    origin: Literal["own", "named", "found"] = "own"
 
     def describe(self) -> str:
         kinds = {None: "draft model", "eagle3": "EAGLE-3 head", "mtp": "MTP head of"}
@@ -112,7 +113,9 @@ def usable_draft_model(
     except CheckpointError as error:
         tell(f"passing over the draft model: {error}")
         return None
-    return draft and draft._replace(is_unasked=serving.draft_choice == "found")
+    if draft and serving.draft_model:
+        return draft._replace(origin="found" if serving.draft_choice == "found" else "named")
+    return draft
 
 
 def _sibling(draft: Checkpoint, served: Checkpoint, checks_tokens: bool) -> DraftModel:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -15,7 +16,7 @@ from relay.backend.synthetic import like_middle_layer
 from relay.backend.tiles.compiler import NATIVE
 from relay.backend.weights import unpacked_extents
 from relay.model.checkpoint import Checkpoint, Config
-from relay.model.draft_model import DraftModel, usable_draft_model
+from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
 from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.ring.messages import Cost
@@ -27,12 +28,14 @@ from relay.speculation.interface import Drafter
 
 _DEFAULTS = ServingOptions()
 _NO_ROOM = "the KV cache needs this machine's memory"
+_HOW_TO_MAKE_ROOM = "Give it more --memory-gb, or use more --stages or fewer --kv-cache-tokens"
 _TIMED_ROWS = 128
 _MIN_TIMINGS, _TIMING_S = 5, 0.3
 # Multiply-adds a second on one thread, by the best instructions that it has: journal/quantized-kernels.md.
 _THREAD_RATES, _PORTABLE_RATE = {"avx512vnni": 120e9, "avx2": 50e9}, 12e9
 _LAYER_OVERHEAD_S = 0.001  # Threads do not shorten this, so they do not matter to a tiny model.
 
+Tell = Callable[[str], object]
 Built = TypeVar("Built", bound=Drafter)
 
 log = structlog.get_logger()
@@ -62,12 +65,16 @@ def load(
     config = checkpoint.config
     speculates = len(layers) < config.layers and serving.speculation == "adaptive"
     drafts = speculates and layers.start == 0
-    draft = None
+    draft, drafter, passed_over = None, None, list[str]()
     if speculates:
-        draft = usable_draft_model(serving, checkpoint, log.warning, checks_tokens=drafts)
+        draft = usable_draft_model(serving, checkpoint, passed_over.append, checks_tokens=drafts)
     if draft and not has_room:
-        log.warning(f"passing over the draft model: {_NO_ROOM}")
+        passed_over.append(f"passing over {draft.describe()}: {_NO_ROOM}. {_HOW_TO_MAKE_ROOM}")
         draft = None
+    if draft and drafts:
+        build = partial(TrainedDrafter, draft, checkpoint, capacity_pages)
+        if not (drafter := _unless_it_fails(build, "draft model", passed_over.append)):
+            draft, has_room = None, False
     for_drafter = drafts and not draft  # A draft model has a KV cache of its own.
     checkpoint.supply(sorted(unpacked_extents(checkpoint, config.shapes_of(layers))))
     taps = draft.taps if draft else (config.layers - 1,)  # A distilled drafter may come at any time.
@@ -80,16 +87,20 @@ def load(
         taps=taps,
         poison=poison,
     )
-    return Loaded(loaded, make_drafter(draft, loaded, file) if drafts else None, plain_value_for(loaded))
+    own = _untrained_or_distilled(loaded, file, passed_over) if for_drafter else None
+    for why in passed_over:
+        log.warning(why)
+    return Loaded(loaded, drafter or own, plain_value_for(loaded))
 
 
-def make_drafter(draft: DraftModel | None, layers: LayerRange, file: DrafterFile | None) -> Drafter | None:
-    """Choose a first stage's drafter. A new kind of drafter is one more branch here."""
-    if draft:
-        served, pages = layers.checkpoint, layers.capacity_pages
-        return _unless_it_fails(lambda: TrainedDrafter(draft, served, pages), "draft model")
-    distilled = file and _distilled(file, layers)
-    return distilled or RetrievalDrafter(layers)
+def _untrained_or_distilled(layers: LayerRange, file: DrafterFile | None, passed_over: list[str]) -> Drafter:
+    """Start-up and `relay status` show its description, so that says why it is not a better one."""
+    if file and (distilled := _distilled(file, layers, passed_over.append)):
+        return distilled
+    retrieval = RetrievalDrafter(layers)
+    if passed_over:
+        retrieval.description = f"retrieval, untrained, after {passed_over[0]}"
+    return retrieval
 
 
 def newly_distilled(loaded: Loaded, file: DrafterFile) -> DistilledDrafter | None:
@@ -99,18 +110,18 @@ def newly_distilled(loaded: Loaded, file: DrafterFile) -> DistilledDrafter | Non
     """
     layers, drafter = loaded.layers, loaded.drafter
     if isinstance(layers, LayerRange) and isinstance(drafter, DistilledDrafter | RetrievalDrafter):
-        return _distilled(file, layers)
+        return _distilled(file, layers, log.warning)
     return None
 
 
-def _distilled(file: DrafterFile, layers: LayerRange) -> DistilledDrafter | None:
+def _distilled(file: DrafterFile, layers: LayerRange, tell: Tell) -> DistilledDrafter | None:
     if layers.cache.sketches_only:
-        log.warning(f"passing over the drafter: {_NO_ROOM}. A ring formed with it in place keeps more room")
+        tell(f"passing over the drafter: {_NO_ROOM}. A ring formed with it in place keeps more room")
         return None
-    return _unless_it_fails(lambda: DistilledDrafter(file, layers), "drafter")
+    return _unless_it_fails(lambda: DistilledDrafter(file, layers), "drafter", tell)
 
 
-def _unless_it_fails(build: Callable[[], Built], kind: str) -> Built | None:
+def _unless_it_fails(build: Callable[[], Built], kind: str, tell: Tell) -> Built | None:
     """A drafter decides no token, so the stage does without one, whatever was wrong with it.
 
     Building it reads a stranger's files and takes memory, and a joiner may have to fetch the output matrix.
@@ -118,7 +129,7 @@ def _unless_it_fails(build: Callable[[], Built], kind: str) -> Built | None:
     try:
         return build()
     except Exception as error:
-        log.warning(f"passing over the {kind}: {str(error) or repr(error)}")
+        tell(f"passing over the {kind}: {str(error) or repr(error)}")
         return None
 
 

@@ -30,6 +30,7 @@ _IN_EIGHT_BITS = (
     "It changes tokens, by about as much as Q8_0 does."
 )
 # Which drafter a ring does use is told once it serves.
+_BEFORE_THE_CACHE = "A draft model that is named gets its memory before the KV cache does."
 _IF_IT_FITS = (
     "A draft model or a head is used only if the first stage has memory to spare beside its KV cache."
 )
@@ -113,7 +114,10 @@ def check_serving(
         raise UserError("give --draft-model or --drafter, not both")
     drafts = may_draft(serving, stages)
     if serving.draft_model and (draft := open_draft_model(serving.draft_model, checkpoint)):
-        tell(_IF_IT_FITS if drafts else f"{draft.checkpoint.name} is unused: {_WHEN_IT_DRAFTS}")
+        if not drafts:
+            tell(f"{draft.checkpoint.name} is unused: {_WHEN_IT_DRAFTS}")
+        else:
+            tell(_IF_IT_FITS if serving.draft_choice == "found" else _BEFORE_THE_CACHE)
     elif drafts and usable_draft_model(serving, checkpoint, tell):
         tell(_IF_IT_FITS)
     elif drafts and (advice := _advice_on_distilling(checkpoint, serving.drafter)):

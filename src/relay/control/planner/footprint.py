@@ -9,15 +9,16 @@ from relay.backend.footprint import (
     layer_bytes,
     layer_slot_bytes,
     least_cache_bytes,
-    multiplied_weights,
     row_bytes,
     slot_bytes,
     work_in_layers,
 )
 from relay.backend.interface import PAGE_SLOTS
+from relay.backend.work import is_tiny, layer_work, output_work
 from relay.grammar.lark.memory import least_grammar_bytes, most_grammar_bytes
-from relay.model.checkpoint import Checkpoint, Config
+from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import DraftModel
+from relay.speculation.drafters.distilled.file import roomy_shape
 
 PROCESS_BYTES = 400 * 10**6
 GRAMMARS_IN_PROCESS_BYTES = (
@@ -25,18 +26,16 @@ GRAMMARS_IN_PROCESS_BYTES = (
 )  # This much of that is for grammars. A small vocabulary needs no more.
 GRAMMAR_SHARE = 1 / 8  # Of what a ring's end has left after its weights.
 LEAST_PAGES = 512  # A worker with room for fewer is not used.
-DRAFTING_SHARE = 0.2  # Of an even stage's work: a distilled drafter and the draft trees.
+RETRIEVAL_SHARE = 0.12  # Of an even stage's work, with the draft trees.
 DRAFT_RUNS = (
     1.5  # Of a trained drafter, for each row of a stage: it runs accepted rows again, and in small passes.
 )
-# A prompt's rows and skipped drafts never meet the output matrix, and it has no attention to pay for.
-OUTPUT_SHARE = 0.25
-# Scheduling a row takes one core as long as eight take to multiply it by this many (journal/busy-ring.md).
-SCHEDULING_WEIGHTS = 9 * 10**6
-# Below this a step's time goes on overheads and not on weights, so layers are shared evenly.
-MIN_WEIGHED_LAYER_WEIGHTS = 10**6
+# Of a ring's rows. The others are prompts', which meet neither the output matrix nor a drafter.
+DECODED_SHARE = 0.8
+SCHEDULING_WORK = 16 * 10**6  # For each row, what the first stage's Python takes beyond the others'.
 # A ring's speed is its number of streams. So its KV cache comes before a drafter until it holds a few long
-# contexts, and before one that is yet to be distilled until it holds 300 streams of 1,750 tokens.
+# contexts, and before one that is yet to be distilled until it holds 300 streams of 1,750 tokens. But a draft
+# model that the operator has named comes before all but the least cache.
 ROOMY_CAPACITY_PAGES, AMPLE_CAPACITY_PAGES = 2**12, 2**15
 
 
@@ -152,9 +151,9 @@ def footprint_of(
     is_distilled: bool = False,
 ) -> Footprint:
     """`is_distilled` if the model has a distilled drafter already."""
-    config = checkpoint.config
+    config, unit = checkpoint.config, layer_work(checkpoint)
     embedding_bytes, output_bytes = end_bytes(checkpoint)
-    first, last = End(embedding_bytes), End(output_bytes, work_in_layers=_output_work(config))
+    first, last = End(embedding_bytes), End(output_bytes, 0, DECODED_SHARE * output_work(checkpoint) / unit)
     drafter = DrafterMemory()
     if speculating and stages > 1 and draft_model:
         drafter = _draft_model(draft_model, checkpoint)
@@ -162,8 +161,10 @@ def footprint_of(
         first = End(embedding_bytes, 4 * sketch_slot_words(config), work)
     elif speculating and stages > 1:
         drafter = _distilled(checkpoint, ROOMY_CAPACITY_PAGES if is_distilled else AMPLE_CAPACITY_PAGES)
-        first = End(embedding_bytes, 4 * sketch_slot_words(config), DRAFTING_SHARE * config.layers / stages)
-    if is_tiny := config.layer_weights < MIN_WEIGHED_LAYER_WEIGHTS:
+        distilled = DECODED_SHARE * roomy_shape(config, 1).draft_work(config) / unit
+        work = distilled if is_distilled else RETRIEVAL_SHARE * config.layers / stages
+        first = End(embedding_bytes, 4 * sketch_slot_words(config), work)
+    if is_tiny(config):  # Its layers are shared evenly.
         first, last = first._replace(work_in_layers=0), last._replace(work_in_layers=0)
     return Footprint(
         layer_bytes=tuple(
@@ -174,16 +175,10 @@ def footprint_of(
         process_bytes=PROCESS_BYTES,
         first=first,
         last=last,
-        scheduling_layers=0 if is_tiny else SCHEDULING_WEIGHTS / multiplied_weights(config),
+        scheduling_layers=0 if is_tiny(config) else SCHEDULING_WORK / unit,
         grammar_bytes=(least_grammar_bytes(config.vocabulary), most_grammar_bytes(config.vocabulary)),
         drafter=drafter,
     )
-
-
-def _output_work(config: Config) -> float:
-    # A row is multiplied by a few of a layer's experts, but a step of many rows reads most of them.
-    layer_weights = (multiplied_weights(config) + config.layer_weights) / 2
-    return OUTPUT_SHARE * config.vocabulary * config.width / layer_weights
 
 
 def _draft_model(draft: DraftModel, served: Checkpoint) -> DrafterMemory:
@@ -193,7 +188,11 @@ def _draft_model(draft: DraftModel, served: Checkpoint) -> DrafterMemory:
     weight_bytes += DRAFTER_STATES * 4 * config.width
     weight_bytes += sum(least_cache_bytes(config, layer) for layer in range(config.layers))
     taps = frozenset(draft.taps) - {served.config.layers - 1}  # The last layer's output is kept anyway.
-    after_pages = max(ROOMY_CAPACITY_PAGES, draft.is_unasked * (served.config.context // PAGE_SLOTS + 1))
+    after_pages = {
+        "named": LEAST_PAGES,
+        "own": ROOMY_CAPACITY_PAGES,
+        "found": max(ROOMY_CAPACITY_PAGES, served.config.context // PAGE_SLOTS + 1),
+    }[draft.origin]
     beyond_sketch_bytes = max(
         slot_bytes(config, range(config.layers)) - 4 * sketch_slot_words(served.config), 0
     )

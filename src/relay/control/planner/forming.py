@@ -110,6 +110,7 @@ def _wants_drafting_machine(settings: Settings) -> bool:
     )
     return (
         is_heavy
+        and settings.first_stage_layers is None  # A distilled drafter reads those layers' output.
         and not settings.standby
         and settings.rings in (None, 1)
         and settings.stages < settings.layers
@@ -121,8 +122,15 @@ def _drafting_machine(decision: Decision, workers: Sequence[Member]) -> Member |
     settings, site = decision.settings, workers[0].peer.site
     if not _wants_drafting_machine(settings):
         return None
-    free = [each for each in decision.spares() if each.peer.site == site and each not in workers]
+    left = [each for each in decision.spares() if each not in workers]
+    if settings.rings is None and _sites(workers) <= _sites(left):
+        return None  # They would serve as a twin, which gains more.
+    free = [each for each in left if each.peer.site == site]
     return free[0] if len(free) > 1 and can_hold(free[0], range(1), settings) else None
+
+
+def _sites(workers: Iterable[Member]) -> Counter[str]:
+    return Counter(worker.peer.site for worker in workers)
 
 
 def _available(decision: Decision) -> list[Member]:

@@ -264,13 +264,14 @@ def _as_good_as(plain: _Split, machines: tuple[_Machine, ...], settings: Setting
     """The best for drafting, among those that keep the plain one's pace and the cache that it needs."""
     shares = zip(machines[-len(plain.ranges) :], plain.ranges, strict=True)
     pages = min(_pages(machine.memory_bytes, layers, settings) for machine, layers in shares)
-    kept_pages = min(pages, settings.footprint.drafter.after_pages)
-    return _search(machines, settings, kept_pages, DRAFTING_TOLERANCE * plain.steps_s[0])
+    after_pages, limit_s = settings.footprint.drafter.after_pages, DRAFTING_TOLERANCE * plain.steps_s[0]
+    kept = dict.fromkeys(min(pages, each) for each in (max(after_pages, ROOMY_CAPACITY_PAGES), after_pages))
+    return min((_search(machines, settings, each, limit_s) for each in kept), key=lambda each: each.crowded)
 
 
 def _search(machines: tuple[_Machine, ...], settings: Settings, pages: int, limit_s: float) -> _Split:
     footprint, pages = settings.footprint, min(pages, settings.capacity_pages)
-    plain, whole = footprint.without_drafting(), footprint.with_drafter()
+    plain, drafters_pages = footprint.without_drafting(), min(pages, footprint.drafter.after_pages)
 
     def with_stage(stage: int, layers: range, rest: _Split) -> _Split:
         memory_bytes, layer_s = machines[stage]
@@ -278,7 +279,8 @@ def _search(machines: tuple[_Machine, ...], settings: Settings, pages: int, limi
         return _Split(
             rest.missing_bytes + (max(needed_bytes - memory_bytes, 0) if memory_bytes else 0),
             rest.overloaded + (plain.work_in_layers(layers) * layer_s > limit_s),
-            rest.crowded + (whole.needed_bytes(layers, pages) > max(needed_bytes, memory_bytes or math.inf)),
+            rest.crowded
+            + (not footprint.has_room_for_drafter(memory_bytes or math.inf, layers, drafters_pages)),
             stage == 0 and settings.first_stage_layers not in (None, len(layers)),
             sorted([footprint.work_in_layers(layers) * layer_s, *rest.steps_s], reverse=True),
             (layers, *rest.ranges),

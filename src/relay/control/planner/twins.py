@@ -1,8 +1,8 @@
 """Gives each ring a twin: a second ring with the same layers in the same cities, which mirrors its KV cache.
 
 Rings 0 and 1 are twins, as are 2 and 3, and so on. Both serve: neither is a passive standby.
-`--standby` asks for twins. Without it, a lone ring whose every stage has a spare makes those its twin, since
-they then serve too. Should either twin lose a worker for good, the rest of it are spares again.
+`--standby` asks for twins. Without it, one ring or three whose every stage has a spare make those a twin,
+since they then serve too. Should either twin lose a worker for good, the rest of it are spares again.
 """
 
 from collections.abc import Container, Mapping
@@ -25,6 +25,9 @@ from relay.control.planner.sizing import (
 )
 from relay.placement.states import State
 
+# Twins keep each other's pages, which halves their caches. Beside more rings, one more gains too little.
+MOST_PAIRED_RINGS = 3
+
 
 def form_twins(decision: Decision, rings: list[int]) -> None:
     for ring in rings:
@@ -33,16 +36,32 @@ def form_twins(decision: Decision, rings: list[int]) -> None:
 
 
 def twin_with_spares(decision: Decision) -> None:
-    if len(decision.rings) != 1 or decision.is_full:
+    """If they would complete the last pair. So every stage that loses its spare gains a twin."""
+    plans = [decision.plans[ring] for ring in decision.rings]
+    odd = [plan for plan in plans if twin_of(plan.ring) not in decision.rings]
+    if len(odd) != 1 or len(plans) > MOST_PAIRED_RINGS or decision.is_full:
         return
-    plan, liveness = decision.plans[decision.rings[0]], decision.liveness
-    free = {each.peer: each for each in decision.spares() if is_settled(decision, each)}
-    is_at_rest = all(spec.worker.site == spec.home and not spec.successor for spec in plan.stages)
+    (plan,), free = odd, {each.peer: each for each in decision.spares() if is_settled(decision, each)}
     chosen = {spec: free[spec.spare] for spec in plan.stages if spec.spare in free}
     alike = [spec for spec, spare in chosen.items() if _is_as_good(decision, spare, plan, spec)]
-    if is_at_rest and len(alike) == len(plan.stages) and liveness.seen.is_answering(plan):
-        decision.put(replace(plan, may_part=True))
-        decision.put(replace(_twin_of(decision, plan, chosen), may_part=True))
+    if len(alike) == len(plan.stages) and all(_may_pair(decision, each) for each in plans):
+        for each in (*plans, _twin_of(decision, plan, chosen)):
+            decision.put(replace(each, may_part=True))
+
+
+def _may_pair(decision: Decision, plan: Plan) -> bool:
+    """Whether it is at rest, and the ring that would be its twin, if there is one, could stand in for it."""
+    is_at_rest = all(spec.worker.site == spec.home and not spec.successor for spec in plan.stages)
+    if not (is_at_rest and decision.liveness.seen.is_answering(plan)):
+        return False
+    if twin_of(plan.ring) not in decision.rings:
+        return True
+    theirs = decision.plans[twin_of(plan.ring)].stages
+    if [(spec.layers, spec.home) for spec in theirs] != [(spec.layers, spec.home) for spec in plan.stages]:
+        return False
+    others = (decision.liveness.member(spec.worker) for spec in theirs)
+    pairs = zip(others, plan.stages, strict=True)
+    return all(other and _is_as_good(decision, other, plan, spec) for other, spec in pairs)
 
 
 def _is_as_good(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:

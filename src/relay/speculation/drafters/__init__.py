@@ -1,4 +1,4 @@
-"""The drafters. A first stage runs one of them, which `relay.worker.loading.make_drafter` chooses.
+"""The drafters. A first stage runs one of them, which `relay.worker.loading.load` chooses.
 
 - `distilled` is EAGLE-style: a small network, trained by `relay distill`, that reads the stage's hidden
   states.
