@@ -36,4 +36,6 @@ def test_a_first_stage_does_without_a_distilled_drafter_at_its_start_and_later(t
 def test_a_first_stage_does_without_a_head(tmp_path):
     checkpoint = without_its_output_matrix(write_pair("mtp", tmp_path)[0], UserError("no room"))
 
-    assert load(checkpoint, None, FIRST_LAYERS, 16).drafter is None
+    drafter = load(checkpoint, None, FIRST_LAYERS, 16).drafter
+
+    assert isinstance(drafter, RetrievalDrafter) and "no room" in drafter.description

@@ -9,11 +9,11 @@ import math
 from relay.backend.footprint import layer_slot_bytes, multiplied_weights
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Config
-from relay.model.stored import FLOAT_KINDS
+from relay.model.stored import FLOAT_KINDS, INT8
 
 TYPICAL_CONTEXT = 300  # A longer one makes layers dearer, and the ends of a ring then matter less.
 CACHED_BYTE = 8  # Each row reads its own KV cache from memory, whereas a step's rows share the weights.
-FLOAT_WEIGHT = 4
+_WEIGHT_WORK = {**dict.fromkeys(FLOAT_KINDS, 4.0), INT8: 0.6}  # Any other type's is one.
 DRAWN_LOGIT = 64  # Its noise, and the passes over it.
 # Below this a step's time goes on overheads and not on weights.
 MIN_WEIGHED_LAYER_WEIGHTS = 10**6
@@ -43,4 +43,4 @@ def output_work(model: Checkpoint) -> float:
 
 
 def _weight_work(model: Checkpoint, name: str) -> float:
-    return FLOAT_WEIGHT if model.tensors[name].kind in FLOAT_KINDS else 1
+    return _WEIGHT_WORK.get(model.tensors[name].packed_kind, 1)

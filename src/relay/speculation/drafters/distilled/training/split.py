@@ -26,8 +26,9 @@ Result = TypeVar("Result")
 
 
 def as_sampled(model: Checkpoint) -> Checkpoint:
-    """In its quickest type, however it will be served: a drafter errs far more than rounding does."""
-    return model if model_bytes(model) < TINY_MODEL_BYTES else model.quantized("q8_0")
+    """In its quickest type, if that takes no more memory. A drafter errs far more than rounding does."""
+    rounded = model.quantized("int8")
+    return rounded if TINY_MODEL_BYTES <= model_bytes(rounded) <= model_bytes(model) else model
 
 
 class StageRun:
