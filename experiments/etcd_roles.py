@@ -1,4 +1,4 @@
-"""Whether etcd's own access control could confine a worker: the design that `agent/etcd/guard.py` replaced.
+"""Whether etcd's own access control could confine a worker. It could not, so workers have no way in.
 
     .venv/bin/python experiments/etcd_roles.py
 

@@ -188,6 +188,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [A request starts only if its starting cost fits](starting-cost.md). So a limit holds for large prompts too, and a resume waits but is never too large.
 - [Bills that are only added up](bills.md). Each request is billed by itself, and no day is closed. Old accounts keep their lines, since no conversion could be exact.
 - [Usage that is counted once](usage.md). Each core's life has its own book, and a request joins its sums only if no other can know of it.
+- [The link is the lease](link-is-the-lease.md). Workers register with their cell's coordinators, so no gateway works for another cell's workers.
 - [Usage on three gateways](usage-on-three-gateways.md). A book's holders follow from its name and the roster, and threads that go through rows give way to the event loop.
 - [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
   opens no port.

@@ -1,5 +1,7 @@
 # Workers do not talk to etcd
 
+*Workers no longer call etcd at all, and the guard is gone: see [the link is the lease](link-is-the-lease.md).*
+
 **The problem.** Any node's certificate could rewrite all of etcd. From an idle spare, one write of a bad plan put every
 worker in a crash loop. A worker should be able to harm no more than its own ring.
 

@@ -138,29 +138,20 @@ def test_a_machine_of_another_version_is_told_so_and_not_admitted(joined: Cluste
     assert folder.roster == roster
 
 
-def test_a_workers_certificate_writes_its_own_record_and_nothing_else(joined: Cluster) -> None:
-    stolen = joined.second.folder.worker
-    own_key, other_key = keys.member_key(joined.second.name), keys.member_key(joined.first.name)
-    (own, lease), (other, other_lease) = entry(stolen, own_key), entry(stolen, other_key)
+def test_a_workers_certificate_neither_reads_nor_writes_etcd(joined: Cluster) -> None:
+    stolen, key = joined.second.folder.worker, keys.member_key(joined.second.name)
+    own, _ = entry(joined.first.folder.gateway, key)
 
-    def write(key: bytes, value: bytes, lease: int) -> int:
-        body = {"compare": [], "success": [put(key, value, lease)], "failure": []}
-        return ask(stolen, "v3/kv/txn", body).status_code
-
-    assert write(own_key, own, lease) == 200
-    assert write(keys.plan_key(0), entry(stolen, keys.plan_key(0))[0], lease) == 403
-    assert write(keys.PLANNER, b"me", lease) == 403
-    assert write(other_key, other, lease) == 403
-    assert write(own_key, other, lease) == 403
-    assert write(own_key, own.replace(b'"worker"', b'"gateway"'), lease) == 403
-    assert write(own_key, own, 0) == write(own_key, own, other_lease) == 403
-    nested = {"compare": [], "success": [{"request_delete_range": {"key": other_key}}], "failure": []}
-    assert ask(stolen, "v3/kv/txn", nested).status_code == 400
+    for path in ("v3/auth/user/add", "v3/cluster/member/add", "member/v3/cluster/member/add"):
+        assert ask(stolen, path, {}).status_code == 404, path
     for path, body in {
-        "v3/lease/revoke": {"ID": other_lease},
-        "v3/kv/put": {"key": other_key},
-        "v3/auth/user/add": {"name": "root", "password": "x"},
-        "v3/cluster/member/add": {"peerURLs": ["https://127.0.0.1:1"]},
+        "v3/kv/txn": {"compare": [], "success": [put(key, own)], "failure": []},
+        "member/v3/kv/put": {"key": key},
+        "v3/kv/range": {"key": key},
+        "v3/watch": {"create_request": {"key": key}},
+        "v3/lease/grant": {"TTL": 5},
+        "v3/lease/revoke": {"ID": 1},
+        "v3/kv/put": {"key": key},
         "gossip": {"known": {"removed": [joined.first.name]}},
         "readmit": {"name": "me", "peer_url": "https://127.0.0.1:1"},
     }.items():

@@ -2,7 +2,6 @@
 
 import base64
 import gzip
-import json
 import os
 import resource
 import shutil
@@ -10,7 +9,7 @@ import socket
 import struct
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,9 +18,10 @@ import httpx
 import msgspec
 import psutil
 import pytest
+from msgspec.structs import replace
 
+from relay.cluster.plan import Member
 from relay.control import keys, wire
-from relay.control.etcd.bodies import put
 from relay.model.checkpoint import TOY
 from relay.transport.frames import header
 from relay.transport.tcp import allow_many_connections, split_address
@@ -253,15 +253,13 @@ def test_a_machine_with_no_stage_can_make_a_stage_hold_and_decode_little(
     assert peak_bytes(stage.pid) - before < 50 * 2**20
 
 
-def write_record(http: httpx.Client, record: keys.Registration, **claims: object) -> httpx.Response:
-    granted = http.post("v3/lease/grant", json={})
-    value = json.dumps(msgspec.to_builtins(record) | {"member": msgspec.to_builtins(record.member) | claims})
-    if not granted.is_success:
-        return granted
-    write = put(keys.member_key(record.member.peer.name), value.encode(), int(granted.json()["ID"]))
-    return http.post(
-        "v3/kv/txn", content=msgspec.json.encode({"compare": [], "success": [write], "failure": []})
-    )
+def send_records(spare: Machine, members: Iterable[Member], stack: ExitStack) -> None:
+    """On a link to its coordinator, which stays open."""
+    (pool,) = spare.folder.node_config().pools
+    plain = socket.create_connection(split_address(pool.coordinators[0]), TIMEOUT_S)
+    link = stack.enter_context(spare.folder.worker.client_context().wrap_socket(plain))
+    for serial, member in enumerate(members):
+        link.sendall(header(frame := wire.encode(wire.Record(member, pool.id, serial))) + frame)
 
 
 def test_a_gateway_decodes_nothing_large_from_a_spare(pair: Cluster) -> None:
@@ -269,9 +267,9 @@ def test_a_gateway_decodes_nothing_large_from_a_spare(pair: Cluster) -> None:
     pid = pair.first.child("gateway").pid
     before, frame = peak_bytes(pid), heavy("RingStatus")
 
-    with socket.create_server(("127.0.0.1", 0)) as server, client(spare.folder.worker) as http:
-        peer = msgspec.to_builtins(record.member.peer) | {"address": f"127.0.0.1:{server.getsockname()[1]}"}
-        assert write_record(http, record, peer=peer).is_success
+    with socket.create_server(("127.0.0.1", 0)) as server, ExitStack() as stack:
+        peer = replace(record.member.peer, incarnation=1, address=f"127.0.0.1:{server.getsockname()[1]}")
+        send_records(spare, [replace(record.member, peer=peer)], stack)
         while True:  # Workers may call too, but only a gateway's links are sure to offer datagrams.
             link = spare.folder.worker.server_context().wrap_socket(server.accept()[0], server_side=True)
             if (("title", "gateway"),) in link.getpeercert()["subject"]:
@@ -291,10 +289,24 @@ def test_a_gateway_decodes_nothing_large_from_a_spare(pair: Cluster) -> None:
 def test_a_spare_cannot_fill_etcd(pair: Cluster) -> None:
     spare, record = pair.spare("writer")
 
-    with client(spare.folder.worker) as http:
-        written = sum(write_record(http, record, padding=" " * 30_000).is_success for _ in range(200))
+    member = replace(record.member, peer=replace(record.member.peer, incarnation=1))
+    padding = {f"{number:250}": 1.0 for number in range(50)}
 
-    assert 0 < written < 100
+    def read() -> tuple[int, int]:
+        """The spare's pid, and how many times its record has been written."""
+        with client(pair.first.folder.gateway) as http:
+            body = msgspec.json.encode({"key": keys.member_key(spare.name)})
+            (found,) = http.post("v3/kv/range", content=body).json()["kvs"]
+        return keys.decode(base64.b64decode(found["value"]), keys.Registration).member.pid, int(
+            found["version"]
+        )
+
+    _, before = read()
+    with ExitStack() as stack:
+        send_records(spare, (replace(member, pid=pid, round_trips_ms=padding) for pid in range(200)), stack)
+        pair.machines.wait_until(lambda: read()[0] == 199, WAIT_S)
+
+    assert 0 < read()[1] - before < 100
     pair.assert_serves()
 
 

@@ -1,4 +1,7 @@
-"""Membership and the planner's election, on a real three-member etcd."""
+"""Membership and the planner's election, on a real three-member etcd.
+
+A worker here is only a record, which it writes itself. The simulator has real ones.
+"""
 
 import asyncio
 import signal
@@ -36,6 +39,14 @@ class Node:
 
     def say(self, **changes: object) -> None:
         self.membership.publish(**changes)
+
+    async def members(self) -> dict[str, Member]:
+        """Nobody, if etcd does not answer."""
+        try:
+            written = keys.registrations(await self.membership.etcd.read(keys.MEMBERS))
+        except EtcdError:
+            return {}
+        return {each.member.peer.name: each.member for each in written}
 
     def crash(self) -> None:
         for task in self.tasks:
@@ -104,24 +115,31 @@ def assigned(view: View) -> list[str]:
 async def test_members_come_change_and_go(etcd, credentials):
     async with nodes(etcd, credentials) as start:
         gateway, leaver, crasher = await start("g"), await start("a1"), await start("b1")
-        assert set(await leaver.membership.members()) == {"g", "a1", "b1"}
+        assert set(await leaver.members()) == {"g", "a1", "b1"}
         leaver.say(draining=True)
         await gateway.sees(lambda view: "a1" in view.members and view.members["a1"].draining)
 
         await leaver.membership.leave()
-        assert set(await gateway.membership.members()) == {"g", "b1"}
+        assert set(await gateway.members()) == {"g", "b1"}
         crasher.crash()
         await gateway.sees(lambda view: set(view.members) == {"g"})
 
 
-async def test_other_weights_are_refused(etcd, credentials):
+async def test_workers_records_are_written_and_deleted_only_from_a_fresh_view(etcd, credentials):
     async with nodes(etcd, credentials) as start:
-        gateway = await start("g")
-        with pytest.raises(
-            UserError, match=r"differs from the cluster in its weights \(theirs here, ours there"
-        ):
-            await start("a1", "weights=theirs")
-        assert set(await gateway.membership.members()) == {"g"}
+        membership = (await start("g")).membership
+        first, second = (
+            keys.Registration(Member(Peer("a1", n, "a", "x:1"), "worker", 0, "")) for n in (1, 2)
+        )
+        empty = membership.snapshot
+
+        await membership.swap(empty, {"a1": first})
+        await membership.swap(empty, {"a1": second})
+        seen = await membership.etcd.read(keys.ROOT)
+        assert keys.view_of(seen).members["a1"] == first.member
+
+        await membership.swap(seen, {"a1": None})
+        assert keys.view_of(await membership.etcd.read(keys.ROOT)).members.keys() == {"g"}
 
 
 async def test_an_odd_worker_that_reaches_an_empty_etcd_first_keeps_nobody_out(etcd, credentials):
@@ -154,7 +172,7 @@ async def test_a_node_outlasts_an_etcd_that_is_there_but_does_not_answer(etcd, c
         for member in etcd.members:
             member.process.send_signal(signal.SIGCONT)
         await joining
-        assert set(await node.membership.members()) == {"a1"}
+        assert set(await node.members()) == {"a1"}
         await node.membership.leave()
 
 
@@ -177,7 +195,7 @@ async def test_an_earlier_life_neither_overwrites_nor_deletes_a_later_one(etcd, 
         earlier.say(draining=True)
         await earlier.membership.displaced.wait()
         await earlier.membership.leave()
-        assert await later.membership.members() == {"a1": later.membership.member}
+        assert await later.members() == {"a1": later.membership.member}
 
 
 @pytest.mark.parametrize("has_noticed", [False, True])
@@ -302,17 +320,17 @@ async def test_a_commit_from_a_stale_view_changes_nothing(etcd, credentials):
         await commit(membership, elected, [first])
         await commit(membership, elected, [second])
 
-        assert keys.view_of(await membership.etcd.read(keys.PLANS)).plans == {0: first}
+        assert keys.plans_in(await membership.etcd.read(keys.PLANS)) == {0: first}
 
 
 async def test_of_many_endpoints_three_are_asked_and_dead_ones_make_way(etcd, credentials):
     with closing(Ports()) as ports:
         dead = [f"https://127.0.0.1:{ports.reserve()}" for _ in range(3)]
         node = Node([*dead, *etcd.endpoints], credentials, Member(Peer("a1", 0, "a", "x:1"), "worker", 0, ""))
-        assert await node.membership.members() == {}
+        assert await node.members() == {}
 
         await node.membership.join()
-        assert set(await node.membership.members()) == {"a1"}
+        assert set(await node.members()) == {"a1"}
         await node.membership.leave()
 
 
@@ -322,4 +340,4 @@ async def test_etcd_starts_whatever_variables_of_its_own_the_operator_has_set(
     monkeypatch.setenv("ETCD_NAME", "another")
     with running_etcd(tmp_path, credentials) as etcd:
         async with nodes(etcd, credentials) as start:
-            assert set(await (await start("g")).membership.members()) == {"g"}
+            assert set(await (await start("g")).members()) == {"g"}

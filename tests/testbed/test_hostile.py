@@ -16,9 +16,9 @@ from relay.cluster.plan import Member, Peer, Plan, StageSpec, View
 from relay.cluster.protocols import SPOKEN, Protocols
 from relay.control import keys, wire
 from relay.control.host import RealHost
-from relay.control.membership import Membership
 from relay.model.checkpoint import open_checkpoint
 from relay.options import flags
+from relay.placement.timing import Timing
 from relay.ring.messages import Admission, Batch, Cancel, Commits, RingStatus, Submit, Verdicts
 from relay.store.copies import Pages
 from relay.system.processes import RELAY
@@ -31,6 +31,7 @@ from relay.transport.certificates import Authority
 from relay.transport.connection import Connection, listen
 from relay.transport.frames import header
 from relay.transport.tls import Credentials
+from relay.worker.coordinators import Cell, Coordinators
 from tools.certificates import NODE_LIFE
 from tools.chaos.findings import tracebacks
 from tools.chaos.forged_messages import Forger
@@ -190,7 +191,9 @@ async def attack_gateway(cluster: LocalCluster) -> None:
     first_stage, credentials = FalseFirstStage(), stolen(cluster, real.peer.name)
     host, _, port = real.peer.address.rpartition(":")
     impostor = replace(real, peer=replace(real.peer, incarnation=1))
-    membership = Membership(RealHost(credentials, endpoints(cluster)), impostor, lambda _: None)
+    pool = cluster.folder(real.peer.name).node_config().pools[0]
+    cell, host_of_ours = Cell(pool.id, lambda: pool.coordinators), RealHost(credentials, [])
+    membership = Coordinators(host_of_ours, impostor, cell, Timing(), lambda _: None, lambda _: None)
     server = await listen(host, int(port), credentials, first_stage.on_frame, lambda _: None)
     await membership.join()
     renewing = asyncio.create_task(membership.run())
@@ -214,7 +217,10 @@ def test_fuzzed_frames_crash_no_gateway(tmp_path: Path) -> None:
 def test_a_worker_with_other_weights_is_refused_in_one_line(cluster: LocalCluster, tmp_path: Path) -> None:
     credentials = Credentials(shutil.copytree(stolen(cluster, "perth-1").directory, tmp_path / "tls"))
     Authority.at(cluster.folder("sydney-1").node_authority).issue(credentials, "perth-9", "worker", NODE_LIFE)
+    node_config = cluster.folder("perth-1").node_config
     arguments = flags(
+        node_config=node_config.path,
+        pool=node_config().pools[0].id,
         name="perth-9",
         site="perth",
         listen="127.0.0.1:0",

@@ -202,12 +202,12 @@ class TestFaults:
         assert complete(breakable.url) == expected
 
 
-def test_its_nodes_reach_etcd_only_through_the_guard(cluster: LocalCluster) -> None:
+def test_its_workers_do_not_reach_etcd(cluster: LocalCluster) -> None:
     worker, call = cluster.folder("perth-1").worker, {"key": "cmVsYXkvcGxhbm5lcg=="}
     (etcd,) = [node.url for node in cluster.nodes() if node.kind == "etcd"]
 
     with httpx.Client(verify=worker.control_server_context(), trust_env=False) as http:
-        assert http.post(f"{worker.control_server_urls()[0]}/v3/kv/range", json=call).status_code == 200
+        assert http.post(f"{worker.control_server_urls()[0]}/v3/kv/range", json=call).status_code == 403
         assert http.post(f"{worker.control_server_urls()[0]}/v3/kv/put", json=call).status_code == 403
         with pytest.raises(httpx.TransportError):
             http.post(f"{etcd}/v3/kv/range", json=call)
@@ -321,7 +321,9 @@ def test_the_demonstration_shows_the_same_tokens_twice(cluster: LocalCluster) ->
 
 @pytest.mark.parametrize("addresses", ["--listen=[::]:7000", "--listen=here:70000", "--advertise=no-port"])
 def test_a_worker_that_nobody_could_dial_gets_one_line_of_advice(addresses: str) -> None:
-    assert "--advertise" in complaint("worker", "--name=w", "--site=s", "--tls-dir=t", addresses)
+    assert "--advertise" in complaint(
+        "worker", "--name=w", "--site=s", "--tls-dir=t", "--node-config=n", "--pool=p", addresses
+    )
 
 
 def test_a_fault_meant_for_another_machine_does_not_strike_this_one(cluster: LocalCluster) -> None:

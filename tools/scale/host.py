@@ -18,8 +18,8 @@ HEARTBEATS_FOR_ONE = 3
 
 
 class HollowHost(RealHost):
-    def __init__(self, credentials: Credentials, listen: str, pool: str) -> None:
-        super().__init__(credentials, [], datagrams=False, listen_at=split_address(listen), pool=pool)
+    def __init__(self, credentials: Credentials, listen: str) -> None:
+        super().__init__(credentials, [], datagrams=False, listen_at=split_address(listen))
         self._servers, self._accepted = list[Closable](), set[Connection]()
 
     def dial(

@@ -1,4 +1,4 @@
-"""Many machines in one process. Each joins as `relay join` does, with its own folder, certificate and lease.
+"""Many machines in one process. Each joins as `relay join` does, with its own folder, certificate and links.
 
 Its agent and its worker are the real ones. Only the worker's engine is hollow, and its process is a task.
 """
@@ -44,7 +44,7 @@ from relay.transport import tls
 from relay.transport.tcp import allow_many_connections
 from relay.transport.tls import Credentials
 from relay.worker import survey
-from relay.worker.process import Worker
+from relay.worker.process import Worker, cell_of
 from tools.scale.engine import HollowEngine
 from tools.scale.host import HEARTBEATS_FOR_ONE, HollowHost
 from tools.scale.options import Pace
@@ -81,12 +81,13 @@ class HollowWorker(Worker):
         self.pid, self.hollow = os.getpid(), HollowEngine(pace)
         self._timing, self._node_config = Timing(), NodeConfigFile(Path(flags["--node-config"]))
         self.returncode: int | None = None
-        self._sockets = HollowHost(Credentials(Path(flags["--tls-dir"])), flags["--listen"], flags["--pool"])
+        self._sockets = HollowHost(Credentials(Path(flags["--tls-dir"])), flags["--listen"])
         peer = Peer(flags["--name"], secrets.randbits(63), flags["--site"], flags["--advertise"])
         me = Member(peer, "worker", self.pid, toy.fingerprint, LAYER_COST, LAYER_COST.of(128), MEMORY_BYTES)
         super().__init__(
             self._sockets,
             me,
+            cell_of(flags["--pool"], self._node_config),
             toy.config,
             toy.footprints,
             cast(Any, self.hollow),
@@ -118,7 +119,7 @@ class HollowWorker(Worker):
         finally:
             self._sockets.close()
             self.links.keep({})
-            await self.membership.etcd.close()
+            self.membership.hang_up()
 
     async def _follow_node_config(self) -> None:
         while True:

@@ -120,7 +120,9 @@ class Etcd:
 
     def _transact(self, request: Json) -> Json:
         *writes, read = request["success" if all(map(self._holds, request["compare"])) else "failure"]
-        if puts := [write["request_put"] for write in writes]:
+        if gone := [each["request_delete_range"]["key"] for each in writes if "request_put" not in each]:
+            self._delete(gone)
+        if puts := [write["request_put"] for write in writes if "request_put" in write]:
             if any(each["lease"] and each["lease"] not in self._expiries_s for each in puts):
                 raise EtcdError("requested lease not found")
             self._write(puts)
@@ -140,8 +142,11 @@ class Etcd:
     def _revoke(self, lease: int) -> None:
         self._expiries_s.pop(lease, None)
         if held := [key for key, entry in self._entries.items() if entry.lease == lease]:
-            self._entries = {key: entry for key, entry in self._entries.items() if key not in held}
-            self._on_change(held)
+            self._delete(held)
+
+    def _delete(self, gone: list[bytes]) -> None:
+        self._entries = {key: entry for key, entry in self._entries.items() if key not in gone}
+        self._on_change(gone)
 
     def _expire(self) -> None:
         for lease, expiry_s in list(self._expiries_s.items()):
@@ -188,8 +193,6 @@ class Endpoint:
         if isinstance(outcome := await answer, EtcdError):
             self._failed.set()
             raise outcome
-        if self._process in self._etcd.network.strangers and not self.is_there:
-            outcome = outcome | {"kvs": []}  # As if it had come first. If not, it would refuse to join.
         self.is_there = True
         return msgspec.convert(outcome, reply)
 

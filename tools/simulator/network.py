@@ -220,7 +220,9 @@ class VirtualDialer(Redialer):
         self._task.add_done_callback(raise_failure)
 
     async def _connect(self) -> None:
-        sites = self._side.process.site, self._network.listeners[self._address].process.site
+        if not (callee := self._network.listeners.get(self._address)):
+            return
+        sites = self._side.process.site, callee.process.site
         await asyncio.sleep(HANDSHAKE_DELAYS * self._network.delay_s(*sites))
         if end := self._network.connect(self._side, self._address):
             self._opened(end.as_connection)

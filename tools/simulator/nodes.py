@@ -35,6 +35,7 @@ from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 from relay.transport.connection import Callbacks, OnChange, OnFrame, Redialer
 from relay.transport.tls import Holder
 from relay.worker import process as real
+from relay.worker.coordinators import Cell
 from relay.worker.stage_runner import StageRunner
 from tools.simulator.disk import VirtualDisk
 from tools.simulator.engine import VirtualEngine
@@ -62,6 +63,9 @@ class VirtualHost:
     def removed(self) -> Container[str]:
         return ()
 
+    def site_of(self, name: str) -> str:
+        return self._network.listeners[name].process.site
+
     def etcd(self) -> client.Etcd:
         return client.Etcd([ETCD], lambda _: cast(endpoint.Endpoint, Endpoint(self.server, self.process)))
 
@@ -86,6 +90,7 @@ class Worker(real.Worker):
         self,
         server: Etcd,
         me: Member,
+        cell: Cell,
         config: Config,
         footprint: Footprint,
         runner: StageRunner,
@@ -98,6 +103,7 @@ class Worker(real.Worker):
             super().__init__,
             host,
             me,
+            cell,
             config,
             lambda _stages: footprint,
             runner,
@@ -192,8 +198,9 @@ class Gateway(Rings):
 
     async def run(self) -> None:
         async with self.joined(), AsyncExitStack() as stack:
+            await stack.enter_async_context((switchboard := Switchboard(self._host)).listening())
+            stack.enter_context(switchboard.registering(cell_of(self.process.name), self.workers))
             if self.fronts:
-                await stack.enter_async_context((switchboard := Switchboard(self._host)).listening())
                 await stack.enter_async_context(self.fronts.served(OpenAuthorizer(self)))
                 stack.enter_context(switchboard.connecting(cell_of(self.process.name), self.fronts))
             await asyncio.sleep(math.inf)

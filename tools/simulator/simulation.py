@@ -29,6 +29,7 @@ from relay.ring.messages import Cost, Job, RingStatus
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters.distilled.file import read_drafter
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
+from relay.worker.coordinators import Cell
 from relay.worker.loading import Loaded, load
 from relay.worker.modelled_cost import ModelledCost
 from relay.worker.stage_runner import StageRunner
@@ -237,6 +238,7 @@ class Simulation:
         self.workers[name] = Worker(
             self.etcds[cell_of(name)],
             me,
+            Cell(cell := cell_of(name), lambda: [each for each in self.gateways if cell_of(each) == cell]),
             self.checkpoint.config,
             FOOTPRINT,
             runner,
@@ -245,6 +247,7 @@ class Simulation:
         )
         if mismatched:
             self.network.strangers.add(self.workers[name].process)
+            self.workers[name].membership.has_joined.set()  # As if it had come first, and not been refused.
         self._supervise(self.workers[name], may_be_refused=mismatched)
 
     def start_gateway(self, name: str, site: str) -> None:

@@ -21,7 +21,6 @@ from msgspec.structs import replace
 
 from relay.agent.admin.pool_status import PoolStatus
 from relay.agent.admin.routes import AdminApi
-from relay.agent.etcd import guard
 from relay.agent.etcd.connection import EtcdConnection, with_edition
 from relay.agent.etcd.in_use import MEMBER_PATH, EtcdInUse
 from relay.agent.host.state_folder import StateFolder
@@ -61,6 +60,7 @@ MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
 CONNECTIONS_PER_NODE = 64
 IDLE_CONNECTION_S = 75.0
 ACCESS_LOOK_S = 0.05
+ETCD_CALL = "/v3/{call:kv/(range|txn|put|deleterange)|lease/[a-z]+|watch}"  # Not its members, or its users.
 NO_MEMBER = "this gateway runs no member of etcd"
 # By these a machine learns its duties, or adds to what this gateway stores. It must speak our protocol.
 BETWEEN_AGENTS = {"/update", "/spec", "/gossip", "/witness", "/hand-back", "/readmit"}
@@ -96,10 +96,8 @@ class ControlServer:
         pool_status: PoolStatus,
     ) -> None:
         self._host, self._gossiper, self._in_use = host, gossiper, etcd
-        self._allowances = guard.Allowances()
         self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.load(folder.control_server_authority)
-        self._lease_secret = self._authority.secret
         self._copy_secret = Authority.load(folder.node_authority).secret
         self._last_copy = EncryptedCopy(gossiper.roster, gossiper.keys, self._copy_secret)
         self._reading_a_large_copy, self._keys_changed = asyncio.Lock(), asyncio.Event()
@@ -117,13 +115,9 @@ class ControlServer:
         app.router.add_get("/update", self._update)
         app.router.add_get("/spec", self._spec)
         app.router.add_get("/files/{name:.+}", self._file)
-        app.router.add_post("/v3/{call:.+}", self._etcd)
-        app.router.add_post(
-            f"/pools/{{pool:{POOL_PATTERN}}}/{{edition:[0-9]{{1,6}}}}/v3/{{call:.+}}", self._etcd
-        )
-        app.router.add_post(
-            f"{MEMBER_PATH}/v3/{{call:kv/(range|txn|put|deleterange)|lease/[a-z]+|watch}}", self._member
-        )
+        app.router.add_post(ETCD_CALL, self._etcd)
+        app.router.add_post(f"/pools/{{pool:{POOL_PATTERN}}}/{{edition:[0-9]{{1,6}}}}{ETCD_CALL}", self._etcd)
+        app.router.add_post(MEMBER_PATH + ETCD_CALL, self._member)
         app.router.add_post("/gossip", self._gossip)
         app.router.add_post("/witness", self._witness)
         app.router.add_post("/hand-back", self._hand_back)
@@ -303,22 +297,13 @@ class ControlServer:
         raise UserError("a front is given no weights")
 
     async def _etcd(self, request: web.Request) -> web.StreamResponse:
-        holder, call = self._caller(request), request.match_info["call"]
-        if holder.role != "gateway":
-            request = request.clone(client_max_size=guard.MAX_WORKERS_CALL_BYTES)
-            if not self._allowances.spend(holder.name, len(await request.read()), time.monotonic()):
-                raise NotYetError("this node is calling etcd too often")
-        body = guard.permit(holder, call, await request.read(), self._lease_secret)
-        pool = self._pool(request.match_info.get("pool"), holder)
+        """For coordinators. A worker has no business with etcd."""
+        pool = self._pool(request.match_info.get("pool"), self._caller(request, roles=GATEWAYS))
         pool = with_edition(pool, int(request.match_info.get("edition", EDITION)))
-        if call == "lease/keepalive":
-            return web.Response(body=await self._in_use.renew(msgspec.json.decode(body).get("ID", 0)))
-        if call == "kv/range":
-            return web.Response(body=await self._in_use.connection().read(body, pool))
-        return await self._pass_on(request, self._in_use.connection(), body, pool)
+        return await self._pass_on(request, self._in_use.connection(), await request.read(), pool)
 
     async def _member(self, request: web.Request) -> web.StreamResponse:
-        """For a gateway that has no member of its own, and has checked its node's call."""
+        """For a gateway that has no member of its own."""
         self._caller(request, roles=GATEWAYS)
         _, connection, member = self._in_use.opened
         if member is None:
@@ -332,7 +317,7 @@ class ControlServer:
         if (call := request.match_info["call"]) != "watch":
             return web.Response(body=await connection.call(call, body, pool))
         response = web.StreamResponse()
-        async with aclosing(connection.shared.watch(body, pool)) as events:
+        async with aclosing(connection.watch(body, pool)) as events:
             with suppress(aiohttp.ClientError, OSError, EtcdError, UserError, NotYetError):
                 await response.prepare(request)
                 async for lines in events:

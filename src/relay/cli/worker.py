@@ -18,16 +18,14 @@ def worker(
     name: node.Name,
     site: node.Site,
     tls_dir: node.TlsDir,
+    node_config: node.NodeConfig,
+    pool: Annotated[str, Option(help="The pool to join.")],
     kv_cache: Annotated[Path | None, Option(help="For stored pages.", show_default="in --tls-dir")] = None,
     listen: Annotated[str, Option(help="HOST:PORT for other nodes' links.")] = "127.0.0.1:7000",
     advertise: node.Advertise = None,
     proxy: node.Proxy = None,
-    pool: Annotated[str | None, Option(help="The pool to join.", show_default="its machine's")] = None,
     model: options.Model = None,
     replica: node.Replica = None,
-    node_config: Annotated[
-        Path | None, Option(help="The file in which its agent gives the settings.")
-    ] = None,
 ) -> None:
     """Hold one stage of a ring, or wait as a spare."""
     import uvloop
@@ -49,7 +47,6 @@ def worker(
         proxy,
         datagrams=not serving.tcp_only,
         listen_at=listen_at,
-        pool=pool,
     )
     settings = WorkerSettings(
         name=name,
@@ -63,6 +60,7 @@ def worker(
         memory_bytes=usable_bytes(compute.memory_gb),
         kv_cache=kv_cache or tls_dir / "kv-cache",
         node_config=node_config,
+        pool=pool,
     )
     uvloop.run(serve(host, settings))
 

@@ -25,16 +25,16 @@ class DutyTable:
         """A machine that only runs a worker is told of its own pool alone."""
         roster, catalog = self.roster, self.roster.catalog
         own, has_front = catalog.pool_of(machine), machine in roster.gateways or machine in roster.fronts
-        nearest = roster.gateways_for(machine) if has_front else {}
+        nearest = roster.gateways_for(machine)
 
         def duty(id: str) -> PoolDuty:
-            if not has_front:
-                return PoolDuty(id, catalog.pools[id].spec)
             holders, names = self._gateways[id], catalog.names_of(id)
             others = [each for at, each in nearest.items() if at != machine and at in holders]
             size, departed = self._sizes[id], tuple(self._departed[id])
             coordinators = tuple(each.coordinator for each in others if each.coordinator)
             spec = catalog.pools[id].spec
+            if not has_front:
+                return PoolDuty(id, spec, coordinators=coordinators)
             return PoolDuty(id, spec, names, coordinators, machine in holders, size, departed)
 
         pools = tuple(map(duty, catalog.live if has_front else filter(None, [own])))

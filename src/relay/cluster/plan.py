@@ -50,7 +50,7 @@ class Forwarded(Struct, frozen=True):
 
 
 class Member(Struct, frozen=True):
-    """What a node says of itself, under its lease."""
+    """What a node says of itself."""
 
     peer: Peer
     role: Literal["worker", "gateway"]

@@ -101,6 +101,7 @@ async def run_planner(
         if plans is not None:
             try:
                 await commit(membership, seen, plans)
+                await membership.until_changed(seen, lambda key: not key.startswith(keys.MEMBERS))
                 refusal = ""
             except EtcdError as error:
                 if refusal != (refusal := str(error)):

@@ -10,6 +10,7 @@ from typing import Protocol, Unpack
 
 from relay.cluster.plan import Peer, Plan
 from relay.cluster.protocols import EDITION
+from relay.cluster.roster import machine_of, site_of
 from relay.control.etcd.client import Etcd
 from relay.control.etcd.endpoint import Endpoint
 from relay.errors import UserError
@@ -29,6 +30,9 @@ class Host(Protocol):
 
     def removed(self) -> Container[str]:
         """The names of the nodes that an operator has put out of the cluster."""
+
+    def site_of(self, name: str) -> str:
+        """Where the node with that name on its certificate was admitted."""
 
     def etcd(self) -> Etcd: ...
 
@@ -77,6 +81,9 @@ class RealHost:
             pool=pool,
             switch=self._switch,
         )
+
+    def site_of(self, name: str) -> str:
+        return site_of(machine_of(name))
 
     def _control_server_urls(self) -> list[str]:
         return [url + self._route for url in self.credentials.control_server_urls()]

@@ -23,7 +23,9 @@ MAX_DECODED = 4096  # One change to a large cluster must not cost decoding all o
 
 class Registration(Struct, frozen=True):
     member: Member
-    joined: int  # etcd's revision when this life began. Of two lives under one name, the later wins.
+    joined: int = 0  # etcd's revision when a gateway's life began. Of two under one name, the later wins.
+    serial: int = 0  # That of a worker's record...
+    sponsor: int | None = None  # ...and the incarnation of the coordinator that wrote it here.
 
 
 Record = TypeVar("Record", Registration, Plan)
@@ -38,7 +40,7 @@ def plan_key(ring: int) -> bytes:
 
 
 def drain_key(peer: Peer) -> bytes:
-    """It asks one life of a node to drain. It lies among the plans, which every node watches."""
+    """It asks one life of a node to drain. Coordinators pass that on to a worker."""
     return PLANS + f"drain/{peer.name}/{peer.incarnation}".encode()
 
 
@@ -75,8 +77,11 @@ def registrations(snapshot: Snapshot) -> Iterator[Registration]:
     return _records(snapshot, MEMBERS, Registration)
 
 
+def plans_in(snapshot: Snapshot) -> dict[int, Plan]:
+    return {plan.ring: plan for plan in _records(snapshot, PLANS, Plan)}
+
+
 def view_of(snapshot: Snapshot) -> View:
-    return View(
-        members={r.member.peer.name: r.member for r in registrations(snapshot)},
-        plans={plan.ring: plan for plan in _records(snapshot, PLANS, Plan)},
-    )
+    """Workers count only beside a coordinator, since without one nobody deletes their records."""
+    view = View({r.member.peer.name: r.member for r in registrations(snapshot)}, plans_in(snapshot))
+    return view if view.gateways else View({}, view.plans)

@@ -1,7 +1,7 @@
 """The links that a node dials: one to each peer it wants, carrying messages and heartbeats.
 
 Every connection begins with who we are and the plan that we act on. So a peer always knows a
-generation before it sees any message of it, however far behind its own watch on etcd is.
+generation before it sees any message of it, however far behind its own news is.
 """
 
 from collections.abc import Callable, Container
@@ -34,7 +34,7 @@ log = structlog.get_logger()
 
 def _priority(message: wire.Message) -> Priority:
     """A message may pass less urgent ones, but is never passed by them. So `Hello` is always first."""
-    if isinstance(message, wire.Ping | Plan | Verdicts):
+    if isinstance(message, wire.Ping | wire.News | Plan | Verdicts):
         return Priority.URGENT
     return Priority.BULK if isinstance(message, Pages) else Priority.NORMAL
 
@@ -178,7 +178,7 @@ class Links:
     def _received(self, peer: Peer, connection: Connection, frame: bytes) -> None:
         self._open[peer].timer.hear(self._host.now_s())
         try:
-            is_heeded = peer in self._trusted or wire.kind_of(frame) is wire.Ping
+            is_heeded = peer in self._trusted or wire.is_plain(frame)
             message = wire.decode(frame) if is_heeded else wire.Heartbeat()
             if isinstance(message, wire.Ping):
                 self._open[peer].pad(self._host.now_s())

@@ -1,11 +1,11 @@
-"""A node's place in etcd: one leased key that holds its `Member`, and its view of everyone else's.
+"""A coordinator's place in etcd: one leased key that holds its `Member`, and its view of its pool.
 
-etcd hears from a node only to renew its lease, when its record changes, once when it is assigned in a new
-generation, and now and then to see that its record is still there. While etcd is down the last view stays.
+etcd hears from it only to renew its lease, when its own record or a worker's changes, and now and then to see
+that its record is still there. While etcd is down the last view stays.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -14,9 +14,8 @@ from msgspec.structs import replace
 
 from relay.cluster.plan import Member, View
 from relay.control import keys
-from relay.control.etcd.bodies import Entry, EtcdError, Snapshot, last_changed_at, put
+from relay.control.etcd.bodies import Entry, EtcdError, Snapshot, delete, last_changed_at, put
 from relay.control.etcd.client import RETRY_S
-from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.control.keys import Registration
 from relay.errors import UserError
@@ -30,14 +29,13 @@ SLOW_JOIN_WAIT_S = 300.0  # For an etcd that is there, but is swamped or has no 
 MAX_JOIN_PAUSE_S = 5.0
 LEAVE_WAIT_S = 1.0
 LOOK_EVERY_S = 20.0  # A record goes with the lease of its last writer, which may be a copy of this node.
+SHOW_WAIT_S = 1.0  # For a watch to bring what a write has changed.
 OUTLIVE_S = 2 * LEASE_S  # A record that is still there after this long has a live owner.
 
 log = structlog.get_logger()
 
 
 class Membership:
-    """A gateway's view holds everything. A worker's holds only plans, which change far less often."""
-
     def __init__(self, host: Host, member: Member, on_view: Callable[[View], None]) -> None:
         self.host, self.etcd = host, host.etcd()
         self.member = member
@@ -47,7 +45,9 @@ class Membership:
         self.displaced = asyncio.Event()  # While a later life has our name.
         self.lease = 0
         self._on_view = on_view
-        self._prefix = keys.ROOT if member.role == "gateway" else keys.PLANS
+        # A worker's record may have come by its link sooner than through etcd.
+        self.freshest: Callable[[Registration], Member] = lambda written: written.member
+        self._is_stale, self._shown = asyncio.Event(), asyncio.Event()
         self._key = keys.member_key(member.peer.name)
         self._joined = 0
         self._has_left = False
@@ -82,7 +82,8 @@ class Membership:
             group.create_task(self._keep_lease())
             group.create_task(self._keep_record())
             group.create_task(self._look_for_record())
-            group.create_task(self.etcd.mirror(self._prefix, self.snapshot.revision, self._show))
+            group.create_task(self._keep_view())
+            group.create_task(self.etcd.mirror(keys.ROOT, self.snapshot.revision, self._show))
 
     @property
     def is_in_touch(self) -> bool:
@@ -95,12 +96,29 @@ class Membership:
             self.member = member
             self._unwritten.set()
 
-    async def members(self) -> dict[str, Member]:
-        """Who is registered now, by name. Nobody, if etcd does not answer."""
-        try:
-            return keys.view_of(await self.etcd.read(keys.MEMBERS)).members
-        except EtcdError:
-            return {}
+    def refresh(self) -> None:
+        """`freshest` has news. Many records that come together make one view."""
+        self._is_stale.set()
+
+    async def swap(self, seen: Snapshot, records: Mapping[str, Registration | None]) -> None:
+        """Write or delete workers' records, unless any has changed since `seen`. Raises EtcdError."""
+        values = {keys.member_key(name): record and keys.encode(record) for name, record in records.items()}
+        revisions = {key: seen.entries[key].mod_revision if key in seen.entries else 0 for key in values}
+        conditions = [last_changed_at(key, revision) for key, revision in revisions.items()]
+        writes = [put(key, value) if value else delete(key) for key, value in values.items()]
+        await self.etcd.transact(conditions, writes, self._key, urgent=False, can_wait=True)
+        await self.until_changed(seen, lambda key: key in values)
+
+    async def until_changed(self, seen: Snapshot, matters: Callable[[bytes], bool]) -> None:
+        """After a conditional write, won or lost. To decide from the same view would only repeat it."""
+
+        def part_of(snapshot: Snapshot) -> dict[bytes, Entry]:
+            return {key: entry for key, entry in snapshot.entries.items() if matters(key)}
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(SHOW_WAIT_S):
+                while part_of(self.snapshot) == part_of(seen):
+                    await self._shown.wait()
 
     async def leave(self) -> None:
         """Give up the lease, and with it only what this life wrote. Failing that, it lapses."""
@@ -113,36 +131,31 @@ class Membership:
     async def _join(self) -> None:
         before = await self.etcd.read(keys.ROOT)
         self._joined, self._entry = before.revision, before.entries.get(self._key)
-        if self.member.role == "worker" and (refusal := self._refusal(keys.view_of(before))):
-            await self.etcd.close()
-            raise refusal
         self._version_seen = keys.view_of(before).written_version
         self.lease = await self.etcd.grant(LEASE_S)
         await self._write()
-        self._show(await self.etcd.read(self._prefix))
-
-    def _refusal(self, view: View) -> UserError | None:
-        found = differences(self.member.fingerprint, [each.fingerprint for each in view.gateways])
-        if not found:
-            return None
-        return UserError(
-            f"{self.member.peer.name} is refused: it differs from the cluster in its {', '.join(found)}; "
-            "give every node the same model, chat template and version of Relay"
-        )
+        self._show(await self.etcd.read(keys.ROOT))
 
     def _show(self, snapshot: Snapshot) -> None:
         last_revision, last_written = self.snapshot.revision, self.view.written_version
-        self.snapshot, self.view = snapshot, keys.view_of(snapshot)
+        members = {each.member.peer.name: self.freshest(each) for each in keys.registrations(snapshot)}
+        self.snapshot, self.view = snapshot, View(members, keys.plans_in(snapshot))
         if (written := self.view.written_version) < last_written or snapshot.revision < last_revision:
             self._unwritten.set()  # etcd has gone back in time, and our record with it.
-        if self.view.generation_of(self.member.peer) > self._version_seen:
-            self._unwritten.set()  # This tells the planner that the worker it assigned is alive.
         self._version_seen = max(self._version_seen, written)
         if keys.drain_key(self.member.peer) in snapshot.entries and not self.member.draining:
             log.info("asked to drain")
-            self.publish(draining=True, can_stay=True, has_streams=self.member.role == "gateway")
+            self.publish(draining=True, can_stay=True, has_streams=True)
+        self._is_stale.clear()
         self.changed.set()
+        self._shown.set()
+        self._shown.clear()
         self._on_view(self.view)
+
+    async def _keep_view(self) -> None:
+        while True:
+            await self._is_stale.wait()
+            self._show(self.snapshot)
 
     async def _keep_lease(self) -> None:
         backoff = Backoff(RETRY_S, RENEW_EVERY_S)
@@ -190,7 +203,7 @@ class Membership:
         while not self._has_left:
             condition = last_changed_at(self._key, self._entry.mod_revision if self._entry else 0)
             writes, urgent = [put(self._key, value, lease)], bool(member.suspicions)
-            can_wait = not (urgent or member.loading or member.draining)
+            can_wait = not (urgent or member.draining)
             self._entry = await self.etcd.transact(
                 [condition], writes, self._key, urgent=urgent, can_wait=can_wait
             )

@@ -24,7 +24,7 @@ class PoolConfig(Struct, frozen=True):
     id: str
     replica: str  # The path of the agent's record of its spec and files.
     names: tuple[str, ...] = ()  # The models that new requests get from it. None as it comes up or retires.
-    coordinators: tuple[str, ...] = ()  # For a front, their addresses, the nearest first.
+    coordinators: tuple[str, ...] = ()  # Their addresses, the nearest first.
     machines: int = 1  # Its workers in the roster. Cells get conversations in proportion.
     is_held: bool = True  # By this machine's coordinator.
     departed: tuple[str, ...] = ()  # Machines that have moved to other pools.

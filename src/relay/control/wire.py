@@ -7,10 +7,10 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from relay.cluster.plan import Peer, Plan
-from relay.cluster.protocols import SPOKEN, Protocols
+from relay.cluster.plan import Member, Peer, Plan
+from relay.cluster.protocols import EDITION, SPOKEN, Protocols
 from relay.control.row_compression import pack, unpack
-from relay.fields import Seconds, Text
+from relay.fields import Id, Name, Seconds, Text
 from relay.ring.messages import (
     Admission,
     Batch,
@@ -25,6 +25,8 @@ from relay.ring.messages import (
     Verdicts,
 )
 from relay.store.copies import Pages
+
+MAX_RECORD_BYTES = 16 * 1024
 
 
 class Hello(Struct, frozen=True, tag=True):
@@ -49,9 +51,33 @@ class Ping(Struct, frozen=True, tag=True):
     sent_s: Seconds
 
 
+class Record(Struct, frozen=True, tag=True):
+    """What a worker says of itself to a coordinator: at first on each link, and whenever it changes."""
+
+    member: Member
+    pool: Name
+    serial: Id  # It rises with each change.
+    age_s: Seconds = 0  # Of two lives under one name, the younger wins.
+    wants_all: bool = False  # It has had no whole news on this link.
+    has_left: bool = False
+    edition: Id = EDITION
+
+
+class News(Struct, frozen=True, tag=True, omit_defaults=True):
+    """What etcd says, from a coordinator to a worker. Unless it is whole, it adds to the last on its link."""
+
+    is_whole: bool
+    is_in_touch: bool  # With etcd.
+    plans: tuple[Plan, ...] = ()
+    came: tuple[Peer, ...] = ()  # Workers.
+    went: tuple[Peer, ...] = ()
+    to_drain: tuple[Peer, ...] = ()  # `relay drain` asks these to.
+    fingerprints: tuple[Text, ...] = ()  # The gateways', in answer to a worker that wants all.
+
+
 ToStage = Batch | Verdicts | Pages | Submit | Cancel | Lookup
 ToGateway = Admission | Cached | Commits | Queued | RingStatus
-Message = Hello | Heartbeat | Ping | Plan | ToStage | ToGateway
+Message = Hello | Heartbeat | Ping | Plan | Record | News | ToStage | ToGateway
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _KINDS: dict[bytes, type] = {msgspec.msgpack.encode(kind.__name__): kind for kind in get_args(Message)}
@@ -70,6 +96,11 @@ def kind_of(frame: bytes) -> type:
     if found := _HEAD.match(frame):
         return _KINDS[found[1]]
     raise ProtocolError("frame does not begin as a message does")
+
+
+def is_plain(frame: bytes) -> bool:
+    """Whether any worker may send it. It costs little to decode."""
+    return len(frame) <= MAX_RECORD_BYTES and kind_of(frame) in (Ping, Record)
 
 
 def decode(frame: bytes) -> Message:

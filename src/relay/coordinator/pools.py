@@ -121,7 +121,10 @@ class Pools:
                     self._open[pool.id] = pool
                     pool.rings.on_earlier_cache(self._earlier_slots)
                     self._instruct()
-                    with switchboard.connecting(pool.id, pool.fronts):
+                    with (
+                        switchboard.connecting(pool.id, pool.fronts),
+                        switchboard.registering(pool.id, pool.rings.workers),
+                    ):
                         await pool.metrics.follow()
             except* (UserError, OSError) as errors:
                 notice = (

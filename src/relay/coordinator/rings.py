@@ -19,6 +19,7 @@ from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.coordinator.diagnosis import NO_ETCD, diagnose, outvoted, unwritable
 from relay.coordinator.inquiries import Inquiries
+from relay.coordinator.workers import Workers
 from relay.fields import MAX_SECONDS, offsets_within
 from relay.gateway.interface import DRAINING, PlacementCounts, Problem, Progress, StreamError
 from relay.gateway.protocol.messages import Standing
@@ -116,6 +117,7 @@ class Rings:
         self._planning, self._vocabulary, self.emulated = planning, vocabulary, emulated
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)
+        self.workers = Workers(host, self.membership, self._links.send, placer.timing, self._now_s)
         self._readers: dict[Record, Reader] = {}
         self.is_retired = False
         # This machine's front has some, through whichever coordinator, or may yet take some.
@@ -134,7 +136,7 @@ class Rings:
             async with asyncio.TaskGroup() as group:
                 candidacy = Candidacy(Planner(self._planning), self._placer.monitor.observe)
                 planning = run_planner(self.membership, candidacy, self._gone)
-                chores = (self.membership.run(), planning, self._tick(), self._ping())
+                chores = (self.membership.run(), self.workers.run(), planning, self._tick(), self._ping())
                 tasks = [group.create_task(chore) for chore in chores]
                 yield
                 for task in tasks:
@@ -342,6 +344,7 @@ class Rings:
         workers = (member.peer for member in view.members.values() if member.role == "worker")
         self._host.know(workers, view.plans.values())
         self._links.keep(self._placer.monitor.links)
+        self.workers.tell()
         self._perform(effects)
 
     def _on_message(self, worker: Peer, message: wire.Message) -> None:
@@ -357,6 +360,9 @@ class Rings:
             self._perform(self._placer.receive(worker, message, now_s))
         elif isinstance(message, wire.Ping):
             contact.on_echo(message.sent_s, now_s)
+            self.workers.on_echo(worker)
+        elif isinstance(message, wire.Record):
+            self.workers.on_record(worker, message)
         elif not isinstance(message, wire.Heartbeat):
             raise ProtocolError(f"a gateway takes no {type(message).__name__}")
 

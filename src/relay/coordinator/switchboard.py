@@ -1,10 +1,12 @@
-"""A coordinator's one port for fronts. Each link is handed to the pool that its `Hello` names."""
+"""A coordinator's one port, for fronts and workers. Each link is handed to the pool that it names."""
 
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, closing, contextmanager
 
+from relay.cluster.protocols import EDITION
 from relay.control.host import Host
 from relay.coordinator.fronts import Fronts
+from relay.coordinator.workers import Workers, record_in
 from relay.gateway.channel import FROM_FRONT, decode
 from relay.gateway.protocol.messages import Hello
 from relay.ring.messages import ProtocolError
@@ -15,7 +17,8 @@ class Switchboard:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._pools: dict[str, Fronts] = {}
-        self._links: dict[Connection, Fronts] = {}
+        self._workers: dict[str, Workers] = {}
+        self._links: dict[Connection, Fronts | Workers] = {}
 
     @asynccontextmanager
     async def listening(self) -> AsyncIterator[None]:
@@ -30,16 +33,29 @@ class Switchboard:
         finally:
             del self._pools[pool]
 
+    @contextmanager
+    def registering(self, pool: str, workers: Workers) -> Iterator[None]:
+        self._workers[pool] = workers
+        try:
+            yield
+        finally:
+            del self._workers[pool]
+
     def _on_frame(self, connection: Connection, frame: bytes) -> None:
         try:
-            if fronts := self._links.get(connection) or self._greet(connection, frame):
-                fronts.on_frame(connection, frame)
+            if owner := self._links.get(connection) or self._greet(connection, frame):
+                owner.on_frame(connection, frame)
         except ProtocolError as error:
             connection.refuse(error)
 
-    def _greet(self, connection: Connection, frame: bytes) -> Fronts | None:
-        """A front may hear of a pool before its coordinator has opened it, and then goes on saying hello."""
+    def _greet(self, connection: Connection, frame: bytes) -> Fronts | Workers | None:
+        """A node may hear of a pool before its coordinator has opened it, and then goes on saying hello."""
         holder = connection.holder
+        if holder.role == "worker":
+            record = record_in(frame)
+            if record.edition == EDITION and record.pool in self._workers:
+                self._links[connection] = self._workers[record.pool]
+            return self._links.get(connection)
         if holder.role != "front":
             raise ProtocolError(f"{holder.name} is no front")
         if holder.name in self._host.removed():
@@ -52,5 +68,5 @@ class Switchboard:
         return fronts
 
     def _on_close(self, connection: Connection) -> None:
-        if fronts := self._links.pop(connection, None):
-            fronts.on_close(connection)
+        if owner := self._links.pop(connection, None):
+            owner.on_close(connection)

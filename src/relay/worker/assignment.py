@@ -55,12 +55,12 @@ class Assignments:
         self.assignment: Assignment | None = None
         self._covered: list[Assignment] = []  # As a spare, the stages whose pages it is sent.
         self.detector = FailureDetector(timing)
-        self.workers: Sequence[Peer] = ()  # Who was registered when we last looked. Only a hint.
+        self.workers: Sequence[Peer] = ()  # Who is registered. Only a hint.
         self._me, self._memory_bytes, self._footprints = me.peer, me.memory_bytes, footprints
         self._plans: dict[int, Plan] = {}
 
     def learn(self, plan: Plan, now_s: float) -> bool:
-        """Take a plan, from etcd or from a peer. True if the assignment has changed."""
+        """Take a plan, from a coordinator or from a peer. True if the assignment has changed."""
         if plan.ring in self._plans and plan.version <= self._plans[plan.ring].version:
             return False
         self._plans[plan.ring] = plan

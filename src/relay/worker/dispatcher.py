@@ -21,6 +21,7 @@ from relay.store.copies import Backup, Pages
 from relay.store.files import DiskAnswer, DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers
+from relay.worker.coordinators import Coordinators
 from relay.worker.departure import Outlook
 from relay.worker.engine import Engine
 from relay.worker.path_meter import PathMeter
@@ -45,10 +46,12 @@ class Dispatcher:
         start_disk: StartDisk,
         make_engine: Callable[..., Engine],
         on_assigned: Callable[[Assignment | None, Shard | None], None],
+        coordinators: Coordinators,
     ) -> None:
         """`on_assigned` hears of a new place or new layers, once the links and the engine have been told."""
         self._host, self._now_s, self._me, self._config = host, host.now_s, me, config
         self._assignments, self._runner, self._on_assigned = assignments, runner, on_assigned
+        self._coordinators = coordinators
         self.callers: Callers = Callers(
             host, me, self._may_send, self._is_our_spare, self._on_message, self._on_caller_lost
         )
@@ -79,6 +82,8 @@ class Dispatcher:
     def _on_message(self, hello: wire.Hello, caller: int, message: wire.Message) -> None:
         """Takes only what `_may_send` allows. Raises ProtocolError."""
         self._assignments.detector.hear_caller(hello.peer, now_s := self._now_s())
+        if hello.role == "gateway":
+            self._coordinators.on_caller(caller, hello.peer.name, self.callers.send, message)
         match message:
             case Batch() | Verdicts() | Submit() | Cancel() | Lookup() | Pages():
                 self._windows += isinstance(message, Batch | Verdicts)
@@ -94,7 +99,7 @@ class Dispatcher:
             return self._assignments.sends_windows(hello.peer)
         if kind is Pages:
             return hello.peer in self._assignments.partners
-        if kind in (Submit, Cancel, Lookup):
+        if kind in (Submit, Cancel, Lookup, wire.News):
             return hello.role == "gateway"
         if kind in (Plan, wire.Ping, wire.Heartbeat):
             return True
@@ -134,6 +139,7 @@ class Dispatcher:
 
     def _on_caller_lost(self, number: int) -> None:
         self.engine.disconnect(number)
+        self._coordinators.on_lost(number)
 
     def _expected_s(self) -> float:
         """What the rows that are running should take, the drafter's included."""

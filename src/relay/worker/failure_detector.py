@@ -42,7 +42,7 @@ class FailureDetector:
             timer.hear(now_s)
 
     def tick(self, now_s: float) -> tuple[Suspicion, ...]:
-        """Call at every heartbeat. Returns the suspicions to publish in etcd."""
+        """Call at every heartbeat. Returns the suspicions to publish."""
         stalled = self._on_ring_link.tick(now_s) >= _STALLED_LINK * self._timing.suspect_s
         return tuple(
             Suspicion(self._generation, peer)

@@ -1,4 +1,4 @@
-"""A worker's shell: sockets, etcd and the clock, around its dispatcher and the engine of its stage."""
+"""A worker's shell: sockets and the clock, around its dispatcher and the engine of its stage."""
 
 import asyncio
 import gc
@@ -21,11 +21,10 @@ from relay.backend import weight_cache
 from relay.backend.cores import cores
 from relay.backend.layers import set_threads
 from relay.cluster.joining.replica import open_replica
-from relay.cluster.plan import Forwarded, Member, Peer
+from relay.cluster.plan import Forwarded, Member, Peer, View
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
-from relay.control.membership import Membership
-from relay.control.node_config import STAY, NodeConfigFile
+from relay.control.node_config import STAY, NodeConfig, NodeConfigFile
 from relay.control.planner.footprint import footprint_of
 from relay.grammar.constraint import Clocks, Constraints
 from relay.grammar.lark.pool import GrammarPool
@@ -40,6 +39,7 @@ from relay.speculation.config import SpeculationConfig
 from relay.system.logs import pulse, report
 from relay.transport.tls import LOOK_EVERY_S, Credentials
 from relay.worker.assignment import Assignment, Assignments, Footprints, Shard
+from relay.worker.coordinators import Cell, Coordinators
 from relay.worker.departure import Departure
 from relay.worker.dispatcher import Dispatcher, StartDisk
 from relay.worker.drafter_watch import DrafterWatch
@@ -74,7 +74,8 @@ class WorkerSettings:
     threads: int
     memory_bytes: int
     kv_cache: Path  # The folder for stored pages.
-    node_config: Path | None  # Under an agent.
+    node_config: Path
+    pool: str
 
 
 def stopwatch_for(floor: ModelledCost) -> Stopwatch:
@@ -121,19 +122,32 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     runner.files.most_files = budget.stored_files
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Otherwise each full collection would stall a step to walk Numba's heap.
-    timing, node_config = Timing(), NodeConfigFile(settings.node_config) if settings.node_config else None
+    timing, node_config = Timing(), NodeConfigFile(settings.node_config)
     start_own_disk = partial(start_disk, settings.kv_cache)
-    worker = Worker(host, member, checkpoint.config, footprints, runner, timing, start_own_disk)
-    timing.adopt(node_config().settings if node_config else serving)
-    following: list[Chore] = [partial(_follow, node_config, timing, worker.membership)] if node_config else []
+    cell = cell_of(settings.pool, node_config)
+    worker = Worker(host, member, cell, checkpoint.config, footprints, runner, timing, start_own_disk)
+    timing.adopt(node_config().settings)
+    following = partial(_follow, node_config, timing, worker.membership)
     pulsing = partial(_keep_pulsing, worker.engine, timing)
-    following.append(partial(_report_clock, credentials, worker.membership))
+    reporting = partial(_report_clock, credentials, worker.membership)
     watching = partial(watch.run, worker.engine.change_drafter)
     try:
-        await worker.run(watching, credentials.keep_fresh, pulsing, _keep_weights, *following)
+        await worker.run(watching, credentials.keep_fresh, pulsing, _keep_weights, following, reporting)
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
+
+
+def cell_of(pool: str, node_config: Callable[[], NodeConfig]) -> Cell:
+    """While a worker drains to move, its node config has only its next pool. So the last addresses stay."""
+    last: tuple[str, ...] = ()
+
+    def addresses() -> tuple[str, ...]:
+        nonlocal last
+        last = next((each.coordinators for each in node_config().pools if each.id == pool), last)
+        return last
+
+    return Cell(pool, addresses)
 
 
 def _footprints(checkpoint: Checkpoint, serving: ServingOptions, *, is_distilled: bool) -> Footprints:
@@ -153,13 +167,13 @@ def _backend_digest() -> str:
     return hashlib.sha256(b"".join(map(Path.read_bytes, sources))).hexdigest()
 
 
-async def _follow(file: NodeConfigFile, timing: Timing, membership: Membership) -> None:
+async def _follow(file: NodeConfigFile, timing: Timing, membership: Coordinators) -> None:
     async for node_config in file.changes():
         timing.adopt(node_config.settings)
         membership.publish(fetched_spec=node_config.fetched_spec)
 
 
-async def _report_clock(credentials: Credentials, membership: Membership) -> None:
+async def _report_clock(credentials: Credentials, membership: Coordinators) -> None:
     while True:
         membership.publish(clock_ahead_s=credentials.clock_ahead_s())
         await asyncio.sleep(LOOK_EVERY_S)
@@ -190,6 +204,7 @@ class Worker:
         self,
         host: Host,
         me: Member,
+        cell: Cell,
         config: Config,
         footprints: Footprints,
         runner: StageRunner,
@@ -199,14 +214,23 @@ class Worker:
     ) -> None:
         self._host, self.runner, self._timing = host, runner, timing
         self._survey_is_outdated = asyncio.Event()
-        self._sought: Peer | None = None  # Only once: if its lease has lapsed, etcd may have too much to do.
         self._shard: Shard | None = None  # What it should hold.
         self._assignments = Assignments(me, footprints, timing)
+        self.membership = Coordinators(
+            host, replace(me, loading=True), cell, timing, self._on_view, self._on_workers
+        )
         self._dispatcher = Dispatcher(
-            host, me, config, self._assignments, runner, start_disk, make_engine, self._on_assigned
+            host,
+            me,
+            config,
+            self._assignments,
+            runner,
+            start_disk,
+            make_engine,
+            self._on_assigned,
+            self.membership,
         )
         self.engine, self.links = self._dispatcher.engine, self._dispatcher.links
-        self.membership = Membership(host, replace(me, loading=True), self._dispatcher.on_view)
 
     async def run(self, *more_chores: Chore) -> None:
         """Returns after SIGTERM, once it has drained. Raises UserError, or UnfitError in a group."""
@@ -215,7 +239,7 @@ class Worker:
         await self.membership.join()
         stopping, me = self._told_to_stop(), self.membership.member.peer
         log.info("joined", site=me.site, address=me.address)
-        surveying = partial(survey, self.membership, self._dispatcher.on_workers, self._survey_is_outdated)
+        surveying = partial(survey, self.membership, self._survey_is_outdated)
         chores: tuple[Chore, ...] = (self.engine.run, self.membership.run, self._heartbeat, surveying)
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(chore()) for chore in (*chores, *more_chores)]
@@ -224,8 +248,15 @@ class Worker:
                 self.membership.publish(draining=False)
             for task in tasks:
                 task.cancel()
-        server.close()
         await self.membership.leave()
+        server.close()
+
+    def _on_view(self, view: View) -> None:
+        self._dispatcher.on_view(view)
+
+    def _on_workers(self, workers: list[Peer]) -> None:
+        self._dispatcher.on_workers(workers)
+        self._survey_is_outdated.set()
 
     def _told_to_stop(self) -> asyncio.Event:
         loop, told = asyncio.get_running_loop(), asyncio.Event()
@@ -270,9 +301,6 @@ class Worker:
         if ours is None:
             log.info("assigned", role="spare", loading=shard and str(shard.layers))
             return
-        if self._assignments.next_stage not in (None, self._sought, *self._assignments.workers):
-            self._sought = self._assignments.next_stage
-            self._survey_is_outdated.set()  # So we may not know the spares that could replace it either.
         log.info(
             "assigned", role="stage", ring=ours.plan.ring, stage=ours.stage, generation=ours.plan.generation
         )

@@ -1,8 +1,7 @@
-"""Finds the other workers, and measures the round trip to each site, for the planner to order cities by."""
+"""Measures the round trip to each site, for the planner to order cities by."""
 
 import asyncio
 import random
-from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 
@@ -10,29 +9,22 @@ from relay.cluster.plan import MAX_SITES, Member, Peer
 from relay.control import wire
 from relay.control.host import Host
 from relay.control.links import Links
-from relay.control.membership import Membership
 from relay.transport.backoff import Backoff
+from relay.worker.coordinators import Coordinators
 
 # Workers start together and keep each other busy, so where pings are quick we take the least of many.
 _MIN_PINGS, _MAX_PINGS, _ENOUGH_MS = 3, 50, 200.0
 _WAIT_S = 3.0
-# Each look reads every member's record, so etcd's load from looks grows with the square of the cluster.
-# Few are needed: of any two workers, the later to join finds the other at its first.
-_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 4.0, 80.0
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 4.0, 80.0  # Before a site that did not answer is tried again.
 
 
-async def survey(
-    membership: Membership, on_workers: Callable[[list[Peer]], None], outdated: asyncio.Event
-) -> None:
-    """Look for new workers ever more seldom, and whenever `outdated` is set. Never returns."""
+async def survey(membership: Coordinators, outdated: asyncio.Event) -> None:
+    """Look for new sites ever more seldom, and whenever `outdated` is set. Never returns."""
     me, backoff = membership.member, Backoff(_FIRST_PAUSE_S, _LONGEST_PAUSE_S)
     round_trips_ms: dict[str, float] = {}
     while True:
         outdated.clear()
-        workers = [member.peer for member in (await membership.members()).values() if member.role == "worker"]
-        random.shuffle(workers)
-        if workers:  # We are one ourselves, so none means that etcd did not answer.
-            on_workers(workers)
+        workers = random.sample(membership.workers, len(membership.workers))
         new = {peer.site: peer for peer in workers if peer.site not in (me.peer.site, *round_trips_ms)}
         found = await asyncio.gather(*(_round_trip_ms(membership.host, me, peer) for peer in new.values()))
         round_trips_ms |= {site: ms for site, ms in zip(new, found, strict=True) if ms is not None}

@@ -41,6 +41,7 @@ from relay.speculation.config import SpeculationConfig
 from relay.transport.tls import Holder
 from relay.worker.loading import load
 from relay.worker.modelled_cost import ModelledCost
+from relay.worker.process import cell_of
 from relay.worker.stage_runner import StageRunner
 from tools.simulator.disk import VirtualDisk
 from tools.simulator.models import timeless_constraints
@@ -118,7 +119,14 @@ class WorkerMachine(Machine):
         )
         me, disk = self._member(self.name, "worker", model), VirtualDisk(run.clock)
         worker = Worker(
-            run.etcds[duty.id], me, checkpoint.config, planning.footprint, runner, Timing().suspect_s, disk
+            run.etcds[duty.id],
+            me,
+            cell_of(duty.id, self._node_config),
+            checkpoint.config,
+            planning.footprint,
+            runner,
+            Timing().suspect_s,
+            disk,
         )
         self.process, self.pool, self.engine = worker.process, duty.id, worker.engine
         self._spawn(self._work(worker), self._follow())

@@ -11,20 +11,17 @@ from contextlib import contextmanager
 from functools import partial
 from http import HTTPStatus
 from typing import Any
-from weakref import WeakSet, WeakValueDictionary
+from weakref import WeakSet
 
 import aiohttp
 import msgspec
 
-from relay.agent.etcd.batches import Batches
-from relay.agent.etcd.watches import SharedWatches
 from relay.cluster.plan import View
 from relay.cluster.protocols import EDITION
 from relay.control.etcd.bodies import (
     EtcdError,
     Range,
     RefusedError,
-    Renewal,
     Snapshot,
     parse,
     snapshot_of,
@@ -33,11 +30,10 @@ from relay.control.etcd.bodies import (
 from relay.control.etcd.connections import CALL_TIMEOUT_S, Calls, open_session, post
 from relay.control.etcd.endpoint import whole_lines
 from relay.control.etcd.urls import without_login
-from relay.control.keys import MEMBERS, PLANS, ROOT, view_of
+from relay.control.keys import ROOT, view_of
 
 MOST_CALLS = 256  # At once, to one member. Writes that were on their way to a lost leader hold many places.
 
-_COMMON_READS = {msgspec.json.encode(under(prefix)) for prefix in (ROOT, MEMBERS, PLANS)}
 _BEFORE_A_KEY = re.compile(rb'"(?:key|range_end)":"')
 _LATE_ERROR = re.compile(rb'^\{\s*"error"', re.MULTILINE)  # Watches and renewals fail after their 200.
 
@@ -73,8 +69,6 @@ class EtcdConnection:
         self._urls = list(dict.fromkeys(without_login(url).rstrip("/") for url in urls))
         self._prefix = b64encode(prefix)
         self._watches = WeakSet[aiohttp.ClientResponse]()
-        self.shared = SharedWatches(self.watch)
-        self._reads = WeakValueDictionary[tuple[bytes, str], Batches[bytes, bytes]]()
         self._session = open_session(context)
         self._calls = defaultdict[str, Calls](partial(Calls, most_calls))  # By URL.
 
@@ -94,26 +88,6 @@ class EtcdConnection:
             if status >= HTTPStatus.BAD_REQUEST:
                 raise _refusal(status, content)
             return _taken(content, prefix)
-
-    async def read(self, body: bytes, pool: str) -> bytes:
-        """As `call`, but nodes that read the same at the same time share the reply."""
-        if body not in _COMMON_READS:
-            return await self.call("kv/range", body, pool)
-        return await self._reads.setdefault((body, pool), Batches(partial(self._read_once, pool))).ask(body)
-
-    async def _read_once(self, pool: str, bodies: list[bytes]) -> dict[bytes, bytes]:
-        return {body: await self.call("kv/range", body, pool) for body in bodies}
-
-    async def renew(self, leases: list[int]) -> dict[int, bytes]:
-        """Each one's reply. Only for the leader: a follower would pass them on one after another."""
-        replies: dict[int, bytes] = {}
-        # etcd may stop reading a long request once it has begun to reply.
-        while left := [each for each in leases if each not in replies]:
-            lines = await self.call("lease/keepalive", b"".join(b'{"ID":%d}' % each for each in left))
-            replies |= {parse(line.decode(), Renewal).result.id: line for line in lines.splitlines()}
-            if left[0] not in replies:
-                break
-        return replies
 
     async def watch(self, body: bytes, pool: str = "") -> AsyncGenerator[bytes, None]:
         """Whole lines. Raises EtcdError."""

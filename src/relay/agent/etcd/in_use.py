@@ -7,16 +7,14 @@ A gateway that has no member of the cluster's own reaches it through the control
 import asyncio
 import ssl
 from collections.abc import Callable, Coroutine
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
+from contextlib import AbstractAsyncContextManager, AsyncExitStack
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from relay.agent.etcd.batches import Batches
 from relay.agent.etcd.connection import EtcdConnection, prefix_of
 from relay.agent.etcd.member import TICK_S, EtcdMember
 from relay.agent.host.state_folder import StateFolder
-from relay.agent.roster.etcd_seats import SEATS
 from relay.agent.roster.gossip import Gossiper
 from relay.cluster.roster import EtcdChoice
 from relay.control.etcd.bodies import EtcdError
@@ -25,10 +23,6 @@ from relay.transport.tls import Credentials
 
 MEMBER_PATH = "/member"  # Of a control server, for the calls that other gateways pass on.
 MOST_CALLS = 24  # To it, at once. Past 64 connections of one node's, it closes the oldest.
-RENEWALS_APART_S = 0.1
-LEADERS_PATIENCE_S = 1.0  # It may just have died, and any member can renew a lease, at a higher cost.
-# A follower passes on one call's renewals in turn, and each call at once takes a connection to the leader.
-FOLLOWERS_LANES = 8
 
 Chore = Callable[[], Coroutine[None, None, None]]
 Persist = Callable[[Chore], Coroutine[None, None, None]]  # Runs it again whenever it raises OSError.
@@ -51,9 +45,6 @@ class EtcdInUse:
         self._folder, self._gossiper, self._pin, self._own_url = folder, gossiper, pin, own_url
         self._opened: Opened | None = None
         self._through_others: EtcdConnection | None = None
-        self._to_leader: EtcdConnection | None = None
-        self._renewals = Batches(self._renew_at_leader, RENEWALS_APART_S)
-        self._lanes = [Batches(self._renew_at_any_member) for _ in range(FOLLOWERS_LANES)]
 
     @property
     def choice(self) -> EtcdChoice:
@@ -76,27 +67,6 @@ class EtcdInUse:
             member.check_open()
         return self.opened.connection
 
-    async def renew(self, lease: int) -> bytes:
-        """Among many gateways, renewals go to the leader together. Raises EtcdError."""
-        connection, is_among_many = self.connection(), len(self._gossiper.roster.current_gateways) > SEATS
-        if not (self._opened and (member := self._opened.member) and is_among_many):
-            return await connection.call("lease/keepalive", b'{"ID":%d}' % lease)
-        if member.leader:
-            with suppress(EtcdError, TimeoutError):
-                async with asyncio.timeout(LEADERS_PATIENCE_S):
-                    return await self._renewals.ask(lease)
-        return await self._lanes[lease % FOLLOWERS_LANES].ask(lease)
-
-    async def _renew_at_any_member(self, leases: list[int]) -> dict[int, bytes]:
-        return await self.connection().renew(leases)
-
-    async def _renew_at_leader(self, leases: list[int]) -> dict[int, bytes]:
-        member = self._opened and self._opened.member
-        if not (self._to_leader and member and (leader := member.leader)):
-            return {}
-        self._to_leader.use([f"https://{leader}{MEMBER_PATH}"])
-        return await self._to_leader.renew(leases)
-
     async def failure(self) -> EtcdError | None:
         """None if it has a quorum, and takes our calls."""
         try:
@@ -114,8 +84,6 @@ class EtcdInUse:
                 stack.push_async_callback(connection.close)
                 context = self._folder.gateway.control_server_context()
                 self._through_others = EtcdConnection([], context, most_calls=MOST_CALLS)
-                self._to_leader = EtcdConnection([], context)
-                stack.push_async_callback(self._to_leader.close)
                 stack.push_async_callback(self._through_others.close)
                 member = None if choice.urls else await stack.enter_async_context(open_member(connection))
                 await self._keep(Opened(choice, connection, member), persist)

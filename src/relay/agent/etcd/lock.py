@@ -50,4 +50,4 @@ async def _renew(etcd: EtcdConnection, lease: int) -> None:
     while True:
         await asyncio.sleep(RENEW_EVERY_S)
         with suppress(EtcdError):  # If it lapses, the next write says so.
-            await etcd.renew([lease])
+            await etcd.ask("lease/keepalive", ID=lease)

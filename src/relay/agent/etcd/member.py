@@ -84,15 +84,6 @@ class EtcdMember:
             return []
         return [self._gossiper.roster.gateways[name].address for name in self._rules.with_quorum]
 
-    @property
-    def leader(self) -> str | None:
-        """Among more gateways than seats, the control server whose member leads."""
-        gossiper, gateways = self._gossiper, self._gossiper.roster.gateways
-        if not self._rules.are_seats_scarce:
-            return None
-        own = self._folder.gateway.gateways()[:1] if gossiper.etcd.is_leader else []
-        return next(iter([*own, *(gateways[name].address for name in self._rules.leaders)]), None)
-
     def check_open(self) -> None:
         """Raises EtcdError, unless ours is certainly the cluster's only etcd."""
         if not (self._running and self._rules.is_open(time.monotonic())):
@@ -196,21 +187,16 @@ class EtcdMember:
         while True:
             # Each look costs the leader a message to every member, so many members look less often.
             await asyncio.sleep(TICK_S * (2 if self._rules.are_seats_scarce else 1))
-            asked, members, is_leader = self._running, None, False
+            asked, members = self._running, None
             with suppress(EtcdError):
                 if asked and await self._connection.has_quorum():
                     members = (await self._connection.ask("cluster/member/list"))["members"]
-                    is_leader = self._rules.are_seats_scarce and await self._leads()
             if asked and asked is self._running:  # Or the answer may be that of an earlier member.
                 names = self._names_of(members or [])
-                self._running = EtcdState(asked.stamp, members is not None, names, is_leader=is_leader)
+                self._running = EtcdState(asked.stamp, members is not None, names)
                 if members and self._rules.is_open(time.monotonic()):
                     with suppress(EtcdError):
                         await self._tend(members)
-
-    async def _leads(self) -> bool:
-        status = await self._connection.ask("maintenance/status")
-        return bool(status.get("leader") == status["header"]["member_id"])
 
     def _names_of(self, members: list[Any]) -> tuple[str, ...]:
         """A learner that has not started has no name in etcd, so they are told by their addresses."""

@@ -111,11 +111,6 @@ class EtcdRules:
         return [name for name, theirs in self._agreeing.items() if theirs.has_quorum]
 
     @property
-    def leaders(self) -> list[str]:
-        """The others whose members last said that they lead."""
-        return [name for name, theirs in self._agreeing.items() if theirs.is_leader]
-
-    @property
     def are_seats_scarce(self) -> bool:
         return len(self._seen.gateways) > SEATS
 

@@ -164,7 +164,6 @@ class EtcdState(Struct, frozen=True):
     has_quorum: bool = False  # It can commit.
     members: tuple[str, ...] = ()  # With a quorum, their machines' names, sorted. Learners too.
     seated: tuple[str, ...] = ()  # Likewise, those that should be members.
-    is_leader: bool = False
 
 
 class Gossip(Struct, frozen=True):

@@ -76,6 +76,10 @@ def put(key: bytes, value: bytes, lease: int = 0) -> Json:
     return {"request_put": {"key": key, "value": value, "lease": lease}}
 
 
+def delete(key: bytes) -> Json:
+    return {"request_delete_range": {"key": key}}
+
+
 def last_changed_at(key: bytes, revision: int) -> Json:
     """A condition. An absent key last changed at revision 0."""
     return {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}

@@ -165,6 +165,12 @@ class Liveness:
         """Whether its whole city is unheard. Spares there still hold leases, but are not worth a try."""
         return peer in self.seen.unheard_s and peer.site not in self._live_sites
 
+    def fell_with(self, peer: Peer, ring: Plan) -> bool:
+        """Likewise, but for a city that has only just gone quiet, long after its ring broke."""
+        broken_s = max(self.seen.unheard_s.get(spec.worker, 0) for spec in ring.stages)
+        least_s = min(broken_s / 2, self._timing.suspect_s)
+        return self.fell_with_its_site(peer) and self.seen.unheard_s[peer] >= least_s
+
     def is_hopeless(self, peer: Peer) -> bool:
         """Whether the worker should not be tried even as a last resort.
 

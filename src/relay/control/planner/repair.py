@@ -32,7 +32,7 @@ def repair(decision: Decision, ring: int) -> None:
     for stage, spec in enumerate(plan.stages):
         # A new generation is being paid for anyway, so whoever else is about to go does so now.
         member = decision.liveness.member(spec.worker)
-        is_gone = not member or decision.liveness.fell_with_its_site(spec.worker)
+        is_gone = not member or decision.liveness.fell_with(spec.worker, old)
         able = [each for each in decision.spares() if is_gone or is_ready(each, spec)]
         leaving = is_gone or decision.liveness.is_draining(spec.worker)
         if leaving and (worker := replacement(decision, plan, spec, able)):

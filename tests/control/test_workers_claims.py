@@ -1,6 +1,5 @@
-"""Whatever record the guard lets a worker write, the cluster can plan with it."""
+"""Whatever record a coordinator takes from a worker, the cluster can plan with it."""
 
-import json
 from contextlib import suppress
 
 import msgspec
@@ -8,36 +7,32 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from relay.agent.etcd import guard
 from relay.cluster.plan import Member, Peer, Plan, View
-from relay.control import keys
-from relay.control.etcd.bodies import put
+from relay.control import keys, wire
 from relay.control.plan_checks import flaw
 from relay.control.planner.liveness import Observation
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.coordinator.diagnosis import diagnose
-from relay.errors import UserError
+from relay.coordinator.workers import check_record, record_in
+from relay.ring.messages import ProtocolError
 from relay.transport.tls import Holder
 
-SPARE, SECRET = Holder("perth-12345", "worker"), b"secret"
+SPARE = Holder("perth-12345", "worker")
 SETTINGS = Settings(layers=80, fingerprint="weights=ours", stages=2, rings=1)
 HONEST = Member(Peer(SPARE.name, 1, "perth", "perth:7400"), "worker", 1, SETTINGS.fingerprint)
 OTHER = Member(Peer("sydney-12345", 1, "sydney", "sydney:7400"), "worker", 1, SETTINGS.fingerprint)
 PEER = msgspec.to_builtins(HONEST.peer)
 
 
-def admitted(copies: int = 1, **claims: object) -> Member:
-    """Raises UserError."""
-    value = json.dumps({"member": msgspec.to_builtins(HONEST) | claims, "joined": 1}).encode()
-    lease = json.loads(guard.permit(SPARE, "lease/grant", b"{}", SECRET))["ID"]
-    call = {
-        "compare": [],
-        "success": [put(keys.member_key(SPARE.name), value, lease)] * copies,
-        "failure": [],
+def admitted(**claims: object) -> Member:
+    """Raises ProtocolError, or OverflowError for what no frame can hold."""
+    sent = msgspec.to_builtins(wire.Record(HONEST, "pool", 1)) | {
+        "member": msgspec.to_builtins(HONEST) | claims
     }
-    guard.permit(SPARE, "kv/txn", msgspec.json.encode(call), SECRET)
-    return keys.decode(value, keys.Registration).member
+    member = record_in(msgspec.msgpack.encode(sent)).member
+    check_record(member, SPARE.name, "perth")
+    return keys.decode(keys.encode(keys.Registration(member)), keys.Registration).member
 
 
 @pytest.mark.parametrize(
@@ -49,13 +44,14 @@ def admitted(copies: int = 1, **claims: object) -> Member:
         {"peer": PEER | {"address": "x" * 60_000}},
         {"round_trips_ms": {"sydney": -1}},
         {"round_trips_ms": dict.fromkeys(map(str, range(3000)), 1)},
-        {"copies": 100},
+        {"role": "gateway"},
+        {"round_trips_ms": {"\0" * 250 + str(number): 1 for number in range(50)}},  # It grows as JSON.
     ],
     ids=lambda claims: next(iter(claims)),
 )
 def test_a_claim_that_is_out_of_bounds_is_refused(claims: dict) -> None:
     assert admitted() == HONEST
-    with pytest.raises(UserError):
+    with pytest.raises(ProtocolError):
         admitted(**claims)
 
 
@@ -76,7 +72,7 @@ lies = {
 
 @given(st.lists(st.sampled_from(sorted(lies)), max_size=3), st.data())
 def test_fuzzed_claims_give_only_plans_that_every_node_accepts(names: list[str], data: st.DataObject) -> None:
-    with suppress(UserError):
+    with suppress(ProtocolError, OverflowError):
         liar = admitted(**{name: data.draw(lies[name]) for name in names})
         view, planner = View({SPARE.name: liar, OTHER.peer.name: OTHER}), Planner(SETTINGS)
 

@@ -1,0 +1,43 @@
+# The link is the lease
+
+**Workers no longer talk to etcd.** A worker sends its record and its suspicions to its own cell's coordinators, and takes plans from them.
+It is registered for as long as one of them hears it. etcd still decides the plans, and which lives are members.
+
+## The problem
+
+With 700 hollow workers and 56 gateways, leases lapsed even when idle, and only 155 of 168 rings formed. Every worker renewed a lease each 1.25 s
+and kept three watches, through any of the cluster's gateways. So every agent worked for every cell, and about 300 renewals a second reached etcd's leader through one Python process.
+When that was late, healthy workers lost their leases, which made more writes.
+
+## The design
+
+```
+worker ── Record ──> coordinator ── at most five writes a second ──> etcd
+       <── News ───              <── one watch ───────────────────
+```
+
+- **Either end may dial.** Records ride on the link that a coordinator already keeps to each worker. A worker dials up to three coordinators only while
+  fewer than three call it: as it starts, or for good if it can take no calls. So an idle cell has no more links than it had.
+- **Coordinators copy records into etcd, with no lease.** Agents read them there, and so does a coordinator that cannot hear some worker. Each entry names its *sponsor*.
+  Only that one changes it, until it is no longer registered itself. Then any that hears the worker takes the entry over, and one that does not deletes it.
+- **Which lives are members is etcd's word.** A record that comes by a link only makes its member fresher, so a suspicion reaches the planner with no write.
+- **Plans are committed as before,** by one transaction that holds only if no plan has changed. So two planners cannot give one worker two stages.
+- **A coordinator's own pauses do not count** towards a worker's silence. One that is starved gives nobody up, where etcd would have let every lease lapse.
+- Of two lives under one name, the younger wins. A record carries its age, so no clocks are compared.
+
+## What lost
+
+None of these was built.
+
+| option | why not |
+|---|---|
+| Leases of 30 s, through the cell's own gateways | It keeps the guard, the batches and the shared watches, and a dead spare would count for 30 s. |
+| Workers only in coordinators' memory | Changes of pool, cells' growth and `relay drain` read all pools from one agent. And planners that disagree on which life has a name would undo each other's repairs. |
+| Each record under its coordinator's lease | A lost gateway would take its workers out of etcd for a moment, and an agent might act on that. |
+| A copy of each record from every coordinator | Writes would grow as gateways times workers. |
+| An etcd for each cell | One etcd now takes a renewal from each gateway, and nothing else when idle. |
+
+## A wrong guess
+
+A repair also replaces the ring's other workers whose whole city is unheard. With the gateway's links dropping for 0.6 s in every 1.8 s, a repair fell in one of those gaps, and moved a healthy stage.
+We first excused cities during an outage, which changed nothing: the nearest city goes quiet before most workers do. Now such a city must have been quiet for about as long as the ring has been broken, or for `--suspect-after-s`.

@@ -1,0 +1,104 @@
+"""Which workers a coordinator hears, and what etcd should therefore say of them. No I/O.
+
+A worker has no lease. It sends its record to its cell's coordinators, and is registered for as long as one of
+them hears it. They copy it into etcd, for agents and for coordinators that do not hear it. Each entry names
+its *sponsor*, which alone changes it while it is registered itself, so two never undo each other's writes.
+
+What must always hold: which lives are members is for etcd to say, so every planner sees the same ones beside
+the same plans. A record that comes by a link only makes its member fresher.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from relay.cluster.plan import Member, Peer
+from relay.control.keys import Registration
+from relay.control.wire import Record
+from relay.placement.timing import Timing
+
+Life = tuple[str, int]  # A name and an incarnation.
+
+
+@dataclass(slots=True)
+class _Heard:
+    record: Record
+    born_s: float
+    at_s: float
+
+
+def life_of(peer: Peer) -> Life:
+    return peer.name, peer.incarnation
+
+
+class WorkerRecords:
+    def __init__(self, me: Peer, timing: Timing) -> None:
+        self._me, self._timing = me, timing
+        self._heard: dict[Life, _Heard] = {}
+        self._listed_s: dict[Life, float] = {}  # When etcd first showed each of its workers.
+
+    @property
+    def peers(self) -> list[Peer]:
+        """All that may still have a link to us."""
+        return [each.record.member.peer for each in self._heard.values()]
+
+    def take(self, record: Record, now_s: float) -> bool:
+        """Whether it says anything new."""
+        life = life_of(record.member.peer)
+        heard = self._heard.setdefault(life, _Heard(record, now_s - record.age_s, now_s))
+        is_new = heard.record is record or heard.record.serial < record.serial
+        heard.record, heard.at_s = record if is_new else heard.record, now_s
+        return is_new
+
+    def hear(self, peer: Peer, now_s: float) -> None:
+        if heard := self._heard.get(life_of(peer)):
+            heard.at_s = now_s
+
+    def freshest(self, written: Registration) -> Member:
+        heard = self._heard.get(life_of(written.member.peer))
+        return heard.record.member if heard and heard.record.serial > written.serial else written.member
+
+    def corrections(self, written: Iterable[Registration], now_s: float) -> dict[str, Registration | None]:
+        """What to write, by name. None deletes. Call as time passes."""
+        entries = {each.member.peer.name: each for each in written}
+        sponsors = {e.member.peer.incarnation for e in entries.values() if e.member.role == "gateway"}
+        others = sponsors - {self._me.incarnation}
+        workers = {name: each for name, each in entries.items() if each.member.role == "worker"}
+        self._forget([life_of(each.member.peer) for each in workers.values()], now_s)
+        ours = {each.member.peer.name: each for each in self._living(now_s)}
+        due: dict[str, Registration | None] = {}
+        for name in sorted(workers.keys() | ours.keys()):
+            entry, own = workers.get(name), ours.get(name)
+            if entry and self._has_left(entry):
+                due[name] = own
+            elif entry and entry.sponsor in others:
+                continue
+            elif own and not (entry and _is_as_fresh(entry, own)):
+                due[name] = own
+            elif entry and not own and self._is_given_up(entry, now_s):
+                due[name] = None
+        return due
+
+    def _forget(self, listed: list[Life], now_s: float) -> None:
+        self._listed_s = {life: self._listed_s.get(life, now_s) for life in listed}
+        since_s = now_s - self._timing.memory_s  # No silent link lasts so long.
+        self._heard = {life: each for life, each in self._heard.items() if each.at_s > since_s}
+
+    def _living(self, now_s: float) -> Iterator[Registration]:
+        """The youngest last, since of two lives under one name the later wins."""
+        for heard in sorted(self._heard.values(), key=lambda each: each.born_s):
+            if now_s - heard.at_s < self._timing.lease_s and not (record := heard.record).has_left:
+                yield Registration(record.member, serial=record.serial, sponsor=self._me.incarnation)
+
+    def _has_left(self, entry: Registration) -> bool:
+        heard = self._heard.get(life_of(entry.member.peer))
+        return heard is not None and heard.record.has_left
+
+    def _is_given_up(self, entry: Registration, now_s: float) -> bool:
+        """Of one that we do not hear. If we never have, it gets time to call."""
+        life = life_of(entry.member.peer)
+        return life in self._heard or now_s - self._listed_s[life] >= self._timing.lease_s
+
+
+def _is_as_fresh(entry: Registration, own: Registration) -> bool:
+    is_same = life_of(entry.member.peer) == life_of(own.member.peer) and entry.sponsor == own.sponsor
+    return is_same and entry.serial >= own.serial
