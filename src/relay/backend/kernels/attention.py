@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
+from relay.backend.kernels.attention_plan import Plan, plan_reads
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import EXP_RANGE, exp, exp_of, largest
 from relay.backend.kernels.rounding import level, levels, scale_by_length, scale_for
@@ -37,9 +38,10 @@ from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
 from relay.backend.tiles.attention import MAX_SCORED_PAGES, AttentionTiles
 
-TASK_ROWS, TASK_QUERIES = 16, 64  # A task has up to the first many rows, or more to reach the second.
+TASK_ROWS, TASK_QUERIES = 16, 64  # A bundle has up to the first many rows, or more to reach the second.
 CLAIMS = 8  # Each thread takes its share of the tasks in about this many runs of heads.
-PARTIAL_FLOATS, MAX_PARTIAL_FLOATS = 2**21, 2**25  # The first is passed only to keep a task's rows together.
+# The first is for each sequence, and is passed only to keep a bundle's rows together.
+PARTIAL_FLOATS, MAX_PARTIAL_FLOATS = 2**21, 2**25
 # Below this many slots times query floats, waking threads costs more than it saves.
 THREADED_PRODUCTS = 150_000
 TOP, TOTAL = -2, -1  # A partial result is its sums, and ends with its largest score and its total weight.
@@ -80,10 +82,9 @@ class Scratch(NamedTuple):
 
 
 class Task(NamedTuple):
-    """The queries of some rows of one sequence for one group of heads, over one segment."""
+    """The queries of a run of rows for one group of heads, over one segment. See `attention_plan`."""
 
-    first_row: int
-    stop_row: int
+    rows: NDArray[np.int64]
     first_head: int
     segment: int
     is_followed: bool  # Whether this thread goes on to the next heads.
@@ -115,7 +116,7 @@ def _first_position(how: Attention, position: int) -> int:
 def _find_path(
     how: Attention, cache: Slots, rows: Rows, row: int, segment: int, scratch: Scratch, query: int
 ) -> int:
-    """Fill in the query's bounds and path. Returns the last slot that it needs, if it needs any."""
+    """Fill in the query's bounds and path. Returns the last slot that it needs."""
     sequence, slot, position = rows.sequences[row], rows.slots[row], position_of(cache, rows, row)
     start = max(segment * how.segment, _first_position(how, position))
     stop, in_place = min((segment + 1) * how.segment, position + 1), position + 1
@@ -186,13 +187,11 @@ def _begin_tile(
     start = shared = scratch.weights.shape[1]
     last_slot, bounds, group = 0, scratch.bounds, how.group
     for query, number in enumerate(tile):
-        row, within = divmod(number, group)
-        head = task.first_head + within
+        row, head = task.rows[number // group], task.first_head + number % group
         bounds[query, ROW], bounds[query, HEAD] = row, head
         needed = _find_path(how, cache, rows, row, task.segment, scratch, query)
-        if bounds[query, START] < bounds[query, STOP]:
-            start, shared = min(start, bounds[query, START]), min(shared, bounds[query, IN_PLACE])
-            last_slot = max(last_slot, needed)
+        start, shared = min(start, bounds[query, START]), min(shared, bounds[query, IN_PLACE])
+        last_slot = max(last_slot, needed)
         given, own, sums = x[row, head * how.head_width :], scratch.queries[query], scratch.sums[query]
         for at in range(how.head_width):
             own[at] = given[at]
@@ -208,33 +207,30 @@ def _attend_task(
 ) -> None:
     """Compute one task's partial results, a tile of queries at a time."""
     kv, tables = (cache.window_kv, cache.window_tables) if how.windowed else (cache.kv, cache.tables)
-    group, table = how.group, tables[rows.sequences[task.first_row]]
+    count, table = len(task.rows) * how.group, tables[rows.sequences[task.rows[0]]]
     key_head, part_bytes = task.first_head * how.key_heads // how.heads, kv.shape[3]
     head = address(kv[0, how.first_head + key_head], 0), kv.strides[0], address(table, 0)
     weights, bounds = (address(scratch.weights, 0), scratch.weights.strides[0]), scratch.bounds
     mixed_by = (address(scratch.levels, 0), scratch.levels.strides[0]) if how.tiles.is_whole else weights
-    for first in range(task.first_row * group, task.stop_row * group, how.tiles.queries):
-        tile = range(first, min(first + how.tiles.queries, task.stop_row * group))
+    for first in range(0, count, how.tiles.queries):
+        tile = range(first, min(first + how.tiles.queries, count))
         start, shared, last_slot = _begin_tile(how, cache, rows, x, task, tile, scratch)
-        if start > last_slot:
-            continue  # The segment is only for the task's other rows.
         pages = start // PAGE_SLOTS, last_slot // PAGE_SLOTS
         queries, value_scales = address(scratch.queries, 0), address(scratch.value_scales, 0)
         # Memory is kept busy: values are fetched while keys are scored, and then the next head's keys.
-        to_values = -part_bytes if first == task.first_row * group else 0
-        to_next = 3 * part_bytes if task.is_followed and tile.stop == task.stop_row * group else 0
+        to_values = -part_bytes if first == 0 else 0
+        to_next = 3 * part_bytes if task.is_followed and tile.stop == count else 0
         call_tile(how.tiles.score, (*head, len(tile), *pages, queries, *weights, value_scales, to_values))
         for query in range(len(tile)):
-            if bounds[query, START] < bounds[query, STOP]:
-                top = _gather(scratch, query)
-                if how.tiles.is_whole:
-                    total = _weigh_and_round(scratch, query, start, top)
-                else:
-                    total = _weigh(scratch, query, start, top)
-                partial = partials[bounds[query, ROW], bounds[query, HEAD], task.segment]
-                for at in range(0, len(partial), LANES):
-                    prefetch(partial, at)
-                partial[TOP], partial[TOTAL] = top, total
+            top = _gather(scratch, query)
+            if how.tiles.is_whole:
+                total = _weigh_and_round(scratch, query, start, top)
+            else:
+                total = _weigh(scratch, query, start, top)
+            partial = partials[bounds[query, ROW], bounds[query, HEAD], task.segment]
+            for at in range(0, len(partial), LANES):
+                prefetch(partial, at)
+            partial[TOP], partial[TOTAL] = top, total
         if start < shared:
             call_tile(
                 how.tiles.mix, (*head, len(tile), start, shared, address(scratch.sums, 0), *mixed_by, to_next)
@@ -278,11 +274,6 @@ def _new_scratch(how: Attention, last_slot: int) -> Scratch:
     )
 
 
-@inline
-def _task_rows(how: Attention) -> int:
-    return max(TASK_ROWS, TASK_QUERIES // how.group * how.tiles.is_whole)
-
-
 @inner
 def _walk_tasks(
     how: Attention,
@@ -290,27 +281,21 @@ def _walk_tasks(
     rows: Rows,
     x: Floats,
     partials: Floats,
+    plan: Plan,
     scratch: Scratch,
     claim: int,
     tickets: Tickets,
 ) -> None:
-    """Every thread walks the same list of tasks, and does those whose tickets it draws, `claim` at a time."""
-    ticket, beyond = take_tickets(tickets, claim), scratch.weights.shape[1]
-    passed, start, lowest, highest = 0, 0, beyond, 0
-    for stop in range(1, len(x) + 1):
-        position = position_of(cache, rows, stop - 1)
-        lowest, highest = min(lowest, _first_position(how, position)), max(highest, position)
-        if stop < min(len(x), start + _task_rows(how)) and rows.sequences[stop] == rows.sequences[start]:
-            continue
-        count = (highest // how.segment - lowest // how.segment + 1) * (how.heads // how.group)
-        while ticket < passed + count:
-            segment, first_head = divmod((ticket - passed) * how.group, how.heads)
-            has_more = (ticket + 1) % claim != 0
-            is_followed = has_more and first_head + how.heads // how.key_heads < how.heads
-            task = Task(start, stop, first_head, lowest // how.segment + segment, is_followed)
+    """A ticket is for one bundle and one group of heads. A thread draws `claim` at a time."""
+    ticket, groups = take_tickets(tickets, claim), how.heads // how.group
+    while ticket < len(plan.segments) * groups:
+        (bundle, first_head), has_more = divmod(ticket * how.group, how.heads), (ticket + 1) % claim != 0
+        is_followed = has_more and first_head + how.heads // how.key_heads < how.heads
+        for run in range(plan.bundles[bundle], plan.bundles[bundle + 1]):
+            own = plan.rows[plan.runs[run] : plan.runs[run + 1]]
+            task = Task(own, first_head, plan.segments[bundle], is_followed)
             _attend_task(how, cache, rows, x, task, scratch, partials)
-            ticket = ticket + 1 if has_more else take_tickets(tickets, claim)
-        passed, start, lowest, highest = passed + count, stop, beyond, 0
+        ticket = ticket + 1 if has_more else take_tickets(tickets, claim)
 
 
 @together
@@ -320,11 +305,12 @@ def _attend_tasks(
     rows: Rows,
     x: Floats,
     partials: Floats,
+    plan: Plan,
     last_slot: int,
     claim: int,
     tickets: Tickets,
 ) -> None:
-    _walk_tasks(how, cache, rows, x, partials, _new_scratch(how, last_slot), claim, tickets)
+    _walk_tasks(how, cache, rows, x, partials, plan, _new_scratch(how, last_slot), claim, tickets)
 
 
 @for_each
@@ -353,25 +339,25 @@ def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Float
 @kernel
 def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, threads: int) -> None:
     """Each row of `x` starts with its prepared queries. The rows' own slots are already written."""
-    last_slot = seen = segments = 0
+    last_slot = seen = sequences = 0
     for row, slot in enumerate(rows.slots):
         last_slot, seen = max(last_slot, slot), seen + min(slot, how.window)
-        if row == 0 or rows.sequences[row] != rows.sequences[row - 1]:
-            segments += min(slot, how.window) // how.segment + 1
+        sequences += row == 0 or rows.sequences[row] != rows.sequences[row - 1]
     threads = threads if seen * out.shape[1] >= THREADED_PRODUCTS else 1
-    groups, task_rows = how.heads // how.group, _task_rows(how)
-    claim = max(1, min(groups, segments * groups // (CLAIMS * threads)))
+    groups, task_rows = how.heads // how.group, max(TASK_ROWS, TASK_QUERIES // how.group * how.tiles.is_whole)
+    tables = cache.window_tables if how.windowed else cache.tables
     # Rows go in batches, which bounds the memory for their segments' partial results.
     shape = how.heads, last_slot // how.segment + 1, -(-how.value_width // LANES) * LANES + LANES
     row_floats = shape[0] * shape[1] * shape[2]
-    whole_tasks = task_rows * max(1, PARTIAL_FLOATS // (task_rows * row_floats))
+    whole_tasks = task_rows * max(1, sequences * PARTIAL_FLOATS // (task_rows * row_floats))
     batch = min(len(x), whole_tasks, max(1, MAX_PARTIAL_FLOATS // row_floats))
     partials = np.empty((batch, shape[0], shape[1], shape[2]), np.float32)
     for start in range(0, len(x), max(1, batch)):
         stop = min(start + batch, len(x))
         some = Rows(rows.sequences[start:stop], rows.slots[start:stop], rows.parent_offsets[start:stop])
-        _attend_tasks(
-            threads, (how, cache, some, x[start:stop], partials, last_slot, claim, np.zeros(1, np.int64))
-        )
+        plan = plan_reads(cache, tables, some, how.segment, how.window, task_rows)
+        claim = max(1, min(groups, len(plan.segments) * groups // (CLAIMS * threads)))
+        work = how, cache, some, x[start:stop], partials, plan, last_slot, claim
+        _attend_tasks(threads, (*work, np.zeros(1, np.int64)))
         count = (stop - start) * how.heads // how.group
         _merge(row_threads(partials, threads), count, (how, cache, some, partials, out[start:stop]))
