@@ -128,6 +128,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Attention over 32,000 tokens](long-attention.md). The context is cut at fixed positions, so that threads can share
   one stream without changing its bits.
 - [Attention in 16-bit integers](integer-attention.md). Twice as fast and still exact, with scales that rule out overflow.
+- [A shared prefix is read once a step](shared-prefixes.md). Streams with the same pages put their queries through the same tiles, and no bit changes.
+- [A KV cache of 8 bits](int8-kv-cache.md). Rotated queries, keys and values, and weights in blocks, so that both products run on bytes.
 - [Kernels near the limit of their arithmetic](kernels-at-the-limit.md). A tenth more from products and half more from long attention, with the same bits. 73% of the int8 peak is the most that they allow.
 - [A type that lets the integer units run](int8.md). `--quantize int8` rotates 256 inputs onto one scale, with bounds that let AVX2 add in 16 bits.
 - [Rough products for drafters](rough-products.md). With AVX2, sums of 16 bits make a sibling's rows much cheaper. Weights of four bits lost too many hits.

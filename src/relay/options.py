@@ -47,6 +47,10 @@ Quantize = Annotated[
         show_default="as stored",
     ),
 ]
+KvCacheDtype = Annotated[
+    Literal["auto", "int8"],
+    Option(case_sensitive=False, help="int8 keeps keys and values in half the memory."),
+]
 MaxModelLen = Annotated[
     int | None, Option(min=2, help="The most tokens in a prompt and its output.", show_default="the model's")
 ]
@@ -122,6 +126,9 @@ class ServingOptions(LiveOptions):
     # of 192 greedy ones of SmolLM2-1.7B. Set it unless you need the stored weights' own tokens. See
     # journal/kernels-at-the-limit.md.
     quantize: Quantize = None
+    # `int8` halves the KV cache, and the time that attention takes. Off because it changes tokens, by a KL
+    # under 0.001. Turn it on for many streams or long prompts. See journal/int8-kv-cache.md.
+    kv_cache_dtype: KvCacheDtype = "auto"
     override_generation_config: SamplingOverride = None
     served_model_name: Annotated[
         str | None,

@@ -69,6 +69,10 @@ CONFIGS = {
         dense_width=512,
     ),
 }
+BYTE_CONFIGS = {
+    f"{name}-int8": replace(CONFIGS[name], kv_cache_dtype="int8") for name in ("sinks", "hybrid", "latent")
+}
+EVERY_CONFIG = CONFIGS | BYTE_CONFIGS
 
 
 def mixed(config: Config) -> Checkpoint:

@@ -6,16 +6,17 @@ It knows nothing of batches, pages, trees, tiles, threads or processors, so none
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from relay.backend.footprint import is_16_bit
+from relay.backend.footprint import is_16_bit, kv_number_bytes
 from relay.backend.formats import BLOCK, FORMATS, Bytes, terms, to_floats
 from relay.backend.interface import Floats
-from relay.backend.kernels import maths, rounding
+from relay.backend.kernels import byte_heads, maths, rounding
 from relay.backend.kernels.delta_net import CHAINS, UNIT_EPSILON
 from relay.backend.kernels.experts import TINY
 from relay.backend.kernels.simd import LANES
 from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats, read_rows
-from relay.backend.weights import SEGMENT_POSITIONS, unit_gains
+from relay.backend.tiles import byte_attention
+from relay.backend.weights import SEGMENT_POSITIONS, rotated_piece, unit_gains
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Config, DeltaNet, Experts, Rope
 
@@ -151,8 +152,8 @@ def rotate(x: Floats, config: Config, rope: Rope) -> Floats:
     return np.concatenate([a * cos - b * sin, b * cos + a * sin, rest], -1)
 
 
-def scale_for(size: Floats) -> Floats:
-    return (size + F32(rounding.SMALLEST)) / F32(rounding.TOP)
+def scale_for(size: Floats, top: int = rounding.TOP) -> Floats:
+    return (size + F32(rounding.SMALLEST)) / F32(top)
 
 
 def levels_of(x: Floats, scale: Floats) -> NDArray[np.int64]:
@@ -175,21 +176,80 @@ def whole_sums(weights: Floats, values: Floats) -> Floats:
     )
 
 
+def spread(x: Floats, piece: int) -> Floats:
+    """The Hadamard transform of each `piece` of the last axis."""
+    for apart in 2 ** np.arange(piece.bit_length() - 1):
+        a, b = np.split(x.reshape(-1, 2 * apart), 2, 1)
+        x = np.hstack([a + b, a - b]).reshape(x.shape)
+    return x
+
+
+def byte_scores(queries: Floats, keys: Floats) -> Floats:
+    with_pairs = np.hstack([queries, queries[:, ::2] + queries[:, 1::2]])
+    query_scales, key_scales = (
+        scale_for(abs(each).max(-1, keepdims=True), byte_heads.TOP) for each in (with_pairs, keys)
+    )
+    dots = np.einsum("hd,phd->hp", levels_of(queries, query_scales), levels_of(keys, key_scales))
+    return np.asarray(dots.astype(F32) * key_scales[..., 0].T * query_scales, F32)
+
+
+def rough_exp(x: Floats) -> Floats:
+    x, (a, b, c) = np.maximum(x, F32(byte_attention.LEAST_EXPONENT)), byte_attention.POWER_TERMS
+    whole = fma(x, maths.LOG2_E, maths.ROUNDER + 127) - F32(maths.ROUNDER + 127)
+    rest = fma(x, maths.LOG2_E, -whole)
+    return np.ldexp(fma(fma(rest, a, b), rest, c), whole.astype(np.int32))
+
+
+def byte_sums(exponents: Floats, values: Floats, first: int) -> tuple[Floats, Floats]:
+    """The total weight and the weighted sum, of positions that start at `first`."""
+    size, top = byte_attention.BLOCK_POSITIONS, byte_attention.LANE_TOP
+    scales, edges = (
+        scale_for(abs(values).max(-1, keepdims=True), byte_heads.TOP),
+        (first % size, -(first + len(values)) % size),
+    )
+    weights, scaled = (
+        np.pad(rough_exp(exponents) * each, [(0, 0), edges]) for each in (F32(1), scales[..., 0].T)
+    )
+    stored = np.pad(levels_of(values, scales), [edges, (0, 0), (0, 0)])
+    total, sums = np.zeros((len(weights), LANES), F32), np.zeros(1, F32)
+    for block in (slice(at, at + size) for at in range(0, len(stored), size)):
+        total = total + sum(np.split(weights[:, block], size // LANES, 1))
+        lanes = np.add(*np.split(sum(np.split(scaled[:, block], size // LANES, 1)), 2, 1))
+        lanes = np.add(*np.split(np.asarray(lanes), 2, 1))
+        bound = (lanes[:, ::2] + lanes[:, 1::2]).max(1, keepdims=True)
+        inverse = F32(top) / (bound + F32(byte_attention.LEAST_BOUND))
+        levels = (fma(scaled[:, block], inverse, maths.ROUNDER) - F32(maths.ROUNDER)).astype(np.int64)
+        sums = fma(np.einsum("hp,phd->hd", levels, stored[block]), bound * F32(1 / top), sums)
+    return lane_sum(total, np.ones_like(total)), sums
+
+
 def attend(
-    queries: Floats, keys: Floats, values: Floats, first: int, is_whole: bool, sinks: Floats | None = None
+    queries: Floats,
+    keys: Floats,
+    values: Floats,
+    first: int,
+    number_bytes: int,
+    sinks: Floats | None = None,
+    piece: int = 0,
 ) -> Floats:
     """The last position's queries `[head, dimension]`, over `[position, head, dimension]` from `first`."""
-    scores = whole_scores(queries, keys) if is_whole else chain(queries.T[:, :, None], keys.T)
+    if number_bytes == 1:
+        queries, keys, values = (spread(each, piece) for each in (queries, keys, values))
+    is_whole, scored = number_bytes < 4, byte_scores if number_bytes == 1 else whole_scores
+    scores = scored(queries, keys) if is_whole else chain(queries.T[:, :, None], keys.T)
     segment = SEGMENT_POSITIONS if is_whole else len(keys)
     top = total = sums = np.zeros(0, F32)
     for start in range(first - first % segment, len(keys), segment):
         seen = slice(max(start, first), start + segment)
         own_top = scores[:, seen].max(1, keepdims=True)
-        weights = exp(scores[:, seen] - own_top)
-        own_total, own_sums = (
-            lane_sum(weights, np.ones_like(weights)),
-            whole_sums(weights, values[seen]) if is_whole else chain(weights.T[:, :, None], values[seen]),
-        )
+        if number_bytes == 1:
+            own_total, own_sums = byte_sums(scores[:, seen] - own_top, values[seen], seen.start)
+        else:
+            weights = exp(scores[:, seen] - own_top)
+            own_total = lane_sum(weights, np.ones_like(weights))
+            own_sums = (
+                whole_sums(weights, values[seen]) if is_whole else chain(weights.T[:, :, None], values[seen])
+            )
         if start <= first:
             top, total, sums = own_top, own_total, own_sums
             continue
@@ -201,7 +261,7 @@ def attend(
         )
     if sinks is not None:
         total = total + exp(np.minimum(sinks[:, None] - top, F32(maths.EXP_RANGE)))
-    return sums / total
+    return spread(sums, piece) / (total * F32(piece)) if number_bytes == 1 else sums / total
 
 
 def recur(q: Floats, k: Floats, v: Floats, decay: Floats, beta: Floats) -> Floats:
@@ -267,14 +327,12 @@ class Layer:
 
     def _attend(self, q: Floats, k: Floats, v: Floats, reach: int) -> Floats:
         config, sinks = self._config, self._vector("attn_sinks.weight") if self._config.sinks else None
-        q = q * F32(1 / np.sqrt(config.score_divisor_squared or config.head_width))
+        size, piece = kv_number_bytes(config), rotated_piece(config)
+        q = q * F32(1 / np.sqrt(config.score_divisor_squared or config.head_width) / (piece or 1))
         k, v = (each.repeat(config.heads // config.key_heads, 1) for each in (k, v))
         spans = (slice(max(0, stop - reach), stop) for stop in range(1, len(q) + 1))
         return np.array(
-            [
-                attend(q[at.stop - 1], k[: at.stop], v[: at.stop], at.start, is_16_bit(config), sinks)
-                for at in spans
-            ]
+            [attend(q[at.stop - 1], k[: at.stop], v[: at.stop], at.start, size, sinks, piece) for at in spans]
         )
 
     def _latent_attention(self, x: Floats) -> Floats:

@@ -20,7 +20,7 @@ from relay.backend.layers import LayerRange, set_threads
 from relay.backend.probe import shrink
 from relay.backend.reference import whole_model
 from relay.model.config import Config
-from tests.model.shapes import CONFIGS, PLAIN, mixed
+from tests.model.shapes import EVERY_CONFIG, PLAIN, mixed
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
 
 examples = settings(max_examples=40, deadline=None)
@@ -102,14 +102,14 @@ def test_a_compacted_branch_continues_as_if_it_had_been_a_plain_chain(tiny, pare
 
 @pytest.mark.long
 @pytest.mark.untimed
-@pytest.mark.parametrize("name", CONFIGS)
+@pytest.mark.parametrize("name", EVERY_CONFIG)
 @settings(max_examples=8, deadline=None)
 @given(st.sampled_from([0, 470, 500, 1000]), trees(), seeds, st.integers(1, 60), st.integers(1, 4))
 def test_quantized_bits_do_not_change_with_the_batch_tree_split_or_threads(
     name, trunk, branches, seed, step_rows, threads
 ):
     """The trunks put the branches across the edges of attention's segments."""
-    checkpoint, parent_offsets = mixed(CONFIGS[name]), [1] * trunk + branches
+    checkpoint, parent_offsets = mixed(EVERY_CONFIG[name]), [1] * trunk + branches
     whole, tokens = whole_model(checkpoint), some_tokens(len(parent_offsets) + 1, seed)
     stages = [LayerRange(checkpoint, range(layer, layer + 1), 2400, poison=True) for layer in range(2)]
     path = path_to(parent_offsets, len(parent_offsets) - 1)
@@ -184,13 +184,13 @@ from relay.backend.interface import Sampling
 from relay.backend.tiles.compiler import NATIVE
 from relay.backend.probe import fingerprint
 from relay.backend.reference import decode, whole_model
-from tests.model.shapes import CONFIGS, mixed
+from tests.model.shapes import EVERY_CONFIG, mixed
 toy = open_checkpoint()
 print(NATIVE.name, fingerprint(toy))
 model = whole_model(toy)
 print(decode(model, range(200), Sampling(seed=1, top_p=0.9), 100))
 print(model.cache.slots.outputs[:18].tobytes().hex())
-print([fingerprint(mixed(config)) for config in CONFIGS.values()])
+print([fingerprint(mixed(config)) for config in EVERY_CONFIG.values()])
 """
 
 
@@ -224,7 +224,9 @@ def test_an_avx2_build_has_the_bits_of_the_native_one(toy, pytestconfig):
 def test_the_small_models_use_every_option_of_config():
     """Otherwise no test would hold that option's kernel to the specification."""
     options = {field.name: field.default for field in msgspec.structs.fields(Config) if not field.required}
-    used = {name for config in CONFIGS.values() for name in options if getattr(config, name) != options[name]}
+    used = {
+        name for config in EVERY_CONFIG.values() for name in options if getattr(config, name) != options[name]
+    }
 
     # Every model has the first two, whatever their values. A head decides no token, and is held to
     # llama.cpp's.

@@ -16,7 +16,7 @@ from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.model.config import Experts
 from relay.model.stored import KINDS
 from tests.model import specification
-from tests.model.shapes import CONFIGS, PLAIN, mixed
+from tests.model.shapes import EVERY_CONFIG, PLAIN, mixed
 from tests.model.steps import feed, rows_of, same_bits, some_tokens
 
 PROCESSORS = {
@@ -178,9 +178,11 @@ def run(checkpoint, states, processor=NATIVE):
     return model.run(rows_of(*((sequence, slot, 1) for slot in range(len(states)))), states)
 
 
-@pytest.fixture(scope="module", params=[*CONFIGS, "unnormalised"])
+@pytest.fixture(scope="module", params=[*EVERY_CONFIG, "unnormalised"])
 def example(request):
-    checkpoint = mixed(CONFIGS.get(request.param) or replace(PLAIN, layers=1, experts=Experts(3, 2, False)))
+    checkpoint = mixed(
+        EVERY_CONFIG.get(request.param) or replace(PLAIN, layers=1, experts=Experts(3, 2, False))
+    )
     states = np.random.default_rng(0).standard_normal((40, 256), np.float32)
     return checkpoint, states, specified(checkpoint, states)
 
@@ -214,16 +216,17 @@ def test_the_toys_layers_have_the_specified_bits(toy, quantize):
     assert same_bits(states, specification.Layer(toy, 0)(model.embed(np.array(tokens))))
 
 
-def test_attention_over_several_segments_has_the_specified_bits():
+@pytest.mark.parametrize("cache", ["auto", "int8"])
+def test_attention_over_several_segments_has_the_specified_bits(cache):
     config = replace(PLAIN, layers=1, width=160, mlp_width=32, heads=1, key_heads=1, head_width=32)
-    checkpoint = RandomCheckpoint(config, lambda _: "Q8_0")
+    checkpoint = RandomCheckpoint(config, lambda _: "Q8_0").with_cache(cache)
     states = np.random.default_rng(0).standard_normal((530, 160), np.float32)
     set_threads(3)
 
     assert same_bits(run(checkpoint, states), specified(checkpoint, states))
 
 
-@pytest.mark.parametrize("name", CONFIGS)
+@pytest.mark.parametrize("name", EVERY_CONFIG)
 @pytest.mark.parametrize("bits", [0x7FC00000, 0xFFFFFFFF, 0x7F800000], ids=hex)
 @pytest.mark.long
 @pytest.mark.untimed
@@ -231,20 +234,22 @@ def test_a_broken_row_stays_broken_and_harms_no_earlier_one(name, bits):
     states = np.random.default_rng(0).standard_normal((4, 256), np.float32)
     states.view(np.uint32)[2, 5] = bits
 
-    finite = np.isfinite(run(mixed(CONFIGS[name]), states)).all(axis=1)
+    finite = np.isfinite(run(mixed(EVERY_CONFIG[name]), states)).all(axis=1)
 
     assert finite.tolist() == [True, True, False, False]
 
 
 @pytest.mark.long
 @pytest.mark.untimed
-@pytest.mark.parametrize("head_width", [10, 24, 80])
+@pytest.mark.parametrize(("head_width", "cache"), [(10, "auto"), (24, "auto"), (80, "auto"), (80, "int8")])
 @pytest.mark.parametrize("kind", ["alike", "random"])
-def test_integer_attention_is_as_specified_at_any_width_and_never_overflows(head_width, kind, processor):
+def test_integer_attention_is_as_specified_at_any_width_and_never_overflows(
+    head_width, cache, kind, processor
+):
     """Rows that are all alike give even weights to equal values, whose sums are then the largest."""
     config = replace(PLAIN, layers=1, width=160, mlp_width=32, heads=16, key_heads=2, head_width=head_width)
-    checkpoint = RandomCheckpoint(config, lambda _: "F32")
-    states = np.random.default_rng(0).standard_normal((35, 160), np.float32)
+    checkpoint = RandomCheckpoint(config, lambda _: "F32").with_cache(cache)
+    states = np.random.default_rng(0).standard_normal((70 if cache == "int8" else 35, 160), np.float32)
     states[:] = states[0] if kind == "alike" else states
 
     assert same_bits(run(checkpoint, states, processor), specified(checkpoint, states))
@@ -260,6 +265,6 @@ def test_integer_attention_is_close_to_the_true_one_despite_an_outlier(size):
         values * np.float32(size),
     )
 
-    rounded, true = (specification.attend(queries, keys, values, 0, is_whole) for is_whole in (True, False))
+    rounded, true = (specification.attend(queries, keys, values, 0, size) for size in (2, 4))
 
     assert np.linalg.norm(rounded - true) < 0.01 * np.linalg.norm(true)

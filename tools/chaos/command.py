@@ -68,7 +68,12 @@ def chaos(
     records = read_records(check) if check else []
     requests = [r.request for r in records] if check else find_workload(workload, seed, streams, max_tokens)
     oracle = prepared_oracle(
-        cluster.model, requests, reference, cluster.override_generation_config, cluster.quantize
+        cluster.model,
+        requests,
+        reference,
+        cluster.override_generation_config,
+        cluster.quantize,
+        cluster.kv_cache_dtype,
     )
     dead = {base_url(gateway) for gateway in killed or []}
     judge = Judge(lambda exchange: exchange.url in dead)

@@ -30,12 +30,21 @@ BOUNDED_SHARE, SHORT_SEQUENCE_SLOTS, LEAST_WINDOWS = 1 / 3, 1024, 32
 
 
 def is_16_bit(config: Config) -> bool:
-    """Whether rows between layers are bfloat16, and the KV cache 16-bit integers."""
+    """Whether rows between layers are bfloat16, and the KV cache by default 16-bit integers."""
     return config.width > MAX_FLOAT32_WIDTH
 
 
 def number_bytes(config: Config) -> int:
     return 2 if is_16_bit(config) else 4
+
+
+def kv_number_bytes(config: Config) -> int:
+    """Of one number of a key or a value. Smaller ones than float32 are integers."""
+    return 1 if config.kv_cache_dtype == "int8" else number_bytes(config)
+
+
+def has_integer_cache(config: Config) -> bool:
+    return kv_number_bytes(config) < 4
 
 
 def row_bytes(config: Config) -> int:
@@ -44,16 +53,16 @@ def row_bytes(config: Config) -> int:
 
 def head_bytes(config: Config) -> int:
     """What one head's key takes, or its value. Integers have a scale."""
-    return config.head_width * number_bytes(config) + 4 * is_16_bit(config)
+    return config.head_width * kv_number_bytes(config) + 4 * has_integer_cache(config)
 
 
 def page_heads(config: Config, layer_count: int) -> int:
     """The KV heads that a page has room for, over all its layers.
 
-    A 16-bit model's count is rounded up to an odd number. Otherwise one head's pages would lie a power of two
-    apart, and evict each other from the processor's cache.
+    With integers, the count is rounded up to an odd number. Otherwise one head's pages would lie a power of
+    two apart, and evict each other from the processor's cache.
     """
-    return layer_count * config.key_heads | is_16_bit(config)
+    return layer_count * config.key_heads | has_integer_cache(config)
 
 
 def layer_slot_bytes(config: Config, layer: int) -> int:
@@ -66,7 +75,7 @@ def layer_slot_bytes(config: Config, layer: int) -> int:
 
 def slot_bytes(config: Config, layers: range, for_drafter: bool = False) -> int:
     """What one cached row takes in a range: with its output, its place in the tree and pages' spare heads."""
-    spare_bytes = is_16_bit(config) * (1 + bool(config.window)) * 2 * head_bytes(config)
+    spare_bytes = has_integer_cache(config) * (1 + bool(config.window)) * 2 * head_bytes(config)
     # Each sequence keeps its rows' inputs since its last snapshot.
     inputs = snapshot_slots(config) / (STATES_A_SEQUENCE * _slots_a_state(config)) if config.delta_net else 0
     words = 2 + math.ceil(inputs * config.width) + for_drafter * sum(slot_words(config))

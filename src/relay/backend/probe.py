@@ -11,7 +11,7 @@ import math
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from relay.backend.footprint import is_16_bit
+from relay.backend.footprint import has_integer_cache, is_16_bit
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.sampler import noise
@@ -74,7 +74,7 @@ def shrink(config: Config, kinds: list[str]) -> Config:
         dense_width=width * bool(config.dense_width),
         latent=config.latent and Latent(width, width, width),
         vocabulary=64,
-        context=ROWS + SEGMENT_POSITIONS * is_16_bit(config),
+        context=ROWS + SEGMENT_POSITIONS * has_integer_cache(config),
         window=config.window and replace(config.window, positions=ROWS // 2, layers=(0,)),
         experts=experts and replace(experts, count=4, used=2, groups=min(experts.groups, 2), groups_used=1),
         delta_net=net and replace(net, key_heads=2, value_heads=width // 8, key_width=32, value_width=16),

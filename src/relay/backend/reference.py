@@ -21,6 +21,7 @@ from relay.grammar.interface import GrammarState, TrialDropped
 from relay.grammar.states import DeadEnd
 from relay.grammar.trials import MAX_TRIAL_TOKENS
 from relay.model.checkpoint import Checkpoint, open_checkpoint
+from relay.model.config import KvCacheDtype
 
 PROCESS_BYTES = 300 * 2**20  # Besides the weights and the cache.
 
@@ -95,17 +96,21 @@ def _next_token(model: LayerRange, sequence: int, unread: Sequence[int], draw: D
 
 
 def decode_all(
-    path: Path | None, tasks: Sequence[Task], processes: int | None = None, quantize: str | None = None
+    path: Path | None,
+    tasks: Sequence[Task],
+    processes: int | None = None,
+    quantize: str | None = None,
+    kv_cache_dtype: KvCacheDtype = "auto",
 ) -> Iterator[list[int]]:
     """Decode each task alone, and yield their tokens in order. By default on all cores that memory allows."""
-    checkpoint = open_checkpoint(path).quantized(quantize)
+    checkpoint = open_checkpoint(path).quantized(quantize, kv_cache_dtype)
     # Do this once here, so that the processes need not each compile kernels and pack weights.
     warm()
     whole_model(checkpoint)
     longest = max((len(task.prompt) + task.max_tokens for task in tasks), default=0)
     processes = min(processes or _affordable_processes(checkpoint, longest), max(1, len(tasks)))
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        yield from pool.map(functools.partial(_decode_task, path, quantize), tasks)
+        yield from pool.map(functools.partial(_decode_task, path, quantize, kv_cache_dtype), tasks)
 
 
 def _affordable_processes(checkpoint: Checkpoint, longest: int) -> int:
@@ -117,9 +122,13 @@ def _affordable_processes(checkpoint: Checkpoint, longest: int) -> int:
 
 
 @functools.cache
-def _model_of_this_process(path: Path | None, quantize: str | None) -> LayerRange:
-    return whole_model(open_checkpoint(path).quantized(quantize))
+def _model_of_this_process(
+    path: Path | None, quantize: str | None, kv_cache_dtype: KvCacheDtype
+) -> LayerRange:
+    return whole_model(open_checkpoint(path).quantized(quantize, kv_cache_dtype))
 
 
-def _decode_task(path: Path | None, quantize: str | None, task: Task) -> list[int]:
-    return decode(_model_of_this_process(path, quantize), *task, to_dead_end=True)
+def _decode_task(
+    path: Path | None, quantize: str | None, kv_cache_dtype: KvCacheDtype, task: Task
+) -> list[int]:
+    return decode(_model_of_this_process(path, quantize, kv_cache_dtype), *task, to_dead_end=True)

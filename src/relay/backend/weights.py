@@ -1,5 +1,6 @@
 """Loads a range's layers into the form that `forward` takes."""
 
+import math
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby, islice
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 
 from relay.backend import weight_cache
 from relay.backend.cores import cores
-from relay.backend.footprint import is_16_bit, packed_bytes
+from relay.backend.footprint import kv_number_bytes, packed_bytes
 from relay.backend.interface import Floats
 from relay.backend.kernels.attention import Attention
 from relay.backend.kernels.delta_net import DeltaNetWeights
@@ -32,12 +33,15 @@ from relay.backend.matrix import Matrix, is_packed, tile_for
 from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats
 from relay.backend.tiles.attention import attention_tiles
+from relay.backend.tiles.byte_attention import BLOCK_POSITIONS, SEGMENT_BLOCKS
 from relay.backend.tiles.compiler import Processor
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Activation, Config, DeltaNet, Experts
 from relay.model.stored import Extent
 
 SEGMENT_POSITIONS = 512  # Small enough that one head's keys and values stay in a core's cache.
+assert SEGMENT_POSITIONS == BLOCK_POSITIONS * SEGMENT_BLOCKS
+MAX_PIECE = 256
 MAX_LOADING_THREADS = 8  # Each may hold one stored matrix in memory.
 MAX_GROUP_HEADS = 16  # Latent attention's heads are shared out to threads in such groups.
 MIXER_ROLES = {
@@ -196,18 +200,27 @@ def unpacked_extents(checkpoint: Checkpoint, names: Iterable[str]) -> set[Extent
     return {extent for name in unpacked for extent in checkpoint.tensors[name].extents}
 
 
+def rotated_piece(config: Config) -> int:
+    """See `Attention.piece`. A latent head's values are the start of its keys, so it must divide both."""
+    return (
+        math.gcd(config.head_width, config.value_width, MAX_PIECE) if config.kv_cache_dtype == "int8" else 0
+    )
+
+
 def _attention(config: Config, processor: Processor) -> Attention:
-    group = config.heads // config.key_heads
+    group, number_bytes = config.heads // config.key_heads, kv_number_bytes(config)
+    piece = rotated_piece(config)
     return Attention(
-        tiles=attention_tiles(is_16_bit(config), config.head_width, config.value_width, processor),
+        tiles=attention_tiles(number_bytes, config.head_width, config.value_width, processor),
         heads=config.heads,
         key_heads=config.key_heads,
         head_width=config.head_width,
         value_width=config.value_width,
         group=group if group % MAX_GROUP_HEADS else MAX_GROUP_HEADS,
-        scale=float(1 / np.sqrt(config.score_divisor_squared or config.head_width)),
+        scale=float(1 / np.sqrt(config.score_divisor_squared or config.head_width)) / (piece or 1),
+        piece=piece,
         # A narrow model's attention is too little work to share out.
-        segment=SEGMENT_POSITIONS if is_16_bit(config) else config.context,
+        segment=SEGMENT_POSITIONS if number_bytes < 4 else config.context,
         window=config.context,
         windowed=False,
         first_head=0,

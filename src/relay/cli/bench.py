@@ -77,7 +77,12 @@ def bench(
         profile, speculation = profile or [target.profile], speculation or ["off", target.speculation]
     requests = [request for load in loads.values() for request in load.requests]
     oracle = prepared_oracle(
-        cluster.model, requests, reference, cluster.override_generation_config, cluster.quantize
+        cluster.model,
+        requests,
+        reference,
+        cluster.override_generation_config,
+        cluster.quantize,
+        cluster.kv_cache_dtype,
     )
     for name, load in loads.items():
         loads[name] = replace(load, requests=list(map(oracle.until_its_end, load.requests)))

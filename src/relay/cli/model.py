@@ -38,6 +38,7 @@ class ModelOptions:
     draft_model: options.DraftModel = None
     chat_template: Annotated[Path | None, Option(help="In Jinja or JSON.", show_default="the model's")] = None
     quantize: options.Quantize = None
+    kv_cache_dtype: options.KvCacheDtype = "auto"
     max_model_len: options.MaxModelLen = None
 
 

@@ -42,6 +42,7 @@ def reference(
     processes: options.Processes = None,
     override_generation_config: options.SamplingOverride = None,
     quantize: options.Quantize = None,
+    kv_cache_dtype: options.KvCacheDtype = "auto",
 ) -> None:
     """Decode each request alone, one token at a time, ignoring end-of-text."""
     from rich.console import Console
@@ -62,7 +63,10 @@ def reference(
     except msgspec.ValidationError as error:
         raise UserError(f"{workload} is not a workload: {error}") from None
     outputs = track(
-        decode_all(model, tasks, processes, quantize), "reference", len(tasks), console=Console(stderr=True)
+        decode_all(model, tasks, processes, quantize, kv_cache_dtype),
+        "reference",
+        len(tasks),
+        console=Console(stderr=True),
     )
     try:
         with out.open("wb") if is_stream else replacing(out.resolve(), 0o644) as file:

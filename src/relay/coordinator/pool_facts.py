@@ -74,7 +74,10 @@ def _facts_of(replica: Replica) -> PoolFacts:
     from relay.gateway.model_fingerprint import fingerprint_of
 
     serving = replica.serving
-    checkpoint, context = replica.open().quantized(serving.quantize), serving.max_model_len
+    checkpoint, context = (
+        replica.open().quantized(serving.quantize, serving.kv_cache_dtype),
+        serving.max_model_len,
+    )
     of_fronts = fingerprint_of(checkpoint, serving.chat_template, context, serving.override_generation_config)
     fingerprint, config = with_arithmetic(of_fronts, checkpoint), checkpoint.config
     planning = planning_for(replica, checkpoint, workers_share(fingerprint))

@@ -31,7 +31,7 @@ class Loader:
             return self._loaded[path]
         serving = (replica := Replica.load(Path(path))).serving
         return ServedModel(
-            replica.open().quantized(serving.quantize),
+            replica.open().quantized(serving.quantize, serving.kv_cache_dtype),
             listed(serving.served_model_name),
             serving.chat_template,
             serving.max_model_len,

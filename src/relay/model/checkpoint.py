@@ -8,11 +8,12 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from relay.errors import UserError
 from relay.model.adapters import refuse_adapter
-from relay.model.config import Config
+from relay.model.config import INT8_HEAD_MULTIPLE, Config, KvCacheDtype
 from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.gguf_file import model_name, only_gguf_in, read_gguf
@@ -52,8 +53,24 @@ class Checkpoint:
         if digests is not None and digests.keys() != self.tensors.keys():
             raise CheckpointError(f"{path} has other tensors than the model that was expected")
 
-    def quantized(self, quantization: str | None) -> "Checkpoint":
-        """As `--quantize` serves it. With nothing to round, it is the same model."""
+    def quantized(self, quantization: str | None, kv_cache_dtype: KvCacheDtype = "auto") -> "Checkpoint":
+        """As `--quantize` and `--kv-cache-dtype` serve it. Raises CheckpointError."""
+        return self._with_rounded_weights(quantization).with_cache(kv_cache_dtype)
+
+    def with_cache(self, kv_cache_dtype: KvCacheDtype) -> "Checkpoint":
+        if kv_cache_dtype == self.config.kv_cache_dtype:
+            return self
+        if kv_cache_dtype == "int8" and not self.config.allows_int8_cache:
+            raise CheckpointError(
+                f"--kv-cache-dtype int8 needs heads whose width is a multiple of {INT8_HEAD_MULTIPLE}, "
+                f"and {self.name}'s is {self.config.head_width}; leave the option out"
+            )
+        other = copy.copy(self)
+        other.config = replace(self.config, kv_cache_dtype=kv_cache_dtype)
+        return other
+
+    def _with_rounded_weights(self, quantization: str | None) -> "Checkpoint":
+        """With nothing to round, it is the same model."""
         rounded = QUANTIZATIONS[quantization](self.tensors) if quantization else {}
         if not rounded:
             return self
@@ -108,11 +125,14 @@ class Checkpoint:
         """A short name for the weights and the configuration together, as they are stored."""
         stored = self._source.tensors
         tensors = [(name, stored[name].kind, self.digests()[name]) for name in sorted(stored)]
-        return hashlib.sha256(msgspec.json.encode((self.config, tensors))).hexdigest()[:16]
+        return hashlib.sha256(msgspec.json.encode((self._source.config, tensors))).hexdigest()[:16]
 
     def loaded_digest(self) -> str:
         """Likewise as they are loaded, which decides the tokens."""
-        return f"{self.digest()}+{self.quantization}" if self.quantization else self.digest()
+        cache = self.config.kv_cache_dtype
+        return "+".join(
+            filter(None, (self.digest(), self.quantization, "" if cache == "auto" else f"kv_{cache}"))
+        )
 
 
 def open_checkpoint(path: Path | None = None, digests: Digests | None = None) -> Checkpoint:

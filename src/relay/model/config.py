@@ -13,10 +13,12 @@ from msgspec.structs import astuple
 from relay.fields import Tokens
 from relay.model.errors import CheckpointError, unsupported
 
+INT8_HEAD_MULTIPLE = 16
 WIDTH_MULTIPLE = 16
 EMBEDDING, OUTPUT_NORM, OUTPUT = "token_embd.weight", "output_norm.weight", "output.weight"
 
 Shapes = dict[str, tuple[int, ...]]
+KvCacheDtype = Literal["auto", "int8"]
 Activation = Literal["silu", "gelu_tanh", "clamped"]  # The last is gpt-oss's SwiGLU.
 
 # Kernels check no index, and a model's files are a stranger's. So give every number below a bounded type.
@@ -139,6 +141,7 @@ class Config(Struct, frozen=True, omit_defaults=True):
     dense_width: SizeOrZero = 0  # ...which is this wide.
     latent: Latent | None = None  # Then the one key head is a row's latent, followed by its rotated key.
     head: Literal["eagle3", "mtp"] | None = None  # This is no whole model: see `draft_model`.
+    kv_cache_dtype: KvCacheDtype = "auto"  # No file says this: see `Checkpoint.quantized`.
 
     def __post_init__(self) -> None:
         for field in msgspec.structs.fields(self):
@@ -163,6 +166,10 @@ class Config(Struct, frozen=True, omit_defaults=True):
             raise unsupported("a sliding window beside recurrent layers")
         if (self.latent and not self.value_width) or (self.dense_layers and not self.dense_width):
             raise unsupported("a layer with a part of no width")
+
+    @property
+    def allows_int8_cache(self) -> bool:
+        return self.head_width % INT8_HEAD_MULTIPLE == 0
 
     @property
     def query_width(self) -> int:

@@ -94,12 +94,14 @@ def open_draft_model(
     try:
         with reading(path):
             head = (_head_in_folder if path.is_dir() else _head_in_gguf)(path, served)
-        return head or _sibling(open_checkpoint(path), served, checks_tokens)
+        draft = head or _sibling(open_checkpoint(path), served, checks_tokens)
     except _MismatchError as error:
         raise CheckpointError(
             f"{path.name} cannot draft for {served.name}: {error}. "
             "Give --draft-model a head that was trained for this model, or a small model of its family"
         ) from None
+    cache = served.config.kv_cache_dtype if draft.checkpoint.config.allows_int8_cache else "auto"
+    return draft._replace(checkpoint=draft.checkpoint.with_cache(cache))
 
 
 def usable_draft_model(

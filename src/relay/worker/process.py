@@ -92,7 +92,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     set_threads(settings.threads)
     checkpoint = (
         open_replica(settings.replica, credentials) if settings.replica else open_checkpoint(settings.model)
-    ).quantized(serving.quantize)
+    ).quantized(serving.quantize, serving.kv_cache_dtype)
     watch = DrafterWatch(checkpoint, serving.drafter)
     warm()
     timed, least = time_one_layer(checkpoint), settings.floor.layer

@@ -109,7 +109,7 @@ def check_serving(
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
             raise UserError(f"there is no {value}; check --{option.replace('_', '-')}")
     _check_template(checkpoint, serving.chat_template)
-    _tell_conversions(checkpoint, serving.quantize, tell)
+    _tell_conversions(checkpoint.with_cache(serving.kv_cache_dtype), serving.quantize, tell)
     if serving.draft_model and serving.drafter:
         raise UserError("give --draft-model or --drafter, not both")
     drafts = may_draft(serving, stages)

@@ -124,4 +124,5 @@ def planning_of(replica: Replica) -> Settings:
     # Most agents never need it, and it is slow to import.
     from relay.coordinator.pool_facts import planning_for
 
-    return planning_for(replica, replica.open().quantized(replica.serving.quantize))
+    serving = replica.serving
+    return planning_for(replica, replica.open().quantized(serving.quantize, serving.kv_cache_dtype))

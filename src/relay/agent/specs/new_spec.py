@@ -20,7 +20,13 @@ from relay.options import ServingOptions
 from relay.system.disk import is_in_a_fetched_model
 from relay.system.terminal import Notes, Terminal
 
-_SHAPE_ANSWERS = ("chat_template", "quantize", "max_model_len", "override_generation_config")
+_SHAPE_ANSWERS = (
+    "chat_template",
+    "quantize",
+    "kv_cache_dtype",
+    "max_model_len",
+    "override_generation_config",
+)
 
 
 class NewSpec(NamedTuple):
@@ -43,7 +49,10 @@ def spec_for(
         replica, kept, _ = _write(asked, names, base, stamp, replaced, notes := Notes(), is_added=is_added)
     except (CheckpointError, OSError) as error:
         raise UserError(str(error)) from None
-    dropped = [name for name in _SHAPE_ANSWERS if base.flags[name] and not getattr(replica.serving, name)]
+    unset = (
+        name for name in _SHAPE_ANSWERS if getattr(replica.serving, name) == getattr(ServingOptions, name)
+    )
+    dropped = [name for name in unset if base.flags[name] != getattr(ServingOptions, name)]
     if dropped and not is_added:
         notes.say(f"It is served without {' and '.join(f'--{dashed(x)}' for x in dropped)}, unlike the last.")
     return NewSpec(replica, kept, tuple(notes.lines))
@@ -96,6 +105,7 @@ def _write(
         draft_model=draft_model,
         chat_template=template,
         quantize=asked.quantize,
+        kv_cache_dtype=asked.kv_cache_dtype,
         max_model_len=asked.max_model_len,
         drafter=given.drafter if given.drafter and given.drafter.exists() else None,
         draft_choice=None,

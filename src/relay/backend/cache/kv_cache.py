@@ -19,7 +19,14 @@ from relay.backend.cache.attachments import Attachments
 from relay.backend.cache.pages import PagePool
 from relay.backend.cache.prefault import prefault_after
 from relay.backend.drafter_slots import sketch_slot_words, slot_words
-from relay.backend.footprint import head_bytes, number_bytes, page_heads, row_bytes, slot_bytes
+from relay.backend.footprint import (
+    head_bytes,
+    kv_number_bytes,
+    number_bytes,
+    page_heads,
+    row_bytes,
+    slot_bytes,
+)
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.slots import KEYS, VALUES, Slots, compact
@@ -64,6 +71,7 @@ class PagedCache:
             key_words, value_words = sketch_slot_words(config), 0
         self.slots = Slots(
             kv=reserve((pages, heads, 2, PAGE_SLOTS * head_bytes(config)), np.uint8),
+            kv_number_bytes=kv_number_bytes(config),
             outputs=reserve((pages, PAGE_SLOTS, self.outputs * row_bytes(config)), np.uint8),
             number_bytes=number_bytes(config),
             drafter_keys=reserve((pages, key_words, PAGE_SLOTS), np.float32),
@@ -267,7 +275,7 @@ class PagedCache:
     def _poison_from(self, sequence: int, slot: int) -> None:
         index, offset = divmod(slot, PAGE_SLOTS)
         for page in self._open[sequence].pages[index:]:
-            poison_heads(self.slots.kv[page], self.slots.number_bytes, offset)
+            poison_heads(self.slots.kv[page], self.slots.kv_number_bytes, offset)
             self.slots.drafter_keys[page, :, offset:] = self.slots.drafter_values[page, offset:] = np.nan
             self.slots.outputs[page, offset:] = POISON
             offset = 0
@@ -275,7 +283,7 @@ class PagedCache:
 
 def poison_heads(heads: Bytes, size: int, offset: int) -> None:
     """One page's keys and values, whose numbers take `size` bytes, from the slot at `offset` on."""
-    if size == 2:  # No integer is a NaN, so only their scales are poisoned.
+    if size < 4:  # No integer is a NaN, so only their scales are poisoned.
         heads[..., -4 * PAGE_SLOTS :][..., 4 * offset :] = POISON
     else:
         heads[:, VALUES, offset * heads.shape[2] // PAGE_SLOTS :] = POISON

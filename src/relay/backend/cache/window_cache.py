@@ -116,5 +116,5 @@ class WindowCache(PagedCache):
         super()._poison_from(sequence, slot)
         for index, page in self._sequences[sequence].held.items():
             poison_heads(
-                self.slots.window_kv[page], self.slots.number_bytes, max(slot - index * PAGE_SLOTS, 0)
+                self.slots.window_kv[page], self.slots.kv_number_bytes, max(slot - index * PAGE_SLOTS, 0)
             )

@@ -15,8 +15,10 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.attention_plan import Plan, plan_reads
+from relay.backend.kernels.byte_heads import round_query, spread
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import EXP_RANGE, exp, exp_of, largest
+from relay.backend.kernels.rounding import TOP as TOP_LEVEL
 from relay.backend.kernels.rounding import level, levels, scale_by_length, scale_for
 from relay.backend.kernels.rowwise import row_threads
 from relay.backend.kernels.simd import (
@@ -27,6 +29,7 @@ from relay.backend.kernels.simd import (
     lane,
     load,
     low_halves,
+    peek_as,
     prefetch,
     splat,
     store,
@@ -37,6 +40,7 @@ from relay.backend.kernels.simd import (
 from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
 from relay.backend.tiles.attention import MAX_SCORED_PAGES, AttentionTiles
+from relay.backend.tiles.byte_attention import BLOCK_POSITIONS, SEGMENT_BLOCKS
 
 TASK_ROWS, TASK_QUERIES = 16, 64  # A bundle has up to the first many rows, or more to reach the second.
 CLAIMS = 8  # Each thread takes its share of the tasks in about this many runs of heads.
@@ -60,6 +64,7 @@ class Attention(NamedTuple):
     value_width: int
     group: int  # How many heads a task has. They share a key head.
     scale: float
+    piece: int  # How many of a head's numbers are rotated together, if they are rounded to bytes.
     segment: int  # How many positions a segment has.
     window: int  # How many positions a query sees at most.
     windowed: bool  # Whether its keys and values are in `Slots.window_kv`.
@@ -78,7 +83,9 @@ class Scratch(NamedTuple):
     # The rest is for integers only.
     value_scales: Floats  # By slot, and then by position for one query.
     levels: NDArray[np.uint16]  # The weights, each times its value's scale, rounded...
-    units: Floats  # ...to multiples of this.
+    units: Floats  # ...to multiples of this. Bytes have one for each block of the segment, and...
+    own_units: Floats  # ...these for the blocks that are not in place, whose...
+    entries: Ints  # ...slots are listed here.
 
 
 class Task(NamedTuple):
@@ -92,10 +99,13 @@ class Task(NamedTuple):
 
 @inner
 def prepare_query(how: Attention, query: Floats) -> None:
-    """Scale it, and for a 16-bit model replace it with its integers, followed by their scale."""
+    """Scale it, and if the keys are integers replace it with its own, followed by their scale."""
     for at in range(len(query)):
         query[at] *= np.float32(how.scale)
-    if how.tiles.is_whole:
+    if how.piece:
+        spread(query, how.piece)
+        round_query(query)
+    elif how.tiles.is_whole:
         scale = scale_by_length(query, 0, len(query))
         inverse = np.float32(1) / scale
         in_vectors = len(query) // LANES * LANES
@@ -130,11 +140,16 @@ def _find_path(
 
 
 @inline
-def _gather(scratch: Scratch, query: int) -> float:
-    """Bring a query's scores into position order. Returns the largest."""
+def _gather(scratch: Scratch, query: int) -> None:
+    """Bring a query's scores into position order."""
     weights, bounds = scratch.weights[query], scratch.bounds[query]
     for position in range(bounds[IN_PLACE], bounds[STOP]):
         weights[position] = weights[scratch.paths[query, position]]
+
+
+@inline
+def _largest_score(scratch: Scratch, query: int) -> float:
+    weights, bounds = scratch.weights[query], scratch.bounds[query]
     store(weights, bounds[STOP], splat(-np.inf, LANES))
     return largest(weights, bounds[START], bounds[STOP])
 
@@ -169,7 +184,7 @@ def _weigh_and_round(scratch: Scratch, query: int, tile_start: int, top: float) 
         scaled = exponentials * load(scales, at + scales.shape[1] * (at >= by_position), LANES)
         store(weights, at, scaled)
         total, scaled_total = total + exponentials, scaled_total + scaled
-    scratch.units[query] = unit = scale_for(sum_lanes(scaled_total))
+    scratch.units[query, 0] = unit = scale_for(sum_lanes(scaled_total), TOP_LEVEL)
     inverse = np.float32(1) / unit
     for position in range(tile_start, start):
         out[position] = 0
@@ -221,8 +236,12 @@ def _attend_task(
         to_values = -part_bytes if first == 0 else 0
         to_next = 3 * part_bytes if task.is_followed and tile.stop == count else 0
         call_tile(how.tiles.score, (*head, len(tile), *pages, queries, *weights, value_scales, to_values))
+        if how.piece:
+            _mix_bytes(how, head, len(tile), task.segment, last_slot, to_next, scratch, partials)
+            continue
         for query in range(len(tile)):
-            top = _gather(scratch, query)
+            _gather(scratch, query)
+            top = _largest_score(scratch, query)
             if how.tiles.is_whole:
                 total = _weigh_and_round(scratch, query, start, top)
             else:
@@ -255,7 +274,85 @@ def _finish(
         call_tile(how.tiles.mix_path, (*head, 1, slots, bounds[STOP] - rest, address(sums, 0), weights))
     for at in range(0, how.value_width, LANES):
         some = load(sums, at, LANES)
-        store(partial, at, to_float(to_bits(some)) * scratch.units[query] if how.tiles.is_whole else some)
+        store(partial, at, to_float(to_bits(some)) * scratch.units[query, 0] if how.tiles.is_whole else some)
+
+
+@inline
+def _mix_bytes(
+    how: Attention,
+    head: tuple[int, int, int],
+    count: int,
+    segment: int,
+    last_slot: int,
+    to_next: int,
+    scratch: Scratch,
+    partials: Floats,
+) -> None:
+    """From a tile's scores to its partial results. Blocks that are in place are summed for all at once."""
+    first_block, stop_block = last_slot, 0
+    for query in range(count):
+        bounds = scratch.bounds[query]
+        own_stop = _weigh_bytes(how, scratch, query, partials[bounds[ROW], bounds[HEAD], segment])
+        first_block, stop_block = (
+            min(first_block, bounds[START] // BLOCK_POSITIONS),
+            max(stop_block, own_stop),
+        )
+    blocks, levels = (first_block, stop_block, last_slot // PAGE_SLOTS), scratch.levels
+    weights = address(levels, 0), levels.strides[0], address(scratch.units, 0)
+    call_tile(how.tiles.mix, (*head, count, *blocks, address(scratch.sums, 0), *weights, to_next))
+    for query in range(count):
+        bounds, sums = scratch.bounds[query], scratch.sums[query]
+        if bounds[IN_PLACE] < bounds[STOP]:
+            _mix_branch(how, head, scratch, query)
+        partial = partials[bounds[ROW], bounds[HEAD], segment]
+        for at in range(0, how.value_width, LANES):
+            store(partial, at, load(sums, at, LANES))
+
+
+@inline
+def _weigh_bytes(how: Attention, scratch: Scratch, query: int, partial: Floats) -> int:
+    """Returns where its blocks that are in place stop. The others' units move to `own_units`."""
+    bounds, scales, units = scratch.bounds[query], scratch.value_scales, scratch.units[query]
+    start, in_place, stop = bounds[START], bounds[IN_PLACE], bounds[STOP]
+    if in_place < stop:
+        _gather(scratch, query)
+        for at in range(start, in_place, LANES):
+            store(scales[1], at, load(scales, at, LANES))
+        for position in range(in_place, stop):
+            scales[1, position] = scales[0, scratch.paths[query, position]]
+    for at in range(0, len(partial), LANES):
+        prefetch(partial, at)
+    given = address(scratch.weights[query], 0), address(scales[1 if in_place < stop else 0], 0)
+    results = address(scratch.levels[query], 0), address(units, 0), address(partial, len(partial) + TOP)
+    call_tile(how.tiles.weigh, (start, stop, *given, *results))
+    if in_place == stop:
+        return int((stop - 1) // BLOCK_POSITIONS + 1)
+    for index in range(in_place // BLOCK_POSITIONS % SEGMENT_BLOCKS, SEGMENT_BLOCKS):
+        scratch.own_units[query, index], units[index] = units[index], 0
+    return int(in_place // BLOCK_POSITIONS)
+
+
+@inline
+def _mix_branch(how: Attention, head: tuple[int, int, int], scratch: Scratch, query: int) -> None:
+    """Add a query's blocks that are not wholly in place."""
+    bounds, entries, path = scratch.bounds[query], scratch.entries, scratch.paths[query]
+    in_place, stop = bounds[IN_PLACE], bounds[STOP]
+    for block in range(in_place // BLOCK_POSITIONS, (stop - 1) // BLOCK_POSITIONS + 1):
+        position, count = max(block * BLOCK_POSITIONS, bounds[START]), 0
+        while position < min(stop, (block + 1) * BLOCK_POSITIONS):
+            slot, word = position, peek_as(scratch.levels[query], position // 4 * 2, np.uint32)
+            if position % 4 == 0 and position + 4 <= in_place:
+                position += 4
+            else:
+                slot = position if position < in_place else path[position]
+                word = np.uint32((word >> 8 * (position % 4) & 255) << 8 * (slot % 4))
+                position += 1
+            entries[count, 0], entries[count, 1] = slot // 4, word
+            count += 1
+        unit = address(scratch.own_units[query], block % SEGMENT_BLOCKS)
+        call_tile(
+            how.tiles.mix_path, (*head, 1, address(entries, 0), count, address(scratch.sums[query], 0), unit)
+        )
 
 
 @kernel
@@ -270,7 +367,9 @@ def _new_scratch(how: Attention, last_slot: int) -> Scratch:
         np.zeros((queries + LANES, how.head_width), np.float32),  # Read in whole vectors.
         np.empty((2, whole_slots), np.float32),
         np.empty((queries, whole_slots), np.uint16),
-        np.empty(queries, np.float32),
+        np.zeros((queries, SEGMENT_BLOCKS), np.float32),
+        np.empty((queries, SEGMENT_BLOCKS), np.float32),
+        np.empty((BLOCK_POSITIONS, 2), np.int32),
     )
 
 
@@ -331,6 +430,9 @@ def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Float
             top, total = new_top, lane(fma(splat(partial[TOTAL], LANES), added, total * kept), 0)
         if len(how.sinks):
             total += exp_of(min(how.sinks[head] - top, np.float32(EXP_RANGE)))
+        if how.piece:
+            spread(sums[:width], how.piece)
+            total *= np.float32(how.piece)
         result = out[row, head * width :]
         for at in range(width):
             result[at] = sums[at] / total

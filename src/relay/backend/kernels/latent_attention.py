@@ -12,6 +12,7 @@ import numpy as np
 
 from relay.backend.interface import Floats, Rows
 from relay.backend.kernels.attention import prepare_query
+from relay.backend.kernels.byte_heads import spread
 from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.products import Matrices, Routes, multiply, plain_routes, routes_by_expert
 from relay.backend.kernels.rowwise import norm, row_threads
@@ -47,9 +48,11 @@ def _store_latent(
     norm(projected[row], 0, weights.query_gains[layer], weights.epsilon, out[row])
     norm(key, 0, weights.ones, weights.epsilon, key)
     _rotate(key[how.value_width :], weights.rotary[position_of(cache, rows, row)], key[how.value_width :])
+    if how.piece:
+        spread(key, how.piece)
     page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
     write_head(
-        cache.kv[page, weights.first_heads[layer]], offset, cache.number_bytes, key, key[: how.value_width]
+        cache.kv[page, weights.first_heads[layer]], offset, cache.kv_number_bytes, key, key[: how.value_width]
     )
 
 

@@ -30,9 +30,9 @@ SMALLEST = 1e-15  # Anything smaller is scaled as this would be.
 
 
 @inline
-def scale_for(size: float | np.float32) -> np.float32:
+def scale_for(size: float | np.float32, top: int) -> np.float32:
     """NaN for an infinity."""
-    scale = (np.float32(size) + np.float32(SMALLEST)) / np.float32(TOP)
+    scale = (np.float32(size) + np.float32(SMALLEST)) / np.float32(top)
     return scale + np.float32(0) * scale
 
 
@@ -43,7 +43,7 @@ def scale_by_length(x: Floats, start: int, width: int) -> np.float32:
     for at in range(0, width, LANES):
         some = if_above(width - at, to_float(lane_numbers()), load(x, start + at, LANES), 0.0)
         squares = fma(some, some, squares)
-    return scale_for(np.sqrt(sum_lanes(squares)))
+    return scale_for(np.sqrt(sum_lanes(squares)), TOP)
 
 
 @inline
@@ -51,7 +51,7 @@ def scale_by_largest(x: Floats) -> np.float32:
     top: Any = 0
     for at in range(len(x)):  # Compared as integers, a NaN is the largest.
         top = max(top, np.int64(np.float32(x[at]).view(np.int32)) & 0x7FFFFFFF)
-    return scale_for(np.int32(top).view(np.float32))
+    return scale_for(np.int32(top).view(np.float32), TOP)
 
 
 @inline

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import Floats, Rows
 from relay.backend.kernels.attention import Attention, attend, prepare_query
+from relay.backend.kernels.byte_heads import spread
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.maths import sigmoid
 from relay.backend.kernels.rowwise import norm, rotate_heads, row_threads
@@ -49,6 +50,8 @@ def store_keys(
         normed += len(gains)
     rotary = weights.window_rotary if weights.windowed[layer] else weights.rotary
     rotate_heads(own, turned, width, rotary[position_of(cache, rows, row)])
+    if how.piece:
+        spread(own[how.heads * width : (turned + how.key_heads) * width], how.piece)
     for head in range(how.heads):
         prepare_query(how, own[head * width : (head + 1) * width])
     kv, tables = (
@@ -58,7 +61,9 @@ def store_keys(
     for head in range(how.key_heads):
         keys, values = (how.heads + head) * width, (turned + head) * width
         place = kv[page, weights.first_heads[layer] + head]
-        write_head(place, offset, cache.number_bytes, own[keys : keys + width], own[values : values + width])
+        write_head(
+            place, offset, cache.kv_number_bytes, own[keys : keys + width], own[values : values + width]
+        )
 
 
 @for_each

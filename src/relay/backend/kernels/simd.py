@@ -220,6 +220,13 @@ def lane(typing: Any, vector: Any, index: Any) -> Any:
 
 
 @intrinsic
+def swapped(typing: Any, vector: Any, bit: Any) -> Any:
+    """Each lane changes places with the one whose number differs in that bit."""
+    lanes = [number ^ bit.literal_value for number in range(vector.lanes)]
+    return vector(vector, bit), lambda _, builder, __, values: _shuffle(builder, values[0], lanes)
+
+
+@intrinsic
 def prefetch(typing: Any, array: Any, index: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         at = builder.bitcast(_address(context, builder, signature, arguments), cgutils.voidptr_t)

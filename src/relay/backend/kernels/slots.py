@@ -6,22 +6,24 @@ import numpy as np
 
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
+from relay.backend.kernels.byte_heads import KEY_OFFSET, byte_scale
 from relay.backend.kernels.jit import brief, inline, inner, kernel
-from relay.backend.kernels.rounding import level, scale_by_largest, scale_by_length
-from relay.backend.kernels.simd import LANES, load, low_halves, peek_as, store, to_bits
-from relay.backend.tiles.attention import KEYS as KEYS
-from relay.backend.tiles.attention import VALUES as VALUES
+from relay.backend.kernels.rounding import level, levels, scale_by_largest, scale_by_length
+from relay.backend.kernels.simd import LANES, lane, load, low_bytes, low_halves, peek_as, store, to_bits
+from relay.backend.tiles.heads import KEYS as KEYS
+from relay.backend.tiles.heads import VALUES as VALUES
 
 
 class Slots(NamedTuple):
     """A range's KV cache, as kernels see it."""
 
     # [page, layer * key heads + head, VALUES or KEYS, bytes]. Values lie slot by slot. Keys lie dimension by
-    # dimension, so that one vector scores a page. Integers go in pairs, of slots or of dimensions, that are
-    # multiplied at once. After them comes each slot's scale.
+    # dimension, so that one vector scores a page. Integers go in words, of two or four slots or dimensions,
+    # that are multiplied at once. After them comes each slot's scale.
     kv: Bytes
+    kv_number_bytes: int  # 4 for float32. Smaller numbers are integers.
     outputs: Bytes  # [page, slot, the row as it goes on the wire, and then each tapped layer's likewise]
-    number_bytes: int  # 4 for float32. 2 for integers in `kv`, and for bfloat16 in `outputs`.
+    number_bytes: int  # In `outputs`: 4 for float32, or 2 for bfloat16.
     drafter_keys: Floats  # [page, word, slot]. See `speculation.drafters.distilled.kernels.memory`.
     drafter_values: Floats  # [page, slot, word]
     lags: Ints  # [page, slot]: the slot minus its position. Zero when the row is in place.
@@ -62,28 +64,47 @@ def _key_at(dimension: int, offset: int) -> int:
 
 
 @inline
-def _value_at(dimension: int, offset: int, width: int) -> int:
-    return 4 * (offset // 2 * width + dimension) + 2 * (offset % 2)
+def _value_at(offset: int, width: int, size: int) -> int:
+    """Of a slot's first dimension. The others follow, a word apart."""
+    return (offset * size & -4) * width + (offset * size & 3)
 
 
 @inline
-def _scale_at(offset: int, width: int) -> int:
-    return 2 * PAGE_SLOTS * width + 4 * offset
+def _scale_at(offset: int, width: int, size: int) -> int:
+    return size * PAGE_SLOTS * width + 4 * offset
+
+
+@inline
+def _write_bytes(head: Bytes, offset: int, keys: Floats, values: Floats) -> None:
+    to_keys, to_values, width = head[KEYS], head[VALUES], len(keys)
+    key_scale, value_scale = byte_scale(keys, False), byte_scale(values, False)
+    store(to_keys, _scale_at(offset, width, 1), key_scale)
+    store(to_values, _scale_at(offset, width, 1), value_scale)
+    for at in range(0, width, LANES):
+        some = low_bytes(levels(load(keys, at, LANES), np.float32(1) / key_scale) + KEY_OFFSET)
+        for index in range(LANES):
+            to_keys[(at + index & -4) * PAGE_SLOTS + 4 * offset + index % 4] = lane(some, index)
+    for at in range(0, len(values), LANES):
+        some = low_bytes(levels(load(values, at, LANES), np.float32(1) / value_scale))
+        for index in range(LANES):
+            to_values[_value_at(offset, width, 1) + 4 * (at + index)] = lane(some, index)
 
 
 @inner
 def write_head(head: Bytes, offset: int, size: int, keys: Floats, values: Floats) -> None:
     """Within `[VALUES or KEYS, bytes]`, whose numbers take `size` bytes."""
     to_keys, to_values, width = head[KEYS], head[VALUES], len(keys)
-    if size == 2:
+    if size == 1:
+        _write_bytes(head, offset, keys, values)
+    elif size == 2:
         key_scale, value_scale = scale_by_length(keys, 0, width), scale_by_largest(values)
-        store(to_keys, _scale_at(offset, width), key_scale)
-        store(to_values, _scale_at(offset, width), value_scale)
+        store(to_keys, _scale_at(offset, width, 2), key_scale)
+        store(to_values, _scale_at(offset, width, 2), value_scale)
         key_inverse, value_inverse = np.float32(1) / key_scale, np.float32(1) / value_scale
         for at in range(width):
             store(to_keys, _key_at(at, offset), level(keys[at], key_inverse))
         for at in range(len(values)):
-            store(to_values, _value_at(at, offset, width), level(values[at], value_inverse))
+            store(to_values, _value_at(offset, width, 2) + 4 * at, level(values[at], value_inverse))
     else:
         for at in range(width):
             store(to_keys, 4 * (at * PAGE_SLOTS + offset), keys[at])
@@ -107,23 +128,26 @@ def _move_heads(kv: Bytes, tables: Ints, sequence: int, old_slot: int, slot: int
         locate(tables, sequence, old_slot),
         locate(tables, sequence, slot),
     )
-    width = kv.shape[3] // (PAGE_SLOTS * size) - 2 * (size == 2)
+    width = kv.shape[3] // (PAGE_SLOTS * size) - 4 // size * (size < 4)
     for head in range(kv.shape[1]):
         old, new = kv[old_page, head], kv[page, head]
         for at in range(width * size // 4):
             key = peek_as(old[KEYS], 4 * (at * PAGE_SLOTS + old_offset), np.uint32)
             store(new[KEYS], 4 * (at * PAGE_SLOTS + offset), key)
-        if size == 2:
-            for at in range(width):
-                value = peek_as(old[VALUES], _value_at(at, old_offset, width), np.uint16)
-                store(new[VALUES], _value_at(at, offset, width), value)
-            for part in (KEYS, VALUES):
-                scale = peek_as(old[part], _scale_at(old_offset, width), np.uint32)
-                store(new[part], _scale_at(offset, width), scale)
-        else:
-            for at in range(width):
-                word = peek_as(old[VALUES], 4 * (old_offset * width + at), np.uint32)
-                store(new[VALUES], 4 * (offset * width + at), word)
+        source, to = (
+            old[VALUES, _value_at(old_offset, width, size) :],
+            new[VALUES, _value_at(offset, width, size) :],
+        )
+        for at in range(0, 4 * width, 4):
+            if size == 1:
+                to[at] = source[at]
+            elif size == 2:
+                store(to, at, peek_as(source, at, np.uint16))
+            else:
+                store(to, at, peek_as(source, at, np.uint32))
+        for part in range(2 * (size < 4)):
+            scale = peek_as(old[part], _scale_at(old_offset, width, size), np.uint32)
+            store(new[part], _scale_at(offset, width, size), scale)
 
 
 @brief
@@ -132,7 +156,7 @@ def compact(cache: Slots, sequence: int, start: int, moved: Ints) -> None:
     for index in range(len(moved)):
         page, offset = locate(cache.tables, sequence, start + index)
         old_page, old_offset = locate(cache.tables, sequence, moved[index])
-        move = sequence, moved[index], start + index, cache.number_bytes
+        move = sequence, moved[index], start + index, cache.kv_number_bytes
         _move_heads(cache.kv, cache.tables, *move)
         _move_heads(cache.window_kv, cache.window_tables, *move)
         for at in range(cache.drafter_keys.shape[1]):

@@ -2,7 +2,8 @@
 
 They work on *words* of 32 bits. The toy's are floats: a score is one chain of fused multiply-adds over the
 head's dimensions, and each dimension of a sum of values is one chain over the positions. Other models' are
-pairs of integers (`kernels.rounding`), which are multiplied twice as fast.
+pairs of integers (`kernels.rounding`), which are multiplied twice as fast, or fours of bytes
+(`kernels.byte_heads`), whose values `byte_attention` sums.
 """
 
 import functools
@@ -10,14 +11,14 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
+from relay.backend.tiles import byte_attention
 from relay.backend.tiles.compiler import F32, I16, I32, I64, Code, Processor, Value, Vector, compile_tile
-from relay.backend.tiles.dots import add_pairs
+from relay.backend.tiles.dots import add_pairs, add_quads
+from relay.backend.tiles.heads import KEYS, VALUES, VECTOR_BYTES, Head
 
 MAX_SCORED_PAGES = 4  # Scored at once, so scores may be written for up to three pages past the last.
 MAX_LANES = 8 * PAGE_SLOTS  # Of one query's sums. That many keep the multipliers busy.
-VALUES, KEYS = 0, 1
 VALUES_AHEAD_PAGES = 4
-VECTOR_BYTES = 4 * PAGE_SLOTS
 
 
 class AttentionTiles(NamedTuple):
@@ -32,49 +33,28 @@ class AttentionTiles(NamedTuple):
     score: int
     mix: int  # The first slot and the stop; sums to add to; weights by slot, and the bytes in a row.
     mix_path: int  # For one query: an array of slots and its length; the sums; a weight for each slot.
+    weigh: int  # Only bytes have it, and their two tiles above take other arguments: see `byte_attention`.
     queries: int  # This many share each read of the KV cache.
     is_whole: bool  # Whether the numbers are integers.
+    number_bytes: int
 
 
-class _Head(NamedTuple):
-    is_whole: bool
-    width: int
-    value_width: int  # Only the start of a latent head's values is summed.
-    queries: int
-    lanes: int  # Of sums, for each query, that fit in the registers.
-    start: Value
-    page_bytes: Value
-    table: Value
-
-    @property
-    def word(self) -> Value:
-        return I32 if self.is_whole else F32
-
-    @property
-    def in_word(self) -> int:
-        return 1 + self.is_whole
-
-    @property
-    def part_bytes(self) -> int:
-        return VECTOR_BYTES * (self.width // self.in_word + self.is_whole)
-
-    def part(self, code: Code, page: Value, part: int) -> Value:
-        in_page = code.step(code.pointer(self.start), part * self.part_bytes)
-        return code.step(in_page, code.read_index(code.pointer(self.table), page), self.page_bytes)
-
-    def accumulate(self, code: Code, total: Value, words: Value, word: Value) -> None:
-        if self.is_whole:
-            code.write(total, 0, add_pairs(code, code.read(total, 0, words.type), words, word))
-        else:
-            code.accumulate(total, words, code.splat(word, words.type.count))
+def _accumulate(code: Code, head: Head, total: Value, words: Value, word: Value) -> None:
+    sums, lanes = code.read(total, 0, words.type), words.type.count
+    if head.number_bytes == 1:
+        code.write(total, 0, add_quads(code, sums, words, code.splat(word, lanes)))
+    elif head.is_whole:
+        code.write(total, 0, add_pairs(code, sums, words, word))
+    else:
+        code.accumulate(total, words, code.splat(word, lanes))
 
 
 @functools.cache
 def attention_tiles(
-    is_whole: bool, head_width: int, value_width: int, processor: Processor
+    number_bytes: int, head_width: int, value_width: int, processor: Processor
 ) -> AttentionTiles:
     queries, lanes = 4, MAX_SCORED_PAGES * PAGE_SLOTS if processor.has("avx512f") else PAGE_SLOTS
-    if is_whole:
+    if is_whole := number_bytes < 4:
         queries, lanes = (8, 2 * PAGE_SLOTS) if processor.has("avx512vnni") else (4, PAGE_SLOTS)
 
     def build(emit: Callable[..., None], arguments: int, sizes: Sequence[int]) -> int:
@@ -84,18 +64,22 @@ def attention_tiles(
                 fits = code.icmp_unsigned("<", code.sub(I64(size), count), I64(size - size // 2))
                 with code.if_then(fits):
                     shape = size, min(queries * lanes // size, MAX_LANES)
-                    emit(code, _Head(is_whole, head_width, value_width, *shape, *place), *rest)
+                    emit(code, Head(number_bytes, head_width, value_width, *shape, *place), *rest)
 
         return int(compile_tile(with_head, 4 + arguments, processor))
 
     sizes = [2**power for power in range(queries.bit_length())]
-    tiles = build(_score, 7, sizes), build(_mix, 6, sizes), build(_mix_path, 4, [1])
-    return AttentionTiles(*tiles, queries, is_whole)
+    if number_bytes == 1:
+        mixes = build(byte_attention.mix, 8, sizes), build(byte_attention.mix_path, 4, [1])
+        weigh = compile_tile(byte_attention.weigh, 7, processor)
+    else:
+        mixes, weigh = (build(_mix, 6, sizes), build(_mix_path, 4, [1])), 0
+    return AttentionTiles(build(_score, 7, sizes), *mixes, weigh, queries, is_whole, number_bytes)
 
 
 def _score(
     code: Code,
-    head: _Head,
+    head: Head,
     first: Value,
     last: Value,
     queries: Value,
@@ -112,7 +96,11 @@ def _score(
         parts = [head.part(code, code.least(number, last), KEYS) for number in numbers]
         keys = parts[:pages]
         upcoming = [*parts[-pages:], *(code.step(part, next_bytes) for part in keys)]
-        totals = [[code.variable(vector(None)) for _ in keys] for _ in range(head.queries)]
+        starts = [vector(None)] * head.queries
+        if head.number_bytes == 1:
+            ends = (4 * (query * head.width + words + 1) for query in range(head.queries))
+            starts = [code.splat(code.read(queries, end, I32), PAGE_SLOTS) for end in ends]
+        totals = [[code.variable(start) for _ in keys] for start in starts]
         with code.loop(0, words) as word:
             for ahead in upcoming:
                 code.prefetch(code.step(ahead, word, VECTOR_BYTES), 0, VECTOR_BYTES)
@@ -120,7 +108,7 @@ def _score(
             for query, sums in enumerate(totals):
                 factor = code.read(code.step(queries, word, 4), 4 * query * head.width, head.word)
                 for total, some in zip(sums, stored, strict=True):
-                    head.accumulate(code, total, some, factor)
+                    _accumulate(code, head, total, some, factor)
         for ahead in upcoming if head.is_whole else ():
             code.prefetch(ahead, words * VECTOR_BYTES, VECTOR_BYTES)
         for index, number in enumerate(numbers[:pages]):
@@ -139,7 +127,7 @@ def _score(
 
 def _mix(
     code: Code,
-    head: _Head,
+    head: Head,
     start: Value,
     stop: Value,
     sums: Value,
@@ -168,7 +156,7 @@ def _mix(
                 stripe.add(code, head, code.step(values, offset, line_bytes), factors)
 
 
-def _mix_path(code: Code, head: _Head, slots: Value, count: Value, sums: Value, weights: Value) -> None:
+def _mix_path(code: Code, head: Head, slots: Value, count: Value, sums: Value, weights: Value) -> None:
     for stripe in _stripes(code, head, sums):
         with code.loop(0, count) as index:
             slot = code.read_index(code.pointer(slots), index)
@@ -194,30 +182,25 @@ class _Stripe(NamedTuple):
     vectors: list[Value]  # Their types. The last may be short.
     totals: list[list[Value]]  # [query, vector]
 
-    def add(self, code: Code, head: _Head, values: Value, weights: list[Value]) -> None:
+    def add(self, code: Code, head: Head, values: Value, weights: list[Value]) -> None:
         line = [code.read(values, at * VECTOR_BYTES, kind) for at, kind in enumerate(self.vectors)]
         for totals, weight in zip(self.totals, weights, strict=True):
             for total, vector in zip(totals, line, strict=True):
-                head.accumulate(code, total, vector, weight)
+                _accumulate(code, head, total, vector, weight)
 
 
-def _stripes(code: Code, head: _Head, sums: Value) -> Iterator[_Stripe]:
-    """Yields once within a loop over the stripes of full width, and once for any columns that are left."""
-    whole = head.value_width // head.lanes * head.lanes
-    for start, stop in ((0, whole), (whole, head.value_width)):
-        if not (columns := min(head.lanes, stop - start)):
-            continue
+def _stripes(code: Code, head: Head, sums: Value) -> Iterator[_Stripe]:
+    for first, columns in head.stripes(code):
         vectors = [Vector(head.word, min(PAGE_SLOTS, columns - at)) for at in range(0, columns, PAGE_SLOTS)]
-        with code.loop(start, stop, columns) as first:
-            rows = [
-                code.step(code.step(code.pointer(sums), first, 4), 4 * query * head.width)
-                for query in range(head.queries)
-            ]
-            totals = [
-                [code.variable(code.read(row, at * VECTOR_BYTES, kind)) for at, kind in enumerate(vectors)]
-                for row in rows
-            ]
-            yield _Stripe(first, columns, vectors, totals)
-            for row, own in zip(rows, totals, strict=True):
-                for at, kind in enumerate(vectors):
-                    code.write(row, at * VECTOR_BYTES, code.read(own[at], 0, kind))
+        rows = [
+            code.step(code.step(code.pointer(sums), first, 4), 4 * query * head.width)
+            for query in range(head.queries)
+        ]
+        totals = [
+            [code.variable(code.read(row, at * VECTOR_BYTES, kind)) for at, kind in enumerate(vectors)]
+            for row in rows
+        ]
+        yield _Stripe(first, columns, vectors, totals)
+        for row, own in zip(rows, totals, strict=True):
+            for at, kind in enumerate(vectors):
+                code.write(row, at * VECTOR_BYTES, code.read(own[at], 0, kind))

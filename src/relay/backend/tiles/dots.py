@@ -25,6 +25,32 @@ def add_pairs(code: Code, sums: Value, words: Value, word: Value) -> Value:
     return sums
 
 
+def add_quads(code: Code, sums: Value, unsigned: Value, signed: Value) -> Value:
+    """Likewise with four bytes in each word. No two neighbours' products may add up beyond 16 bits."""
+    if code.processor.has("avx512vnni"):
+        quads = (code.bitcast(each, Vector(I8, 64)) for each in (unsigned, signed))
+        return code.simd("avx512.vpdpbusd.512", sums.type, 1, sums, *quads)
+    if code.processor.has("avx2"):
+        return code.add(sums, widen_pairs(code, multiply_pairs(code, unsigned, signed)))
+    for byte in range(4):
+        a = code.and_(code.lshr(unsigned, sums.type(8 * byte)), sums.type(255))
+        b = code.ashr(code.shl(signed, sums.type(24 - 8 * byte)), sums.type(24))
+        sums = code.add(sums, code.mul(a, b))
+    return sums
+
+
+def multiply_pairs(code: Code, unsigned: Value, signed: Value) -> Value:
+    """On AVX2: the products of 16 words' bytes, added in pairs."""
+    quads = (code.bitcast(each, Vector(I8, 64)) for each in (unsigned, signed))
+    return code.simd("avx2.pmadd.ub.sw", Vector(I16, 16), 2, *quads)
+
+
+def widen_pairs(code: Code, pairs: Value) -> Value:
+    """On AVX2: the sum of each word's two halves."""
+    halves = Vector(I16, 32)
+    return code.simd("avx2.pmadd.wd", Vector(I32, 8), 2, code.bitcast(pairs, halves), halves(1))
+
+
 class PortableDot:
     def __init__(self, code: Code, start: Value, bits: int) -> None:
         """A vector of sums that begin at `start`. Levels have this many bits."""

@@ -21,7 +21,14 @@ from relay.transport.tls import Role
 ACCESS_HELD_S = 1.0  # The longest that a control server keeps a gateway waiting for a change of `Access`.
 POLL_HELD_S = 3.0  # Likewise a worker's machine, for a `ClusterUpdate`.
 
-DECIDING_TOKENS = ("model", "chat_template", "quantize", "max_model_len", "override_generation_config")
+DECIDING_TOKENS = (
+    "model",
+    "chat_template",
+    "quantize",
+    "kv_cache_dtype",
+    "max_model_len",
+    "override_generation_config",
+)
 
 ROSTER = "roster"  # The name of that part of an encrypted copy. The others bear the names of shards.
 

@@ -25,6 +25,7 @@ class ServeModel(NameModel, frozen=True, kw_only=True):
     chat_template: Place | None = None
     quantize: Literal["q8_0", "int8"] | None = None
     max_model_len: Annotated[int, Meta(ge=2)] | None = None
+    kv_cache_dtype: Literal["auto", "int8"] = "auto"
     allow_downtime: bool = False
 
 

@@ -19,7 +19,7 @@ from relay.options import LiveOptions, ServingOptions
 # These belong to one model. Whatever chooses a model sets them all.
 OF_MODEL = (
     *("model", "served_model_name", "chat_template", "draft_model", "drafter"),
-    *("quantize", "max_model_len", "override_generation_config"),
+    *("quantize", "kv_cache_dtype", "max_model_len", "override_generation_config"),
 )
 ONLY_FLAGS = ("drafter", "override_generation_config")  # No command takes these.
 FLAGS = (*OF_MODEL, *OF_POOL)

@@ -324,6 +324,7 @@ def _part(options: Options, group: type[Group]) -> Group:
 
 def _open_model(options: Options) -> Checkpoint:
     try:
-        return open_checkpoint(options.model)
+        checkpoint = open_checkpoint(options.model)
     except CheckpointError as error:
         raise UserError(f"{error}; check --model") from None
+    return checkpoint.with_cache(options.kv_cache_dtype)

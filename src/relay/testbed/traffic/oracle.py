@@ -25,6 +25,7 @@ from relay.front.prompt.served_model import ServedModel
 from relay.gateway.sampling_defaults import sampling_defaults
 from relay.grammar.engines import engines_of
 from relay.model.checkpoint import open_checkpoint
+from relay.model.config import KvCacheDtype
 from relay.model.disk_cache import cache_folder
 from relay.testbed.traffic.promises import Expected
 from relay.testbed.traffic.workload import Request
@@ -41,10 +42,14 @@ class _Line(Struct):
 
 class Oracle:
     def __init__(
-        self, model: Path | None, sampling_override: str | None = None, quantize: str | None = None
+        self,
+        model: Path | None,
+        sampling_override: str | None = None,
+        quantize: str | None = None,
+        kv_cache_dtype: KvCacheDtype = "auto",
     ) -> None:
         self._model = model
-        self._checkpoint = open_checkpoint(model).quantized(quantize)
+        self._checkpoint = open_checkpoint(model).quantized(quantize, kv_cache_dtype)
         self._tokenizer = self._checkpoint.tokenizer()
         defaults = sampling_defaults(self._checkpoint, sampling_override)
         self._unasked = {name: defaults[name] for name in sorted(defaults.keys() - {"temperature", "top_p"})}
@@ -108,7 +113,8 @@ class Oracle:
 
     def _compute(self, requests: Sequence[Request], cache: sqlite3.Connection) -> None:
         tasks = [self._task(request) for request in requests]
-        outputs = decode_all(self._model, tasks, quantize=self._checkpoint.quantization)
+        quantize, cache_dtype = self._checkpoint.quantization, self._checkpoint.config.kv_cache_dtype
+        outputs = decode_all(self._model, tasks, quantize=quantize, kv_cache_dtype=cache_dtype)
         answers = zip(requests, outputs, strict=True)
         for request, tokens in track(answers, "reference", len(tasks), console=Console(stderr=True)):
             self._answers[_key(request)] = tokens
@@ -125,9 +131,10 @@ def prepared_oracle(
     reference: Path | None = None,
     sampling_override: str | None = None,
     quantize: str | None = None,
+    kv_cache_dtype: KvCacheDtype = "auto",
 ) -> Oracle:
     """Has every answer at hand, so that no decoding competes with a timed run."""
-    oracle = Oracle(model, sampling_override, quantize)
+    oracle = Oracle(model, sampling_override, quantize, kv_cache_dtype)
     if reference:
         oracle.read(reference, requests)
     oracle.prepare(requests)
