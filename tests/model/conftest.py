@@ -9,8 +9,10 @@ from huggingface_hub import constants, hf_api
 
 from relay.backend.layers import set_threads
 from relay.backend.probe import warm
+from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from tests.model.hub_server import UNREAD, Hub, with_template
+from tests.model.processors import NEEDS, PROCESSORS
 from tools.random_model import write_random_checkpoint
 
 
@@ -24,6 +26,13 @@ def toy() -> Checkpoint:
 def tiny(tmp_path_factory: pytest.TempPathFactory) -> Checkpoint:
     warm()
     return open_checkpoint(write_random_checkpoint(tmp_path_factory.mktemp("tiny")))
+
+
+@pytest.fixture(params=PROCESSORS)
+def processor(request: pytest.FixtureRequest) -> Processor:
+    if request.param in NEEDS and not NATIVE.has(NEEDS[request.param]):
+        pytest.skip(f"this processor lacks {NEEDS[request.param]}")
+    return PROCESSORS[request.param]
 
 
 @pytest.fixture(autouse=True)

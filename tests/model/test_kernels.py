@@ -1,7 +1,6 @@
 """The kernels give the bits that their NumPy specification states, on every kind of processor."""
 
 import functools
-import platform
 
 import gguf
 import numpy as np
@@ -12,27 +11,13 @@ from relay.backend.formats import FORMATS, to_floats
 from relay.backend.layers import LayerRange, set_threads
 from relay.backend.matrix import Matrix, panels_of
 from relay.backend.synthetic import QUANTIZED, RandomCheckpoint, random_rows
-from relay.backend.tiles.compiler import NATIVE, Processor
+from relay.backend.tiles.compiler import NATIVE
 from relay.model.config import Experts
 from relay.model.stored import KINDS
 from tests.model import specification
+from tests.model.processors import PROCESSORS
 from tests.model.shapes import EVERY_CONFIG, PLAIN, mixed
 from tests.model.steps import feed, rows_of, same_bits, some_tokens
-
-PROCESSORS = {
-    "vnni": Processor("icelake-server", "+avx512f,+avx512bw,+avx512vnni,+avx2,+fma,+f16c"),
-    "avx2": Processor("haswell", "+avx2,+fma,+f16c"),
-    "neon": Processor("generic", "+neon,+dotprod"),
-    "portable": Processor("x86-64" if platform.machine() == "x86_64" else "generic", ""),
-}
-NEEDS = {"vnni": "avx512vnni", "avx2": "avx2", "neon": "dotprod"}
-
-
-@pytest.fixture(params=PROCESSORS)
-def processor(request):
-    if request.param in NEEDS and not NATIVE.has(NEEDS[request.param]):
-        pytest.skip(f"this processor lacks {NEEDS[request.param]}")
-    return PROCESSORS[request.param]
 
 
 def multiply(kind, stored, x, processor=NATIVE, *, rotated=False):
@@ -199,7 +184,7 @@ def test_layers_of_mixed_types_have_the_specified_bits(example, processor):
 @pytest.mark.untimed
 @pytest.mark.parametrize("name", ["sinks", "hybrid", "latent"])
 def test_layers_in_int8_have_the_specified_bits(name):
-    checkpoint = mixed(CONFIGS[name]).quantized("int8")
+    checkpoint = mixed(EVERY_CONFIG[name]).quantized("int8")
     states = np.random.default_rng(0).standard_normal((40, 256), np.float32)
     set_threads(3)
 

@@ -10,7 +10,6 @@ from relay.backend.tiles.compiler import NATIVE
 from relay.backend.weights import SEGMENT_POSITIONS
 from tests.model.shapes import EVERY_CONFIG, PLAIN, mixed
 from tests.model.steps import feed, rows_of, same_bits, some_tokens
-from tests.model.test_kernels import processor  # noqa: F401
 
 SYSTEM = some_tokens(1100, seed=1)
 # Their prefixes end at a segment's edge, within one, and before the first page does.
@@ -52,7 +51,7 @@ def last_states(model, tokens, count):
 @pytest.mark.long
 @pytest.mark.untimed
 @pytest.mark.parametrize("name", ["biased", "sinks", "sinks-int8", "hybrid-int8", "plain-int8"])
-def test_trees_on_restored_shared_pages_and_their_rollbacks_have_the_bits_of_lone_chains(name, processor):  # noqa: F811
+def test_trees_on_restored_shared_pages_and_their_rollbacks_have_the_bits_of_lone_chains(name, processor):
     checkpoint = mixed(EVERY_CONFIG[name]) if name in EVERY_CONFIG else mixed(PLAIN).with_cache("int8")
     lost, model = (
         LayerRange(checkpoint, range(2), 2**14, poison=True, processor=each) for each in (NATIVE, processor)
