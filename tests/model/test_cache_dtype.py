@@ -1,25 +1,29 @@
 """What `--kv-cache-dtype int8` changes besides a row's bits."""
 
+import shutil
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from relay.backend.footprint import layer_slot_bytes
 from relay.backend.layers import LayerRange
+from relay.backend.synthetic import RandomCheckpoint
 from relay.control.fingerprint import worker_fingerprint
 from relay.model.checkpoint import TOY, CheckpointError
 from relay.model.draft_model import open_draft_model
 from tests.model import specification
-from tests.model.shapes import PLAIN, mixed
+from tests.model.shapes import PLAIN
 from tests.model.steps import feed, some_tokens
 
 
-def test_it_has_another_fingerprint_and_keeps_its_drafters(toy):
+def test_it_has_another_fingerprint_and_keeps_its_drafters(toy, tmp_path):
+    sibling = shutil.copytree(TOY, tmp_path / "sibling")
     served = toy.with_cache("int8")
 
     assert worker_fingerprint(served).split()[0] == f"weights={toy.digest()}+kv_int8"
     assert served.digest() == toy.digest()
-    assert open_draft_model(TOY, served).checkpoint.config.kv_cache_dtype == "int8"
+    assert open_draft_model(sibling, served).checkpoint.config.kv_cache_dtype == "int8"
 
 
 def test_a_slot_takes_half_the_room_but_for_its_scales():
@@ -39,7 +43,7 @@ def test_a_page_of_one_type_is_not_taken_for_the_other(toy):
 
 def test_a_head_of_an_odd_width_is_refused():
     with pytest.raises(CheckpointError, match="multiple of 16"):
-        mixed(replace(PLAIN, head_width=24)).with_cache("int8")
+        RandomCheckpoint(replace(PLAIN, head_width=24), lambda _: "F32").with_cache("int8")
 
 
 @pytest.mark.parametrize("size", [1e-6, 1, 1e6])
