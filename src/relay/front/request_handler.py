@@ -296,10 +296,15 @@ def _write_if_plain(
 ) -> bool:
     """Nearly every token goes this way from a coordinator's link to a client's socket, waking no task."""
     buffer.check_share()
-    if len(progress.tokens) > PIECE_TOKENS or (piece := choice.take_if_plain(progress)) is None:
+    if len(tokens := progress.tokens) > PIECE_TOKENS:
         return False
-    writer.put(choice, piece)
-    timer.lap(len(piece.tokens), None, time.monotonic())
+    if (text := choice.take_if_text(progress)) is not None:
+        writer.put_text(choice, tokens, text)
+    elif piece := choice.take_if_plain(progress):
+        writer.put(choice, piece)
+    else:
+        return False
+    timer.lap(len(tokens), None, time.monotonic())
     return True
 
 

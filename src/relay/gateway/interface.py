@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from relay.backend.interface import Logprobs
 from relay.placement.terms import Reason
 from relay.ring.messages import TraceEvent
@@ -31,7 +33,7 @@ class StreamError(Exception):
         self.reason, self.problem, self.retry_after_s = reason, problem, retry_after_s
 
 
-class Progress(NamedTuple):
+class Progress(Struct, frozen=True, gc=False):
     """Newly committed tokens."""
 
     tokens: Sequence[int]

@@ -1,5 +1,6 @@
 """What OpenAI's completions and chat completions have in common: a list of choices, sent in chunks."""
 
+import secrets
 from abc import abstractmethod
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -57,6 +58,7 @@ class ChunkedReply(Reply):
         self._kept_prompt_logprobs: dict[int, _GrowingList] = defaultdict(_GrowingList)
         self._accepted_predictions = self._rejected_predictions = 0  # Until the output is whole.
         self._gaps: list[list[bytes]] = []
+        self._templates: dict[int, bytes] = {}  # By choice.
 
     def on_began_under(self, context: int | None) -> None:
         super().on_began_under(context)
@@ -64,6 +66,19 @@ class ChunkedReply(Reply):
 
     def events(self, choice: Choice, piece: Piece) -> bytes:
         return self._chunk(choice, piece)
+
+    def text_event(self, choice: Choice, tokens: Sequence[int], text: str) -> bytes | None:
+        if (template := self._templates.get(choice.index)) is None:
+            if self._request.options.continuous_usage or choice.index not in self._begun:
+                return None
+            template = self._templates[choice.index] = self._template_for(choice)
+        return template % {b"text": encode(text), b"tokens": encode(tokens)}
+
+    def _template_for(self, choice: Choice) -> bytes:
+        """After its first, a choice's chunks of text differ only in that and in their tokens."""
+        tokens, text = [-secrets.randbits(62)], secrets.token_hex()  # No other field can have these.
+        chunk = self.events(choice, Piece.of_text(tokens, text)).replace(b"%", b"%%")
+        return chunk.replace(encode(text), b"%(text)b").replace(encode(tokens), b"%(tokens)b")
 
     def _chunk(self, choice: Choice, piece: Piece, *, has_more: bool = False) -> bytes:
         fields = self._choice(choice, () if piece.is_prompt else piece.tokens, self._delta(choice, piece))

@@ -40,8 +40,9 @@ class RequestMetrics:
 
         self._counts, self.histograms = counts, dict[str, SharedHistogram]()
         self.prefix = sha256(model_name.encode()).hexdigest()[:16] + "/"  # Of its cells' names.
-        for name in (PROMPT_TOKENS, OUTPUT_TOKENS, CARRIED):
+        for name in (PROMPT_TOKENS, CARRIED):
             self.add(name, 0)
+        self._values, self._output_cell = counts.values, counts.cell(self.prefix + OUTPUT_TOKENS)
         self.first_token_s = histogram(
             "vllm:time_to_first_token_seconds", "Wait for the first token.", _SECONDS
         )
@@ -55,6 +56,9 @@ class RequestMetrics:
 
     def add(self, counter: str, amount: float = 1) -> None:
         self._counts.add(self.prefix + counter, amount)
+
+    def count_output(self, tokens: int) -> None:
+        self._values[self._output_cell] += tokens
 
     def count_outcome(self, outcome: str) -> None:
         self.add(f"{_OUTCOMES}/{outcome}")
@@ -117,7 +121,7 @@ class ChoiceTimer:
             self._metrics.gap_s.observe(now_s - self._latest_s)
         self._latest_s = now_s
         self._tokens += tokens
-        self._metrics.add(OUTPUT_TOKENS, tokens)
+        self._metrics.count_output(tokens)
         if finish_reason is not None:
             self._stop(finish_reason)
 

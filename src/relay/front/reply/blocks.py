@@ -92,8 +92,12 @@ class Blocks:
         """Returns about how many bytes they took."""
         chars = 0
         for delta in deltas:
-            self.finish_before(delta)
-            self.begin_with(delta)
-            self.append(delta)
+            last = self.all[-1] if self.all else None
+            if last and last.kind == delta.kind != "call" and not last.is_finished:  # As nearly all do.
+                last._content += delta.text.encode()
+            else:
+                self.finish_before(delta)
+                self.begin_with(delta)
+                self.append(delta)
             chars += len(delta.text)
         return chars

@@ -44,6 +44,10 @@ class Piece(NamedTuple):
     is_prompt: bool = False  # It only reports on tokens of the prompt.
     steered: Sequence[int] = ()  # The offsets in the output of those that Relay chose.
 
+    @classmethod
+    def of_text(cls, tokens: Sequence[int], text: str) -> "Piece":
+        return cls(tokens, [Delta("text", text)] if text else [], (), (), ())
+
     @property
     def text(self) -> str:
         return "".join(delta.text for delta in self.deltas if delta.kind == "text")
@@ -76,6 +80,8 @@ class Choice:
         self._syntax = request.syntax or Syntax()
         self._parser = OutputParser(request.syntax) if request.syntax else None
         self.text_tokens = TextTokens() if request.options.scores_text else None
+        is_reported_on = self.text_tokens or self.job.trace or self.job.sampling.logprobs is not None
+        self._is_bare = not (self._parser or is_reported_on)  # Its tokens give text, and nothing else.
         self._call_salt = request.call_salt
         self._echo = prompt.echo
         # The echoed prompt, or the start of a tool call that a resumed stream was in. It waits for a token,
@@ -111,6 +117,16 @@ class Choice:
         """Detokenize and parse new tokens. Any past the choice's end are dropped. See `checked` too."""
         piece, self._declined = self._declined or self._read(progress), None
         return piece if self._needs_check else self._commit(piece)
+
+    def take_if_text(self, progress: Progress) -> str | None:
+        """`take`, if the piece would have only these tokens and some text. Otherwise it takes nothing."""
+        if not self._is_bare or self.lead or progress.steered or progress.is_out_of_room:
+            return None
+        if (text := self.output.take_all(progress.tokens)) is not None:
+            self.committed_tokens += len(progress.tokens)
+        if text:
+            self.committed_blocks.extend([Delta("text", text)])
+        return text
 
     def take_if_plain(self, progress: Progress) -> Piece | None:
         """`take`, unless they end the choice or need a check. Then the next call must `take` the same."""

@@ -65,6 +65,15 @@ class Detokenizer:
             token_bytes, self._unskipped[token].decode(errors="replace") if is_skipped else ""
         )
 
+    def take_all(self, tokens: Sequence[int]) -> str | None:
+        """As `take_one` for each. If any of them might end the choice, it takes none, and returns None."""
+        criteria = self._stop_criteria
+        is_short = len(self.tokens) + len(tokens) < criteria.max_tokens
+        if criteria.stops or not (is_short and criteria.stop_tokens.isdisjoint(tokens)):
+            return None
+        self.tokens += tokens
+        return self._release(b"".join(map(self._token_bytes.__getitem__, tokens)))
+
     def cut_short(self) -> str:
         """End as if `max_tokens` had been reached. Returns the text that was being held back."""
         self.finish_reason = "length"

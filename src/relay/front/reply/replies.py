@@ -57,6 +57,10 @@ class Reply(ABC):
     def events(self, choice: Choice, piece: Piece) -> bytes:
         """An empty piece needs an event too: it keeps a stalled stream alive."""
 
+    def text_event(self, choice: Choice, tokens: Sequence[int], text: str) -> bytes | None:
+        """The `events` of `Piece.of_text`, where the dialect has a quicker way to them."""
+        return None
+
     def bytes_kept_for(self, piece: Piece) -> int:
         """What a stream keeps of a piece for its last events, besides the text."""
         return 0

@@ -49,10 +49,20 @@ class EventWriter:
         if not events and not self.wait_s:
             events = self._reply.events(choice, Piece((), (), (), (), ()))
         if events:
-            (self._buffer.put if choice.has_ended else self._buffer.put_at_once)(events)
-            self._sent_s = time.monotonic()
-            if self._buffer.put_bytes > self._buffer.taken_bytes:
-                self._keep_checkpoint()
+            self._send(events, is_last=choice.has_ended)
+
+    def put_text(self, choice: Choice, tokens: Sequence[int], text: str) -> None:
+        if event := self._reply.text_event(choice, tokens, text):
+            self._send(event, is_last=False)
+        else:
+            self.put(choice, Piece.of_text(tokens, text))
+
+    def _send(self, events: bytes, *, is_last: bool) -> None:
+        buffer = self._buffer
+        (buffer.put if is_last else buffer.put_at_once)(events)
+        self._sent_s = time.monotonic()
+        if buffer.put_bytes > buffer.taken_bytes:
+            self._keep_checkpoint()
 
     def keep_alive(self) -> None:
         """With a comment, since an event would tell of an ending that has yet to be checked."""
@@ -109,6 +119,9 @@ class WholeWriter:
 
     def put(self, choice: Choice, piece: Piece) -> None:
         self._buffer.hold(self._reply.keep(choice, piece))
+
+    def put_text(self, choice: Choice, tokens: Sequence[int], text: str) -> None:
+        self.put(choice, Piece.of_text(tokens, text))
 
     def keep_alive(self) -> None:
         """Nothing can be sent before the status."""
