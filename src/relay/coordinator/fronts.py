@@ -301,20 +301,17 @@ class Fronts:
 
     def _pass_on(self, link: _Link, ticket: int) -> None:
         reader = link.readers[ticket]
-        if ticket in link.queued and self._rings.queued_s(reader.record) is None:
+        record = reader.record
+        if ticket in link.queued and self._rings.queued_s(record) is None:
             self._tell_wait(link, ticket)
-        most = link.admitted[ticket].let_through(len(reader.record.tokens))
-        if most < len(reader.record.tokens) and ticket not in link.paced:
+        most = link.admitted[ticket].let_through(len(record.tokens))
+        if most < len(record.tokens) and ticket not in link.paced:
             link.paced[ticket] = self._loop.call_later(PACE_EVERY_S, self._pace, link, ticket)
         try:
-            while progress := reader.take(most):
-                tokens, logprobs, trace, scores, is_out_of_room, steered = progress
-                offset, cached = reader.taken - len(tokens), reader.cached_tokens
-                link.channel.send(
-                    Update(ticket, offset, tokens, cached, logprobs, trace, scores, is_out_of_room, steered)
-                )
-                if is_out_of_room:
-                    break
+            if update := _next_update(ticket, reader, most):
+                link.channel.send(update)
+                if record.failure and not update.is_out_of_room:  # That follows its last tokens.
+                    self._pass_on(link, ticket)
         except StreamError as error:
             self._refuse(link, ticket, error)
 
@@ -343,6 +340,16 @@ class Fronts:
         else:
             log.error("request failed", front=link.name, exc_info=error)
             link.channel.send(Refusal(ticket, 500, "internal_error", "The gateway failed. Its log has more."))
+
+
+def _next_update(ticket: int, reader: Reader, most: int) -> Update | None:
+    """Raises StreamError."""
+    offset = reader.taken
+    if (new := reader.take(most)) is None:
+        return None
+    cached = reader.cached_tokens if offset == reader.resumed else 0
+    scores, is_full = new.prompt_logprobs, new.is_out_of_room
+    return Update(ticket, offset, new.tokens, cached, new.logprobs, new.trace, scores, is_full, new.steered)
 
 
 def _small(ask: Ask) -> Ask:

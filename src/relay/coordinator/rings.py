@@ -44,8 +44,8 @@ class Reader:
 
     def __init__(self, rings: "Rings", record: Record, on_news: Callable[[], None]) -> None:
         self.on_news = on_news  # It is called whenever there may be something to `take`.
-        self._rings, self._record = rings, record
-        self.taken = self._resumed = len(record.tokens)
+        self._rings, self.record = rings, record
+        self.taken = self.resumed = len(record.tokens)
         self.is_paused, self._released = False, self.taken
 
     @property
@@ -54,23 +54,22 @@ class Reader:
 
         That had just filled its room, or has filled it with tentative tokens.
         """
-        record = self._record
-        return record.outgrown_slots > 0 or (self._resumed > 0 and record.length == record.room_slots)
-
-    @property
-    def record(self) -> Record:
-        return self._record
+        record = self.record
+        return record.outgrown_slots > 0 or (self.resumed > 0 and record.length == record.room_slots)
 
     @property
     def cached_tokens(self) -> int:
-        return self._record.cached_tokens
+        return self.record.cached_tokens
 
     def take(self, most: int | None = None) -> Progress | None:
         """All that is new, of the first `most` tokens. Raises StreamError once every token has been taken."""
-        record = self._record
+        record = self.record
         if self.taken < len(record.tokens):
             if not (tokens := record.tokens[self.taken : most]):
                 return None
+            if not (record.logprobs or record.trace or record.prompt_logprobs or record.steered):
+                self.taken += len(tokens)
+                return Progress(tokens, (), ())
             logprobs = record.logprobs[: len(tokens)]
             steered = offsets_within(record.steered, self.taken, len(tokens))
             progress = Progress(tokens, logprobs, record.trace, record.prompt_logprobs, steered=steered)
@@ -78,7 +77,7 @@ class Reader:
             self.taken += len(tokens)
             record.logprobs, record.trace, record.prompt_logprobs = record.logprobs[len(tokens) :], [], ()
             return progress
-        if record.failure is Reason.TOO_LARGE and (self.taken > self._resumed or self.was_full):
+        if record.failure is Reason.TOO_LARGE and (self.taken > self.resumed or self.was_full):
             return Progress((), (), (), is_out_of_room=True)
         if record.failure:
             raise StreamError(record.failure)
@@ -88,19 +87,19 @@ class Reader:
         """Call after taking only some, and until all are taken. Never call it from `on_news`."""
         if self._released < self.taken:
             self._released = self.taken
-            self._rings.on_released(self._record)
+            self._rings.on_released(self.record)
         most = MAX_UNTAKEN_TOKENS // 2 if self.is_paused else MAX_UNTAKEN_TOKENS
-        if self.is_paused != (is_far := len(self._record.tokens) - self.taken > most):
+        if self.is_paused != (is_far := len(self.record.tokens) - self.taken > most):
             self.is_paused = is_far
-            (self._rings.pause if is_far else self._rings.unpause)(self._record)
+            (self._rings.pause if is_far else self._rings.unpause)(self.record)
 
     def close(self) -> None:
         """Free the request on every stage. Must be called, however the stream ends."""
-        self._rings.release(self._record)
+        self._rings.release(self.record)
 
     def finish(self) -> None:
         """`close`, for an answer that has met one of its stops, and so was not abandoned."""
-        self._rings.release(self._record, is_answered=True)
+        self._rings.release(self.record, is_answered=True)
 
 
 class Rings:

@@ -131,10 +131,12 @@ class Stream:
 
     def _take(self) -> Progress:
         held = self._held
-        tokens = held.tokens[self._read :]
+        tokens, self._read = held.tokens[self._read :], len(held.tokens)
+        if not held.has_details:
+            return Progress(tokens, (), ())
         progress = Progress(tokens, held.logprobs, held.trace, held.prompt_logprobs, steered=held.steered)
-        held.steered = []
-        self._read, held.logprobs, held.trace, held.prompt_logprobs = len(held.tokens), [], [], ()
+        held.logprobs, held.trace, held.prompt_logprobs, held.steered = [], [], (), []
+        held.has_details = False
         return progress
 
     def close(self) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Iterable
 from typing import Any, Generic, TypeVar
 from weakref import WeakSet
 
@@ -23,6 +24,7 @@ Heard = TypeVar("Heard")
 FROM_FRONT = msgspec.msgpack.Decoder(list[ToCoordinator])
 FROM_COORDINATOR = msgspec.msgpack.Decoder(list[ToFront])
 _encode = msgspec.msgpack.Encoder().encode
+_MAY_BE_PASSED = Start, Close, Ask, Answer
 _COUNT_BYTES = {b"\xdc": 2, b"\xdd": 4}  # After these, MessagePack gives the length of a long list.
 
 
@@ -65,6 +67,7 @@ class Channel(Generic[Heard]):
         self._starts: dict[int, Start] = {}  # By ticket.
         self._turns = FairQueue[int]()  # The same tickets.
         self._waiting_bytes, self._is_flushing = 0, False
+        self._checked_bytes = 0  # What it held when the backlog was last checked, or the least since.
 
     def decode(self, frame: bytes) -> list[Heard]:
         return decode(self._decoder, frame)
@@ -72,10 +75,17 @@ class Channel(Generic[Heard]):
     def send(self, message: ToCoordinator | ToFront) -> None:
         if not self.connection.is_open:
             return
-        parts_held = self.held_bytes // PART_BYTES
-        self._queue(message)
-        if self.held_bytes // PART_BYTES > parts_held:  # Now, since one frame can ask for any number.
-            self._backlog.check()
+        if not self._is_flushing:
+            self._is_flushing = True
+            self._loop.call_soon(self._flush)
+        if isinstance(message, _MAY_BE_PASSED):
+            self._queue(message)
+        else:
+            self._waiting.append(encoded := _encode(message))
+            self._waiting_bytes += len(encoded)
+        if (held_bytes := self.held_bytes) >= self._checked_bytes + PART_BYTES:
+            self._checked_bytes = held_bytes
+            self._backlog.check()  # Now, since one frame can ask for any number.
 
     @property
     def held_bytes(self) -> int:
@@ -85,10 +95,7 @@ class Channel(Generic[Heard]):
         self._waiting, self._bulk, self._waiting_bytes = deque(), deque(), 0
         self.connection.refuse(ProtocolError("the peer is not reading"))
 
-    def _queue(self, message: ToCoordinator | ToFront) -> None:
-        if not self._is_flushing:
-            self._is_flushing = True
-            self._loop.call_soon(self._flush)
+    def _queue(self, message: Start | Close | Ask | Answer) -> None:
         if isinstance(message, Start):
             self._starts[message.ticket] = message
             self._turns.add(message.ticket, message.job.tenant)
@@ -113,14 +120,21 @@ class Channel(Generic[Heard]):
     def _flush(self) -> None:
         connection = self.connection
         while self._has_more and connection.unsent_bytes < PART_BYTES:
-            parts, frame_bytes = [], 0
-            while self._has_more and frame_bytes < PART_BYTES:
-                parts.append(msgspec.Raw(part := self._take()))
-                frame_bytes += len(part)
-            connection.send(_encode(parts))
+            connection.send(_encode(list(map(msgspec.Raw, self._take_frame()))))
+        self._checked_bytes = min(self._checked_bytes, self.held_bytes)
         self._is_flushing = self._has_more
         if self._is_flushing:
             self._loop.call_later(FULL_PAUSE_S, self._flush)
+
+    def _take_frame(self) -> Iterable[bytes]:
+        if self._waiting_bytes <= PART_BYTES and not (self._starts or self._bulk):
+            all_waiting, self._waiting, self._waiting_bytes = self._waiting, deque(), 0
+            return all_waiting
+        parts, frame_bytes = [], 0
+        while self._has_more and frame_bytes < PART_BYTES:
+            parts.append(part := self._take())
+            frame_bytes += len(part)
+        return parts
 
     def _take(self) -> bytes:
         if self._starts and not self._waiting:

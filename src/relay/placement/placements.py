@@ -7,6 +7,7 @@ are never used twice, so nothing from a placement that has ended can reach its r
 import itertools
 from typing import NamedTuple
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from relay.cluster.plan import Peer
@@ -23,7 +24,7 @@ class Send(NamedTuple):
     message: Submit | Cancel
 
 
-class Wake(NamedTuple):
+class Wake(Struct, frozen=True, gc=False):
     """The record has news for its reader."""
 
     record: Record
@@ -86,7 +87,7 @@ class Placements:
 
     def commit(self, placement: Placement, commit: Commit, now_s: float) -> list[Effect]:
         record, ring = placement.record, placement.ring
-        if not record.agrees_with(commit):
+        if commit.offset != len(record.tokens) and not record.agrees_with(commit):
             self.disagreements += 1  # The client already has different tokens, so this placement is useless.
             return self.withdraw(placement)
         is_ahead = commit.offset + len(commit.tokens) > len(record.tokens)
@@ -100,7 +101,9 @@ class Placements:
         if not commit.tokens:  # They are tentative. It is not stalled, but its reader has nothing new.
             record.advanced_s = now_s
             return []
-        if record.is_complete or record.length >= ring.slots:  # If only the second, a larger ring may go on.
+        job, made = record.job, len(record.tokens)
+        # If it has only filled this ring, a larger one may go on.
+        if made == job.max_tokens or len(job.prompt) + made >= ring.slots:
             return [*self.withdraw_all(record), Wake(record)]
         if len(record.placements) > 1 and is_ahead:
             return [*self._settle(record, placement, now_s), Wake(record)]

@@ -311,7 +311,8 @@ class Placer:
         """A ring is believed only about its own placements."""
         if (ring := self.monitor.by_first_stage.get(worker)) is None:
             return []
-        twin, effects = self.monitor.twin_of(ring), list[Effect]()
+        twin = self.monitor.twin_of(ring)
+        effects: list[Effect] = []
         match message:
             case Commits():
                 effects = self._on_commits(ring, message, now_s)
@@ -332,12 +333,15 @@ class Placer:
 
     def _on_commits(self, ring: Ring, message: Commits, now_s: float) -> list[Effect]:
         ring.on_answer(now_s)
-        effects, placed = list[Effect](), len(ring.placements)
+        effects: list[Effect] = []
+        placed, has_queues = len(ring.placements), bool(self.admission)
         for commit in message.commits:
             if placement := ring.placements.get(commit.ticket):
-                effects += [] if placement.has_answered else self._accept(placement.record)
+                if not placement.has_answered:
+                    effects += self._accept(placement.record)
                 effects += self.placements.commit(placement, commit, now_s)
-                self.admission.charge(placement.record, len(commit.tokens))
+                if has_queues:
+                    self.admission.charge(placement.record, len(commit.tokens))
                 if placement.record.is_complete:
                     self.close(placement.record)
         if len(ring.placements) < placed and now_s - ring.refused_s < self.timing.retry_s:

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Literal, get_args
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Logprobs
@@ -51,8 +52,7 @@ class Placement:
     has_answered: bool = False  # It has brought a token, even if the record had that one.
 
 
-@dataclass(slots=True)
-class Deadline:
+class Deadline(Struct, gc=False):
     """For a record's next token, whatever it is waiting for. Nothing but a token puts it off."""
 
     from_s: float
@@ -143,14 +143,16 @@ class Record:
         assert commit.offset <= len(self.tokens), (commit.offset, len(self.tokens))
         fresh = slice(len(self.tokens) - commit.offset, self.job.max_tokens - commit.offset)
         if tokens := commit.tokens[fresh]:
-            self.steered += offsets_within(commit.steered, len(self.tokens), len(tokens))
+            if commit.steered:
+                self.steered += offsets_within(commit.steered, len(self.tokens), len(tokens))
             self.tokens += tokens
             self.accepted_drafts += commit.drafted
             self.prompt_logprobs = self.prompt_logprobs or commit.prompt_logprobs
             self.advanced_s, self.spoilings = now_s, 0
             self.crowded_s, self.deadline = math.inf, Deadline(now_s)
-        self.logprobs += commit.logprobs[fresh]
-        self.trace += commit.trace[: max(MAX_TRACE_EVENTS - len(self.trace), 0)]
+        if commit.logprobs or commit.trace:
+            self.logprobs += commit.logprobs[fresh]
+            self.trace += commit.trace[: max(MAX_TRACE_EVENTS - len(self.trace), 0)]
 
 
 class Ring:

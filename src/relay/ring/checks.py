@@ -57,10 +57,12 @@ def check_verdicts(verdicts: Verdicts, layers: Layers) -> None:
 
 def check_commits(commits: Commits, vocabulary: int) -> None:
     for commit in commits.commits:
-        _require(max(commit.tokens, default=0) < vocabulary, "no such token")
-        _require(len(commit.logprobs) in (0, len(commit.tokens)), "logprobs do not match the tokens")
-        _require(len(commit.steered) <= len(commit.tokens), "more tokens are steered than committed")
-        _check_logprobs(commit.logprobs + commit.prompt_logprobs, vocabulary)
+        if commit.logprobs or commit.prompt_logprobs or commit.steered:
+            _require(len(commit.logprobs) in (0, len(commit.tokens)), "logprobs do not match the tokens")
+            _require(len(commit.steered) <= len(commit.tokens), "more tokens are steered than committed")
+            _check_logprobs(commit.logprobs + commit.prompt_logprobs, vocabulary)
+    tokens = (token for commit in commits.commits for token in commit.tokens)
+    _require(max(tokens, default=0) < vocabulary, "no such token")
 
 
 def _check_logprobs(reports: tuple[Logprobs, ...], vocabulary: int) -> None:

@@ -193,7 +193,7 @@ class Front:
             if isinstance(each, Update) and isinstance(stream := placed.get(each.ticket), HeldStream):
                 if each.offset != lengths.get(each.ticket, len(stream.tokens)):
                     raise ProtocolError("tokens that do not follow the last")
-                if each.tokens and not 0 <= min(each.tokens) <= max(each.tokens) < vocabulary:
+                if each.tokens and max(each.tokens) >= vocabulary:
                     raise ProtocolError("no such token")
                 lengths[each.ticket] = each.offset + len(each.tokens)
 

@@ -82,7 +82,7 @@ class HeldStream(_PendingRequest):
     cell: CoordinatorTable | None = None  # Where it last ran, or was sent.
     advanced_s: float = 0  # When it last had a token, or came to its cell.
     silent_from_s: float = field(init=False)  # When it last had a token, or arrived.
-    # These four are kept until the reader takes them.
+    has_details: bool = False  # Any of the next four, which are kept until the reader takes them.
     steered: list[int] = field(default_factory=list)  # As in `Update`.
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
@@ -115,9 +115,11 @@ class HeldStream(_PendingRequest):
             self.has_advanced = bool(update.tokens)
         self.silent_from_s = now_s if update.tokens else self.silent_from_s
         self.tokens += update.tokens
-        self.logprobs += update.logprobs
-        self.steered += update.steered
-        self.trace += update.trace
+        if update.logprobs or update.steered or update.trace or update.prompt_logprobs:
+            self.has_details = True
+            self.logprobs += update.logprobs
+            self.steered += update.steered
+            self.trace += update.trace
         self.is_out_of_room, self.losses, self.tried, self.advanced_s = update.is_out_of_room, 0, (), now_s
 
     def message(self, now_s: float) -> Start:

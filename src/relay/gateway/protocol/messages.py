@@ -132,11 +132,11 @@ class Waited(_Message, frozen=True):
     queued_s: Seconds | None
 
 
-class Update(_Message, frozen=True, forbid_unknown_fields=True):
+class Update(_Message, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     ticket: Id
     offset: Count  # Of tokens[0] in the output.
-    tokens: Sequence[int]
-    cached_tokens: Count = 0
+    tokens: Sequence[Count]
+    cached_tokens: Count = 0  # Only the first says.
     logprobs: Sequence[Logprobs] = ()
     trace: Sequence[TraceEvent] = ()
     prompt_logprobs: Sequence[Logprobs] = ()
